@@ -19,10 +19,17 @@ ReasonCode = Literal[
     "uncommitted_changes",
     "limit_exceeded",
     "commit_refused",
+    "invalid_configuration",
 ]
 
 RETRYABLE_CODES = frozenset(
-    {"unreadable_block", "unreachable_blocks", "uncommitted_changes", "commit_refused"}
+    {
+        "unreadable_block",
+        "unreachable_blocks",
+        "uncommitted_changes",
+        "commit_refused",
+        "invalid_configuration",
+    }
 )
 
 

@@ -212,9 +212,9 @@ def test_proxy_variables_are_ignored(tmp_path, monkeypatch):
 
 
 def test_names_are_one_path_segment(tmp_path):
-    with run_stub() as stub:
+    with run_stub(lambda *_: (200, {"silent_workers": []})) as stub:
         Client(write_configuration(tmp_path, stub.url)).retire_worker("a.b", "site 1/é?\r\n")
-    assert stub.requests[0][1] == "/v1/datasets/a.b/workers/site%201%2F%C3%A9%3F%0D%0A"
+    assert stub.requests[-1][1] == "/v1/datasets/a.b/workers/site%201%2F%C3%A9%3F%0D%0A"
 
 
 def test_each_reason_of_a_delay_is_reported_once(tmp_path):

@@ -74,7 +74,8 @@ async def run_leader(store):
 
 def answer_scan(leader, connection, scan, *paths):
     inventory = Inventory(tuple(map(create_file, paths)))
-    leader.handle_message(connection, ScanReply(scan.scan_id, "claims", None, 9, "v", inventory), 0)
+    reply = ScanReply(scan.scan_id, "claims", scan.job_id, 9, "v", inventory)
+    leader.handle_message(connection, reply, 0)
 
 
 @pytest.mark.parametrize("is_committed_first", [True, False])

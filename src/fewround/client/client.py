@@ -199,7 +199,15 @@ class Client:
 
     def submit(self, submission: Mapping[str, Any]) -> Document:
         """Return the status of the job. Retransmissions create no second job."""
-        body = {"kind": "fit", "client": self._name, **submission}
+        body: Document = {
+            "kind": "fit",
+            "client": self._name,
+            "request_id": os.urandom(16).hex(),
+            **submission,
+        }
+        commit, dataset = body.get("commit"), body.get("dataset")
+        if isinstance(commit, Mapping) and isinstance(dataset, str):
+            body["commit"] = self._add_parent(dataset, commit)
         if body.get("idempotency_key") is None:
             body["idempotency_key"] = os.urandom(16).hex()
         return self._send_request("POST", "/v1/jobs", body)
@@ -275,6 +283,8 @@ class Client:
             "worker_local_paths": worker_local_paths,
             "key_columns": None if key is None else list_strings(key),
         }
+        if key is not None:  # so that a delayed request does not undo a later change of the key
+            creation["key_version"] = self.get_status()["key_versions"].get(name, 0)
         return self._send_request("POST", "/v1/datasets", creation)
 
     def commit_dataset(
@@ -289,14 +299,10 @@ class Client:
 
         `options` are those of `create_commit_request`.
         """
-        request = create_commit_request(**options)
-        dataset_path = f"/v1/datasets/{quote_segment(name)}"
-        if request["parent"] is None:
-            latest = self._send_request("GET", f"{dataset_path}/snapshots/latest")["snapshot"]
-            request["parent"] = latest or "none"
+        request = self._add_parent(name, create_commit_request(**options))
         key = os.urandom(16).hex() if idempotency_key is None else idempotency_key
-        request |= {"dry_run": dry_run, "idempotency_key": key}
-        outcome = self._send_request("POST", f"{dataset_path}/commits", request)
+        request |= {"dry_run": dry_run, "idempotency_key": key, "request_id": os.urandom(16).hex()}
+        outcome = self._send_request("POST", f"/v1/datasets/{quote_segment(name)}/commits", request)
         if outcome["status"] == "refused":
             raise CommitRefusedError(outcome)
         return outcome
@@ -313,8 +319,23 @@ class Client:
         return self._send_request("GET", path)
 
     def retire_worker(self, dataset: str, worker: str) -> Document:
+        """A worker that is silent when the call begins is not retired after it has returned."""
         path = f"/v1/datasets/{quote_segment(dataset)}/workers/{quote_segment(worker)}"
-        return self._send_request("DELETE", path)
+        description = self.get_dataset(dataset)
+        path += "?if_silent=true" if worker in description["silent_workers"] else ""
+        try:
+            return self._send_request("DELETE", path)
+        except ClientError as error:
+            if error.code != "not_found" or worker not in description["members"]:
+                raise
+            return self.get_dataset(dataset)  # a retransmission finds the worker already retired
+
+    def _add_parent(self, dataset: str, request: Mapping[str, Any]) -> Document:
+        """Return the commit `request` with a parent, so that it cannot undo a later commit."""
+        if (parent := request.get("parent")) is None:
+            path = f"/v1/datasets/{quote_segment(dataset)}/snapshots/latest"
+            parent = self._send_request("GET", path)["snapshot"] or "none"
+        return {**request, "parent": parent}
 
     def _send_request(self, method: str, path: str, body: object = None) -> Document:
         content = b"" if body is None else encode_request(body)

@@ -20,6 +20,7 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.hashing.collector import HashSampleCollector
 from fewround.datasets.difference import Difference
 from fewround.datasets.schema_rule import SchemaChange
+from fewround.lru import LruCache
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import OrderedBlocks
 from fewround.protocol.commit import CommitOutcome
@@ -43,6 +44,7 @@ class Leader(Protocol):
     replicas: ReplicaCache
     commit_locks: defaultdict[str, asyncio.Lock]
     under_replicated_counts: dict[str, int]
+    refused_commits: LruCache[tuple[str, str], CommitOutcome]  # by dataset and `request_id`
 
     def check_serving(self) -> None: ...
 
@@ -69,12 +71,18 @@ async def run_commit(
     async with leader.commit_locks[name]:
         # The leadership may have ended during the wait for `commit_locks`.
         await leader.repository.confirm_leadership()
+        request_key = (name, request.request_id) if request.request_id else None
+        if request_key and (refusal := leader.refused_commits.get_value(request_key)):
+            return refusal  # a delayed duplicate must not commit after its client saw a refusal
         inventories = await leader.driver.scan_dataset(name)
         outcome = await commit_inventories(inventories)
         if outcome.status == "refused" and (absent := _list_absent(leader, name, inventories)):
             inventories = await leader.driver.scan_dataset(name, absent.union(inventories))
             if not absent.isdisjoint(inventories):
                 outcome = await commit_inventories(inventories)
+        is_job = request.request_id in leader.repository.jobs  # its status records a refusal
+        if request_key and outcome.status == "refused" and not is_job:
+            leader.refused_commits.put_value(request_key, outcome)
     if outcome.under_replicated_count is not None:
         leader.under_replicated_counts[name] = outcome.under_replicated_count
     elif outcome.status == "unchanged":  # a repeated request

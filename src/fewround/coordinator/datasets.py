@@ -39,7 +39,7 @@ from fewround.protocol.commit import (
 )
 from fewround.protocol.datasets import Inventory, StoreRevision
 from fewround.store.interface import ConflictError, StoreFullError
-from fewround.store.records import DatasetRecord, HeldBlock, SnapshotRecord
+from fewround.store.records import DatasetRecord, HeldBlock, KeyedCommit, SnapshotRecord
 from fewround.store.repository import Repository
 
 
@@ -111,9 +111,18 @@ async def commit_dataset(
     `compare_rows` is None only if the inventories describe no real files.
     """
     dataset = repository.datasets[name]
-    earlier = _find_earlier_commit(repository, name, request)
-    if earlier and not request.parent == earlier.summary.id == dataset.latest_snapshot:
-        return _create_repeated_outcome(name, earlier)
+    earlier = None
+    if commit := _find_earlier_commit(repository, name, request):
+        earlier = dataset.snapshots[commit.snapshot_id]
+        is_retransmission = request.request_id and request.request_id == commit.request_id
+        if is_retransmission or request.parent != dataset.latest_snapshot:
+            return _create_repeated_outcome(name, earlier)
+        if commit.snapshot_id != dataset.latest_snapshot:
+            # A job would refit that snapshot without any other check for uncommitted files.
+            has_hashes = request.files and all(request.files.values())
+            if has_hashes or request.request_id not in repository.jobs:
+                return _create_repeated_outcome(name, earlier)
+            request = CommitRequest()  # its options describe a change to an earlier snapshot
     latest = await repository.load_blocks(dataset)
     committed_ids = await repository.load_committed_ids(name)
     cache = cache or ReplicaCache()
@@ -160,6 +169,7 @@ async def commit_dataset(
         schema=change.schema if change.is_changed and outcome.status == "committed" else None,
         submitter=submitter,
         path_keys=path_keys,
+        request_id=request.request_id,
     )
     comparison.record_commit()
     await record_members(repository, name, inventories)
@@ -196,9 +206,9 @@ async def _find_rollback(repository: Repository, difference: Difference) -> list
 
 
 def _compute_request_digest(request: CommitRequest) -> str:
-    """Omit `parent`, which a retry may change, and unset options that 0.3.0 lacks."""
-    fields = asdict(replace(request, parent=None, dry_run=False))
-    for name in ("column_types", "incremental"):
+    """Omit the fields that a retry may change, and unset options that 0.3.0 lacks."""
+    fields = asdict(replace(request, parent=None, dry_run=False, request_id=None))
+    for name in ("column_types", "incremental", "request_id"):
         if not fields[name]:
             del fields[name]
     return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields, order="sorted"))
@@ -206,8 +216,8 @@ def _compute_request_digest(request: CommitRequest) -> str:
 
 def _find_earlier_commit(
     repository: Repository, name: str, request: CommitRequest
-) -> SnapshotRecord | None:
-    """Return the snapshot of the commit with the idempotency key of `request`."""
+) -> KeyedCommit | None:
+    """Return the commit with the idempotency key of `request`."""
     key = request.idempotency_key
     earlier = repository.find_commit(name, key) if key else None
     if earlier is None:
@@ -217,7 +227,7 @@ def _find_earlier_commit(
             f"Idempotency key {key!r} belongs to a commit of snapshot {earlier.snapshot_id} with "
             "other options. Use a new key."
         )
-    return repository.datasets[name].snapshots[earlier.snapshot_id]
+    return earlier
 
 
 def _create_repeated_outcome(name: str, earlier: SnapshotRecord) -> CommitOutcome:
@@ -234,9 +244,12 @@ def _create_repeated_outcome(name: str, earlier: SnapshotRecord) -> CommitOutcom
 
 
 def _check_reused_key(difference: Difference, earlier: SnapshotRecord) -> CommitOutcome:
-    """Repeat the outcome of `earlier`, unless `difference` adds files, which may correct it."""
-    if not difference.added:
-        return _create_repeated_outcome(difference.dataset.name, earlier)
+    """Repeat the outcome of `earlier`, unless a worker shows an added or a removed block."""
+    silent_workers = set(difference.replicas.silent_workers)
+    dropped = (difference.previous[key] for key in difference.dropped)
     paths = [difference.blocks[key].path for key in difference.added]
+    paths += [block.path for block in dropped if not silent_workers.issuperset(block.holders)]
+    if not (paths := list(dict.fromkeys(paths))):
+        return _create_repeated_outcome(difference.dataset.name, earlier)
     obstacle = create_obstacle("reused_key", paths=paths, examples=paths, found=earlier.summary.id)
     return create_outcome(difference, [obstacle])

@@ -23,6 +23,7 @@ class _Query(Struct, forbid_unknown_fields=True):
     wait: Annotated[float, Meta(ge=0, le=3600)] = 0.0
     limit: Annotated[int, Meta(ge=0, le=10**9)] | None = None
     manifest: ManifestForm = "full"
+    if_silent: bool = False
 
 
 def create_client_routes() -> list[web.RouteDef]:
@@ -122,8 +123,14 @@ async def _get_missing_files(request: web.Request, leader: Leader) -> web.Respon
 async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
     name = _get_dataset_name(request, leader)
     worker = request.match_info["worker"]
+    if _read_query(request).if_silent:
+        inventory = (await leader.driver.scan_dataset(name)).get(worker)
+        if inventory and not inventory.stall_reason:
+            message = f"Worker {worker!r} has returned since this request began."
+            raise ApiError("conflict", f"{message} To retire it anyway, repeat the command.")
     try:
         async with leader.commit_locks[name]:
+            leader.members.record_retirement(name, worker)
             await leader.repository.retire_worker(name, worker)
             leader.driver.core.get_locations(name).retired_workers.add(worker)
             _log_action(request, "worker_retired", dataset=name, worker=worker)
@@ -144,6 +151,8 @@ async def _confirm_store(request: web.Request, leader: Leader) -> web.Response:
 
 async def _describe_dataset(leader: Leader, name: str) -> web.Response:
     inventories = await leader.driver.scan_dataset(name)
+    for worker, inventory in inventories.items() if leader.is_serving else ():
+        await leader.members.record_inventory(name, worker, inventory)
     description = await describe_dataset(leader.repository, name, inventories, leader.replicas)
     if description.snapshot == leader.repository.datasets[name].latest_snapshot:
         leader.under_replicated_counts[name] = sum(

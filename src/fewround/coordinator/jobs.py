@@ -27,7 +27,7 @@ from fewround.coordinator.levels_cache import LevelsCache
 from fewround.coordinator.manifests.assignments import LogHead, prepare_log
 from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import create_stored_result
-from fewround.errors import Reason, RefusalError
+from fewround.errors import Reason, RefusalError, abbreviate_names, create_reason
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
 from fewround.programs.jobs import create_program, estimate_work_share
 from fewround.protocol.api import (
@@ -41,9 +41,13 @@ from fewround.protocol.api import (
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind
+from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind, list_fit_references
 from fewround.protocol.results import FitResult, ManifestForm, Result
-from fewround.protocol.submission_digests import compute_submission_digest
+from fewround.protocol.submission_digests import (
+    compute_fits_digest,
+    compute_submission_digest,
+    has_submission_digest,
+)
 from fewround.store.interface import (
     ConflictError,
     LeadershipLostError,
@@ -55,6 +59,7 @@ from fewround.store.repository import Repository
 
 _FULL_STORE_RETRY_SECONDS = 1.0
 _PLAN_POLL_SECONDS = 0.25
+_MEMBER_POLL_SECONDS = 0.1
 _RESUMPTION_POLL_SECONDS = 0.002
 _RESUMPTION_POLL_COUNT = 100  # it limits the wait for a job that commits or loads a snapshot
 _MAXIMUM_STATUS_FORMULA_LENGTH = 1000
@@ -75,6 +80,7 @@ class _ActiveJob:
     age: float = 0.0  # see `JobOpened`
     execution: Execution | None = None
     store_problem: Reason | None = None
+    commit_delay: Reason | None = None
     is_committing: bool = False
     commit: CommitOutcome | None = None
 
@@ -151,6 +157,7 @@ class JobService:
     ) -> JobStatus:
         if _get_commit(submission):
             submitter.check_role("administer", "A job that commits")
+        refused = await self._find_repeated_refusal(submission, submitter)
         async with self._submission_lock.acquire(get_job_kind(submission).name):
             dataset = catalog.get_dataset(self._repository, submission.dataset)
             snapshot_id = catalog.resolve_snapshot(dataset, submission.snapshot)
@@ -159,10 +166,11 @@ class JobService:
                 commit = replace(commit, parent=commit.parent or snapshot_id or "none")
                 submission, snapshot_id = replace(submission, commit=commit), ""
             status = _create_status(submission, snapshot_id, submitter)
-            if earlier := self._find_equivalent_job(status):
+            if earlier := refused or await self._find_equivalent_job(status, submission):
                 return self.get_status(earlier.job_id)
             fits = await catalog.load_fits(self._repository, submission)
             submission = embed_fits(submission, fits)
+            status = replace(status, fits_digest=compute_fits_digest(fits))
             if (formula := get_formula(submission)) is not None:
                 status = replace(status, formula=formula[:_MAXIMUM_STATUS_FORMULA_LENGTH])
             if len(self.active) >= MAXIMUM_UNFINISHED_JOB_COUNT:
@@ -182,8 +190,8 @@ class JobService:
         job = self.active.get(job_id)
         if job is None or status.status in FINAL_STATES:
             return status
-        if job.store_problem:
-            return replace(status, status="delayed", reason=job.store_problem)
+        if reason := job.store_problem or job.commit_delay:
+            return replace(status, status="delayed", reason=reason)
         if job.is_committing:
             return replace(status, status="running", progress=Progress("commit", 0, 0, 0))
         if job.execution:
@@ -218,7 +226,9 @@ class JobService:
         if status.status in FINAL_STATES:  # a write could follow a deletion, and undo it
             return status
         status = replace(status, status="cancelled")
-        await self._save_final_status(status, encode_unsuccessful_job(status), canceller=submitter)
+        commit = self.active[job_id].commit if job_id in self.active and status.snapshot else None
+        content = encode_unsuccessful_job(status, commit)
+        await self._save_final_status(status, content, canceller=submitter)
         is_cancelled = self._repository.jobs.get(job_id, status).status == "cancelled"
         if is_cancelled and (job := self.active.get(job_id)):
             job.task.cancel()
@@ -256,13 +266,55 @@ class JobService:
                 return
             await asyncio.sleep(_PLAN_POLL_SECONDS)
 
-    def _find_equivalent_job(self, status: JobStatus) -> JobStatus | None:
-        """Return the earlier job with the same idempotency key, unless it must run again."""
-        key, earlier_id = status.idempotency_key, self._job_ids_by_key.get(_get_scoped_key(status))
-        earlier = self._repository.jobs.get(earlier_id) if key and earlier_id else None
+    def _find_keyed_job(self, status: JobStatus) -> JobStatus | None:
+        """Return the latest job with the idempotency key of `status`."""
+        job_id = self._job_ids_by_key.get(_get_scoped_key(status))
+        return self._repository.jobs.get(job_id) if status.idempotency_key and job_id else None
+
+    async def _is_same_request(self, earlier: JobStatus, submission: AnySubmission) -> bool:
+        if not has_submission_digest(submission, earlier.submission_digest):
+            return False
+        references = list_fit_references(submission).values()
+        if any(isinstance(x, str) and x not in self._repository.jobs for x in references):
+            return True  # a deleted job has no content to compare
+        fits = await catalog.load_fits(self._repository, submission)
+        return earlier.fits_digest in ("", compute_fits_digest(fits))  # empty before 0.5.0
+
+    async def _find_repeated_refusal(
+        self, submission: AnySubmission, submitter: Submitter
+    ) -> JobStatus | None:
+        """Return the key's job if it was refused after its commit, and no file has changed."""
+        if not (commit := _get_commit(submission)):
+            return None
+        earlier = self._find_keyed_job(_create_status(submission, "", submitter))
+        if not (earlier and earlier.reason and earlier.snapshot) or earlier.reason.retryable:
+            return None
+        if not await self._is_same_request(earlier, submission):
+            return None
+        parent = self._repository.datasets[earlier.dataset].latest_snapshot
+        key = earlier.idempotency_key
+        commit = replace(commit, dry_run=True, parent=parent, idempotency_key=key, request_id=None)
+        outcome = await self._run_commit(earlier.dataset, commit, submitter.name, lambda _: None)
+        return earlier if outcome.status == "unchanged" else None
+
+    async def _find_equivalent_job(
+        self, status: JobStatus, submission: AnySubmission
+    ) -> JobStatus | None:
+        """Return the earlier job with the same idempotency key, unless it must run again.
+
+        A retransmission never runs again, even if its job was cancelled or refused.
+        """
+        key, earlier = status.idempotency_key, self._find_keyed_job(status)
+        for job in list(self._repository.jobs.values()) if earlier and status.request_id else ():
+            if (
+                job.request_id == status.request_id
+                and _get_scoped_key(job) == _get_scoped_key(status)
+                and await self._is_same_request(job, submission)
+            ):
+                return job
         if earlier is None or earlier.status in ("cancelled", "failed"):
             return None
-        is_same_request = earlier.submission_digest == status.submission_digest
+        is_same_request = await self._is_same_request(earlier, submission)
         if earlier.reason:
             is_same_input = is_same_request and earlier.snapshot == status.snapshot
             return earlier if is_same_input and not earlier.reason.retryable else None
@@ -350,14 +402,20 @@ class JobService:
         The commit has the job's key, so a resumed or repeated job gets the same snapshot.
         """
         job = self.active[status.job_id]
-        request = replace(request, idempotency_key=status.idempotency_key or status.job_id)
+        key = status.idempotency_key or status.job_id
+        request = replace(request, idempotency_key=key, request_id=status.job_id)
         if status.snapshot:  # the commit is done, so files that have arrived since do not matter
             request = replace(request, parent=None)
+        commit = partial(
+            self._run_commit, status.dataset, request, status.submitter, early.start_job
+        )
+        deadline = time.monotonic() + submission.delay_timeout
         job.is_committing = True
         try:
-            job.commit = outcome = await self._run_commit(
-                status.dataset, request, status.submitter, early.start_job
-            )
+            outcome = await commit()
+            while job.may_resume.is_set() and await self._wait_for_members(job, outcome, deadline):
+                outcome = await commit()
+            job.commit = outcome
         finally:
             job.is_committing = False
         if outcome.obstacles:
@@ -369,6 +427,31 @@ class JobService:
         with suppress(StoreFullError):  # the final status has the snapshot too
             await self._repository.save_job(status, submission)
         return status
+
+    async def _wait_for_members(
+        self, job: _ActiveJob, outcome: CommitOutcome, deadline: float
+    ) -> bool:
+        """Return whether a member that the refusal names has connected before `deadline`.
+
+        After a power loss, the workers of a resumed job start at different times.
+        """
+        registry = self._driver.core.registry
+        named = {worker for obstacle in outcome.obstacles for worker in obstacle.workers}
+        absent = named.intersection(outcome.silent_workers) - registry.list_known_workers()
+        message = (
+            "The commit waits for these members, which have not connected since the leader "
+            f"started: {abbreviate_names(sorted(absent))}. Start them, or retire them."
+        )
+        try:
+            job.commit_delay = create_reason("unreachable_blocks", message, sorted(absent))
+            while absent and time.monotonic() < deadline:
+                members = set(self._repository.datasets[outcome.dataset].members)
+                if not absent <= members - registry.list_known_workers():
+                    return True
+                await asyncio.sleep(_MEMBER_POLL_SECONDS)
+            return False
+        finally:
+            job.commit_delay = None
 
     async def _load_snapshot(self, status: JobStatus) -> Snapshot:
         if not status.snapshot:
@@ -495,5 +578,6 @@ def _create_status(submission: AnySubmission, snapshot_id: str, submitter: Submi
         submitter_role=submitter.role,
         priority=submission.priority,
         idempotency_key=submission.idempotency_key,
+        request_id=submission.request_id,
         submission_digest=compute_submission_digest(submission),
     )

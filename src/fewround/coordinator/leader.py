@@ -25,8 +25,11 @@ from fewround.coordinator.core.worker_registry import LATE_SECONDS, Liveness
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.jobs import JobService
+from fewround.coordinator.members import MemberRecorder
 from fewround.coordinator.standby import DatasetCaches
+from fewround.lru import LruCache
 from fewround.protocol.api import FINAL_STATES, ClusterStatus, WorkerStatus
+from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import StoreRevision
 from fewround.protocol.messages import (
     MAXIMUM_RECONNECT_SECONDS,
@@ -36,6 +39,7 @@ from fewround.protocol.messages import (
     Registration,
     RegistrationRequest,
     Scan,
+    ScanReply,
     WorkerMessage,
 )
 from fewround.store.repository import Repository
@@ -46,6 +50,7 @@ _TICK_SECONDS = 0.025
 # does not mistake its own delay for the silence of its workers.
 _MAXIMUM_TICK_SECONDS = 0.1
 _BROADCAST_BATCH_SIZE = 32
+_REFUSED_COMMIT_COUNT = 16
 _PREPARATION_DELAY_SECONDS = 0.01  # the commit's response is sent first
 RECONNECT_GRACE_SECONDS = 2 * MAXIMUM_RECONNECT_SECONDS
 
@@ -86,6 +91,8 @@ class Leader:
         self.replicas = caches.replicas
         self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self.under_replicated_counts: dict[str, int] = {}  # by dataset, at its last count
+        self.refused_commits = LruCache[tuple[str, str], CommitOutcome](_REFUSED_COMMIT_COUNT)
+        self.members = MemberRecorder(repository)
         self.admission_count = 0
         self._name = name
         self._connections = connections
@@ -158,6 +165,8 @@ class Leader:
             self._record_own_ranges(connection.name, message)
         elif is_admitted:
             self.driver.handle_message(MessageReceived(connection.name, message), byte_count)
+            if isinstance(message, ScanReply) and self.is_serving:
+                self._record_member(message.dataset, connection.name)
 
     def drop_connection(self, connection: WorkerConnection) -> None:
         if self._admitted.get(connection.name) is connection:
@@ -210,6 +219,7 @@ class Leader:
                 for name, dataset in sorted(self.repository.datasets.items())
                 if dataset.latest_snapshot
             },
+            key_versions={name: x.key_version for name, x in self.repository.datasets.items()},
         )
 
     def list_members(self) -> set[str]:
@@ -234,12 +244,20 @@ class Leader:
         if not self._has_later_revision:
             self._admitted[connection.name] = connection
             self.admission_count += 1
+            self.members.record_connection(connection.name)
             self._outdated_workers.add(connection.name)
             self.driver.handle_event(
                 WorkerConnected(
                     connection.name, registration.cached_block_ids, registration.cache_row_count
                 )
             )
+
+    def _record_member(self, name: str, worker: str) -> None:
+        if name not in self.repository.datasets:
+            return
+        inventory = self.driver.core.get_locations(name).inventories.get(worker)
+        if inventory and self.members.is_candidate(name, worker, inventory):
+            self._tasks.create_task(self.members.record_inventory(name, worker, inventory))
 
     def _record_own_ranges(self, worker: str, report: OwnRanges) -> None:
         """Once this leader has assigned rows, a worker that connects knows no better."""

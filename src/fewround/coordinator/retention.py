@@ -9,6 +9,7 @@ import structlog
 
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Leader
+from fewround.protocol.api import JobStatus
 from fewround.store.changelog import is_checkpoint_due
 from fewround.store.interface import StoreFullError
 
@@ -25,10 +26,23 @@ async def expire_jobs(leader: Leader, retention_days: float) -> NoReturn:
     while True:
         await asyncio.sleep(interval)
         cutoff, jobs = time.time() - period, leader.repository.jobs.values()
-        for job_id in [job.job_id for job in jobs if job.finished_at and job.finished_at < cutoff]:
+        for job in [job for job in jobs if job.finished_at and job.finished_at < cutoff]:
             with suppress(ApiError):  # the store is not confirmed, or a client deleted the job
                 leader.check_serving()
-                await leader.jobs.delete_job(job_id, event="job_expired")
+                await _expire_job(leader, job)
+
+
+async def _expire_job(leader: Leader, job: JobStatus) -> None:
+    """Also free the key of a refit's commit, unless a later job has that key."""
+    repository, key = leader.repository, job.idempotency_key
+    async with leader.commit_locks[job.dataset]:
+        await leader.jobs.delete_job(job.job_id, event="job_expired")
+        other_keys = (
+            x.idempotency_key for x in repository.jobs.values() if x.dataset == job.dataset
+        )
+        if job.kind == "refit" and key and key not in other_keys:
+            with suppress(StoreFullError):  # the key then refuses a new delivery as `reused_key`
+                await repository.delete_commit_key(job.dataset, key)
 
 
 async def write_checkpoints(leader: Leader) -> NoReturn:

@@ -10,6 +10,8 @@ from fewround.protocol.schema import DatasetName, RowCount, parse_definition
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
 IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=200)]
+# Random for each call of a client, and equal in its retransmissions. No job id is this long.
+RequestId = Annotated[str, Meta(min_length=32, max_length=200)]
 FitReference = Identifier | SavedFit  # a job id, or the content of a result file
 ColumnName = Annotated[str, Meta(min_length=1, max_length=1000)]
 WorkerCount = Annotated[int, Meta(ge=1, le=10**6)]
@@ -28,6 +30,7 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     column_types: dict[ColumnName, str] = {}  # each as `parse_definition` takes it
     parent: Identifier | None = None  # the snapshot that must be the latest, or "none"
     idempotency_key: IdempotencyKey | None = None
+    request_id: RequestId | None = None  # a job's commit has the job's id
 
     def __post_init__(self) -> None:
         if self.incremental and self.files is None:
@@ -46,6 +49,7 @@ class Submission(Struct, frozen=True, kw_only=True, tag_field="kind", forbid_unk
     priority: Annotated[int, Meta(ge=-1000, le=1000)] = 0  # a higher value runs first
     client: Annotated[str, Meta(max_length=200)] = ""  # clients get equal shares of the cluster
     idempotency_key: IdempotencyKey | None = None
+    request_id: RequestId | None = None
     delay_timeout: Annotated[float, Meta(ge=0)] = 1800.0
 
 
@@ -148,6 +152,8 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     priority: int = 0
     idempotency_key: str | None = None
     submission_digest: str = ""  # detects a key that is reused for another request
+    fits_digest: str = ""  # the same for the content of the earlier fits that the job reads
+    request_id: str | None = None
     # Of a complete job: a log, and its entry for each exchange that lists contributions.
     assignment_log: str = ""
     assignment_indices: tuple[int, ...] = ()
@@ -163,6 +169,7 @@ class DatasetCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     worker_local_paths: bool = False
     # The columns that identify a row. None keeps the present key; without one, all columns do.
     key_columns: Annotated[tuple[ColumnName, ...], Meta(max_length=100)] | None = None
+    key_version: int | None = None  # if set, the key changes only from this version
 
     def __post_init__(self) -> None:
         if self.replica_count > self.worker_count:
@@ -188,3 +195,4 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     datasets: list[str]
     # By dataset with a snapshot, its blocks with too few copies or none. None: not yet counted.
     under_replicated_counts: dict[str, int | None] = {}
+    key_versions: dict[str, int] = {}  # by dataset, the number of changes of its key

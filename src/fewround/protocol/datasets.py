@@ -51,6 +51,16 @@ class FileProblem(Struct, frozen=True, array_like=True):
     is_content_invalid: bool = False  # it was read in full, so it hides no block
 
 
+class TableVersion(Struct, frozen=True, array_like=True):
+    """A version of a Delta table. Copies of a table keep its id, even if they diverge."""
+
+    table_id: str
+    created_at: float  # of the table, in Unix seconds; 0 if its log has no time
+    version: int
+    # Of the log's last files, ending with that of `version`. Earlier ones may have expired.
+    checksums: tuple[int, ...] = ()
+
+
 class Inventory(Struct, frozen=True):
     """What one worker has of one dataset, in path order."""
 

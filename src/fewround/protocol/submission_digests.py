@@ -1,5 +1,7 @@
 """The digest that tells a repeated submission from another one with the same idempotency key."""
 
+from collections.abc import Mapping
+
 import msgspec
 import xxhash
 from msgspec import Struct, structs
@@ -18,13 +20,40 @@ _FORMAT_1_FIELDS = frozenset(
 
 
 def compute_submission_digest(submission: AnySubmission) -> str:
+    """An earlier fit counts only by its job id. `compute_fits_digest` covers its content."""
+    return _compute_digest(_select_request_fields(submission))
+
+
+def has_submission_digest(submission: AnySubmission, digest: str) -> bool:
+    """Also accept the digest of 0.3.0, whose last field was `max_rate_change`."""
+    fields = _select_request_fields(submission)
+    reordered = dict(sorted(fields.items(), key=lambda item: item[0] == "max_rate_change"))
+    return digest in map(_compute_digest, (fields, reordered))
+
+
+def compute_fits_digest(fits: Mapping[str, SavedFit]) -> str:
+    """Omit the fields that a saved fit may lack, so that a result file equals its job."""
+    contents = {
+        name: (
+            *(fit.dataset, fit.snapshot, _select_fields(fit.model), _select_fields(fit.options)),
+            *(fit.design, fit.coefficients, fit.approved_levels),
+        )
+        for name, fit in fits.items()
+    }
+    return _compute_digest(msgspec.to_builtins(contents, order="sorted")) if fits else ""
+
+
+def _compute_digest(fields: object) -> str:
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields))
+
+
+def _select_request_fields(submission: AnySubmission) -> dict[str, object]:
     # Scheduling settings may differ between retries of one request.
-    request = structs.replace(submission, priority=0, client="", delay_timeout=0.0)
+    request = structs.replace(submission, priority=0, client="", delay_timeout=0.0, request_id=None)
     kind = get_job_kind(request)
     if kind.fit_id_field and isinstance(fit := list_fit_references(request)["fit"], SavedFit):
         request = structs.replace(request, fit=None, **{kind.fit_id_field: fit.job_id})
-    fields = {"kind": kind.name, **_select_fields(request)}
-    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields))
+    return {"kind": kind.name, **_select_fields(request)}
 
 
 def _select_fields(struct: Struct) -> dict[str, object]:
@@ -35,6 +64,7 @@ def _select_fields(struct: Struct) -> dict[str, object]:
             value = value.job_id
         elif isinstance(value, CommitRequest):  # a retry may have another `parent`
             value = msgspec.to_builtins(structs.replace(value, parent=None), order="sorted")
+            del value["request_id"]
         default = field.default
         if field.default_factory is not msgspec.NODEFAULT:
             default = field.default_factory()

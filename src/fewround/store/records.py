@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from fewround.protocol.block_table import Block
 from fewround.protocol.commit import SnapshotSummary
+from fewround.protocol.datasets import TableVersion
 from fewround.protocol.schema import Schema
 
 STORE_FORMAT_VERSION = 4  # earlier versions lack only fields that have a default
@@ -95,6 +96,7 @@ class KeyedCommit(Struct, frozen=True, array_like=True):
     idempotency_key: str
     request_digest: str
     snapshot_id: str
+    request_id: str | None = None  # see `CommitRequest`
 
 
 class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -103,7 +105,11 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     replica_count: int
     worker_local_paths: bool
     key_columns: tuple[str, ...] = ()  # empty stands for all columns
+    key_version: int = 0  # the number of changes of `key_columns`
     members: tuple[str, ...] = ()
+    new_members: tuple[str, ...] = ()  # those that a scan has added since the last commit
+    # By worker, the committed version of its Delta table, which a replica may not have reached.
+    table_versions: dict[str, TableVersion] = {}
     # By worker, the latest status change time of its files in any commit that it answered.
     change_times: dict[str, float] = {}
     latest_snapshot: str | None = None

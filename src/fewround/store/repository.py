@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Iterable, Mapping, Set
+from collections.abc import Callable, Collection, Coroutine, Mapping, Set
 from functools import partial, wraps
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -15,7 +15,7 @@ from fewround.errors import suggest_match
 from fewround.lru import LruCache
 from fewround.protocol.api import FINAL_STATES, AnySubmission, DatasetCreation, JobStatus
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks
-from fewround.protocol.datasets import Snapshot, StoreRevision
+from fewround.protocol.datasets import Snapshot, StoreRevision, TableVersion
 from fewround.protocol.schema import Schema
 from fewround.store.changelog import (
     NO_BLOCKS,
@@ -179,10 +179,20 @@ class Repository:
         existing = self._datasets.get(creation.name)
         if creation.key_columns is None:
             settings["key_columns"] = existing.key_columns if existing else ()
+        settings["key_version"] = existing.key_version if existing else 0
+        if existing and settings["key_columns"] != existing.key_columns:
+            if creation.key_version not in (None, existing.key_version):
+                raise ConflictError(
+                    f"Another request has set the key of dataset {creation.name!r} to "
+                    f"{list(existing.key_columns)} since this one began. To override, repeat it."
+                )
+            settings["key_version"] += 1
         if existing is None or existing.latest_snapshot is None:
             await self._save_dataset(DatasetRecord(**settings))
             return
-        dataset = replace(existing, key_columns=settings["key_columns"])
+        dataset = replace(
+            existing, **{name: settings[name] for name in ("key_columns", "key_version")}
+        )
         if dataset != replace(existing, **settings):
             raise ConflictError(
                 f"Dataset {creation.name!r} exists with worker_count={existing.worker_count}, "
@@ -193,11 +203,13 @@ class Repository:
             await self._save_dataset(dataset)
 
     @_serialize_write
-    async def add_members(self, name: str, workers: Set[str]) -> None:
+    async def add_members(self, name: str, workers: Set[str], *, is_new: bool = False) -> None:
+        """With `is_new`, the added workers are also `new_members`."""
         dataset = self._datasets[name]
-        members = tuple(sorted({*dataset.members, *workers}))
-        if members != dataset.members:
-            await self._save_dataset(replace(dataset, members=members))
+        if added := workers - set(dataset.members):
+            members = tuple(sorted({*dataset.members, *added}))
+            new_members = tuple(sorted({*dataset.new_members, *(added if is_new else ())}))
+            await self._save_dataset(replace(dataset, members=members, new_members=new_members))
 
     @_serialize_write
     async def retire_worker(self, name: str, worker: str) -> None:
@@ -216,6 +228,20 @@ class Repository:
             if record.idempotency_key == idempotency_key:
                 return KeyedCommit(idempotency_key, record.request_digest, record.summary.id)
         return self._commits.get(format_commit_key(name, idempotency_key))
+
+    @_serialize_write
+    async def delete_commit_key(self, name: str, idempotency_key: str) -> None:
+        """Free the key for another commit. A concurrent commit would conflict."""
+        dataset, key = self._datasets[name], format_commit_key(name, idempotency_key)
+        if key in self._commits:
+            await self._store.write({}, {}, [key])
+            del self._commits[key]
+        elif commit := self.find_commit(name, idempotency_key):
+            record = replace(dataset.snapshots[commit.snapshot_id], idempotency_key=None)
+            key = format_sequence_key(SNAPSHOT_PREFIX, name, record.sequence)
+            await self._store.write({key: record}, {})
+            snapshots = dataset.snapshots | {commit.snapshot_id: record}
+            self._datasets[name] = replace(dataset, snapshots=snapshots)
 
     def get_latest_blocks(self, name: str) -> BlockTable:
         """Return the latest snapshot's blocks. `load_blocks` must have run in this leadership."""
@@ -263,7 +289,7 @@ class Repository:
         self,
         expected: DatasetRecord,
         blocks: BlockTable,
-        members: Iterable[str],
+        members: Collection[str],
         *,
         change_times: Mapping[str, float] | None = None,
         idempotency_key: str | None = None,
@@ -271,22 +297,37 @@ class Repository:
         schema: Schema | None = None,
         submitter: str | None = None,
         path_keys: Set[str] = frozenset(),
+        request_id: str | None = None,
+        table_versions: Mapping[str, TableVersion] | None = None,
     ) -> DatasetRecord:
         """Advance the dataset from `expected`, or raise `ConflictError` if it has changed.
 
         There is a new snapshot only if `blocks` differs in more than its holders, or with a
         `schema`, which is given only if it changes. `path_keys` are added to the committed ids.
+        Members that were added since `expected` stay. If `request_id` is a job's id, that job
+        must not be final, and its status gets the new snapshot in the same transaction.
         """
-        name = expected.name
-        if self._datasets[name] is not expected:
+        name, current = expected.name, self._datasets[expected.name]
+        added = set(current.members).difference(expected.members)
+        all_members = tuple(sorted(added.union(expected.members)))
+        if current != replace(expected, members=all_members, new_members=current.new_members):
             raise ConflictError(f"Dataset {name!r} changed during the commit. Commit again.")
+        if (job := self._jobs.get(request_id or "")) and job.status in FINAL_STATES:
+            raise ConflictError(f"Job {job.job_id} is already {job.status}.")
+        expected = current
         previous, blocks = await self.load_blocks(expected), pack_blocks(blocks)
         dataset = replace(
-            expected, members=tuple(sorted(members)), change_times=dict(change_times or {})
+            expected,
+            members=tuple(sorted(added.union(members))),
+            new_members=tuple(sorted(added.difference(members))),
+            change_times=dict(change_times or {}),
+            table_versions=dict(table_versions or {}),
         )
         commits = {}  # saved unless a new snapshot records the key
         if idempotency_key and expected.latest_snapshot:
-            commit = KeyedCommit(idempotency_key, request_digest, expected.latest_snapshot)
+            commit = KeyedCommit(
+                idempotency_key, request_digest, expected.latest_snapshot, request_id
+            )
             commits[format_commit_key(name, idempotency_key)] = commit
         is_unchanged = dataset == expected and blocks.entries == previous.entries
         if is_unchanged and expected.latest_snapshot and not schema:
@@ -310,7 +351,7 @@ class Repository:
         )
         commits = commits if entry.snapshot is None else {}
         committed_ids = await asyncio.to_thread(committed_ids.merge_new, entry.new_identities)
-        await self._save_entry(entry, blocks, commits)
+        await self._save_entry(entry, blocks, commits, job)
         if entry.snapshot:  # logged here, because a cancelled job does not wait for this write
             audit_logger.info(
                 "snapshot_committed",
@@ -360,6 +401,8 @@ class Repository:
         job_id = status.job_id
         if self._is_final(job_id):
             raise ConflictError(f"Job {job_id} is already {self._jobs[job_id].status}.")
+        if not status.snapshot and job_id in self._jobs:  # its commit may have just been saved
+            status = replace(status, snapshot=self._jobs[job_id].snapshot)
         # A result this large is mostly covariance digits, for which level 1 is faster and smaller.
         level = 1 if len(result) > 2**21 else 3
         blobs = {f"{RESULT_PREFIX}{job_id}/": await compress_blob(result, level)}
@@ -407,7 +450,11 @@ class Repository:
         self._jobs[status.job_id] = status
 
     async def _save_entry(
-        self, entry: LogEntry, blocks: PackedBlocks[HeldBlock], commits: dict[str, KeyedCommit]
+        self,
+        entry: LogEntry,
+        blocks: PackedBlocks[HeldBlock],
+        commits: dict[str, KeyedCommit],
+        job: JobStatus | None = None,
     ) -> None:
         name, sequence = entry.dataset.name, entry.dataset.sequence
         records = _create_dataset_records(entry.dataset)
@@ -418,7 +465,10 @@ class Repository:
             format_sequence_key(prefix, name, sequence): await compress_blob(content)
             for prefix, content in contents
         }
+        jobs = {job.job_id: replace(job, snapshot=entry.dataset.latest_snapshot)} if job else {}
+        records |= {f"{JOB_PREFIX}{job_id}/": status for job_id, status in jobs.items()}
         await self._store.write(records | commits, blobs)
+        self._jobs |= jobs
         self._commits |= commits
         self._datasets[name] = entry.dataset
         self._blocks[name] = (sequence, blocks)

@@ -94,6 +94,11 @@ class JobRun:
         instructions, self._planning, self._first_tasks = self._first_tasks, None, []
         return instructions
 
+    def needs_own_scan(self, worker: str) -> bool:
+        """Only the reply to a resumed job's own scan has the inventory of its submission."""
+        is_resumed = self.job.age > 0
+        return is_resumed and self.job.committed_ids is not None and worker in self.scan.pending
+
     def record_scan(self, worker: str, reply: ScanReply) -> None:
         """Check a worker's first scan for the files that were uncommitted at submission.
 
@@ -101,6 +106,8 @@ class JobRun:
         unless the worker still has the inventory that it sent to the earlier leader.
         """
         self._removal_check.record_scan(worker, reply)
+        if reply.job_id != self.job.job_id and self.needs_own_scan(worker):
+            return
         requested_at = self.scan.record_reply(worker, reply)
         if requested_at is None or self.job.committed_ids is None:
             return

@@ -95,7 +95,9 @@ class Core:
                 for scan in self._list_scans():
                     scan.expect_reply(worker)
                 by_dataset = {scan.dataset: scan for scan in self._list_scans()}
-                instructions += [scan.request_scan(worker) for scan in by_dataset.values()]
+                scans = [run.scan for run in self.jobs.values() if run.needs_own_scan(worker)]
+                scans += [scan for scan in by_dataset.values() if scan not in scans]
+                instructions += [scan.request_scan(worker) for scan in scans]
             case WorkerDisconnected(worker):
                 self.registry.remove_worker(worker)
                 for scan in self._scans.values():

@@ -88,11 +88,14 @@ class WorkerRegistry:
         self.row_limits: dict[str, float] = {}  # by worker, the row count that fits in its cache
         self._workers: dict[str, _Worker] = {}
         self._last_message_times: dict[str, float] = {}  # of the workers that have disconnected
+        self._first_connected_at: float | None = None
         self._due_probes: dict[str, float] = {}  # by worker, since when it is quiet
 
     def add_worker(self, name: str, cache_row_count: int | None = None) -> None:
         self.row_limits[name] = _OWN_CACHE_SHARE * (cache_row_count or math.inf)
         self._workers[name] = _Worker(self.now, self.now)
+        if self._first_connected_at is None:
+            self._first_connected_at = self.now
         self.version += 1
 
     def remove_worker(self, name: str) -> None:
@@ -117,9 +120,9 @@ class WorkerRegistry:
         return worker is None or worker.is_suspect
 
     def is_recently_heard(self, name: str) -> bool:
-        """For a worker that has never connected, count from the start of this leadership."""
-        worker = self._workers.get(name)
-        heard_at = worker.last_message_time if worker else self._last_message_times.get(name, 0.0)
+        """For a worker that has never connected, count from the first connection of any worker."""
+        worker, start = self._workers.get(name), self._first_connected_at or 0.0
+        heard_at = worker.last_message_time if worker else self._last_message_times.get(name, start)
         return self.now - heard_at <= BRIEF_SILENCE_SECONDS
 
     def list_known_workers(self) -> set[str]:

@@ -36,7 +36,7 @@ def read_sketch_key(path: str | None = None) -> SketchKey:
         f"Clustered errors need a key that all workers share, but a worker {problem}. Run"
         " `fewround init` again, copy its worker/ directory to every worker, and restart them."
     )
-    raise RefusalError("invalid_model", message)
+    raise RefusalError("invalid_configuration", message)
 
 
 @dataclass(slots=True)

@@ -62,7 +62,7 @@ def sketch_covariance(
             "Clustered errors need a key that all workers share, but their sketch_key_file differs:"
             f" its sha256sum starts with {fingerprints}. Copy one worker's file to all the others."
         )
-        raise RefusalError("invalid_model", message)
+        raise RefusalError("invalid_configuration", message)
     if is_small and sketch.task_count == 1:
         matrix = inverse_information @ sketch.products @ inverse_information.T
         return Covariance((matrix + matrix.T) / 2, 0.0, cluster_count)

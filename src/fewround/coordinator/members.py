@@ -1,0 +1,51 @@
+"""Saves a worker as a dataset's member as soon as any scan finds the dataset's files on it."""
+
+import asyncio
+from contextlib import suppress
+
+from fewround.datasets.copies import get_file_identity
+from fewround.protocol.datasets import Inventory
+from fewround.store.interface import StoreFullError
+from fewround.store.repository import Repository
+
+
+class MemberRecorder:
+    def __init__(self, repository: Repository) -> None:
+        self._repository = repository
+        self._examined: dict[tuple[str, str], Inventory] = {}  # by dataset and worker
+        self._retired: dict[str, set[str]] = {}  # by worker, the datasets since it last connected
+
+    def record_connection(self, worker: str) -> None:
+        self._retired.pop(worker, None)
+
+    def record_retirement(self, name: str, worker: str) -> None:
+        """Ignore the worker's scans until it connects again, so that it can still be stopped."""
+        self._retired.setdefault(worker, set()).add(name)
+        self._examined.pop((name, worker), None)
+
+    def is_candidate(self, name: str, worker: str, inventory: Inventory) -> bool:
+        """Return whether `record_inventory` may make `worker` a member of dataset `name`."""
+        dataset = self._repository.datasets.get(name)
+        return (
+            dataset is not None
+            and worker not in dataset.members
+            and name not in self._retired.get(worker, ())
+            and self._examined.get((name, worker)) is not inventory
+        )
+
+    async def record_inventory(self, name: str, worker: str, inventory: Inventory) -> None:
+        """Add `worker` to the members, unless `inventory` has only tombstones."""
+        if not self.is_candidate(name, worker, inventory):
+            return
+        repository = self._repository
+        committed_ids = await repository.load_committed_ids(name)
+        blocks = await repository.load_blocks(repository.datasets[name])
+        keys = map(get_file_identity, inventory.files)
+        has_files = bool(inventory.temporary_paths) or await asyncio.to_thread(
+            any, (key in blocks or key not in committed_ids for key in keys)
+        )
+        if not has_files:
+            self._examined[name, worker] = inventory
+        elif self.is_candidate(name, worker, inventory):
+            with suppress(StoreFullError):  # a full store also rejects every commit
+                await repository.add_members(name, {worker}, is_new=True)
