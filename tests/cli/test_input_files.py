@@ -106,3 +106,28 @@ def test_file_list_variants_give_the_same_paths(write_file, text):
 def test_file_list_error_names_its_cause(write_file, text, expected):
     with pytest.raises(UsageError, match=expected):
         read_file_list(write_file(text))
+
+
+@pytest.mark.parametrize(
+    ("operands", "line", "expected"),
+    [
+        ("where(age < 25, 1, 0)", 'where = "year > 2021"', "where is an option"),
+        ("I(exposure < 0.25)", 'exposure = "exposure"', "exposure is an option"),
+        ("offset(discount)", 'offset = "loading"', "offset is an option"),
+        ("cluster", 'cluster = "policy_id"', "cluster is an option"),
+        ("power", "power = 1.5", "power is an option"),
+        ("log(weight)", 'weight = "claim_count"', "Did you mean 'weights'"),
+        ("group(x, {')': ['a']}, zone)", 'zone = "C(region)"', "not a whole operand"),
+    ],
+)
+def test_line_below_terms_is_never_ignored(write_file, operands, line, expected):
+    with pytest.raises(UsageError, match=expected):
+        read_model_file(write_file(f'formula = "y ~ {operands}"\n[terms]\n{line}'), MODEL_PARSERS)
+
+
+@pytest.mark.parametrize("formula", ["y ~ log(x) + (a + power)**2", "y ~ a:`power`", "power ~ 1"])
+def test_term_may_have_the_name_of_a_numeric_option(write_file, formula):
+    terms, expected = '[terms]\npower = "log(kilowatts)"', {"power": "log(kilowatts)"}
+    path = write_file(f'formula = "{formula}"\n{terms}')
+    assert read_model_file(path, MODEL_PARSERS)["terms"] == expected
+    assert read_model_file(write_file(terms), MODEL_PARSERS, formula)["terms"] == expected

@@ -181,7 +181,7 @@ def collect_model(arguments: Namespace) -> dict[str, Any]:
     if arguments.model is not None:
         from fewround.cli.input_files import read_model_file
 
-        model = read_model_file(arguments.model, MODEL_PARSERS) | model
+        model = read_model_file(arguments.model, MODEL_PARSERS, model.get("formula", "")) | model
     if "formula" not in model:
         raise UsageError("the model has no formula: pass --formula, or a --model file that has one")
     return model

@@ -18,7 +18,12 @@ _SEPARATOR = r'(?<!\s)"?(?:\s*+[,;]|\s)\s*+"?'  # never backtracks over a run of
 _HASH = r"(?P<hash>[0-9a-fA-F]{32,})"
 # tomllib needs memory in the square of the number of parts of a dotted key.
 _DEEP_KEY = r"""(?m)^[ \t[]*+(?:(?:[\w-]++|"(?:\\.|[^"\n])*+"|'[^'\n]*+')[ \t]*\.[ \t]*){32}"""
+_FORMULA_TOKEN = (
+    r"""'(?:\\.|[^'\\])*+'?|"(?:\\.|[^"\\])*+"?|`[^`]*`|[\w.]++(?P<call>\s*+\()?|[(){}]"""
+)
 _LINE_PATTERNS = (rf"{_HASH}{_SEPARATOR}(?P<path>.+)", rf"(?P<path>.+?){_SEPARATOR}{_HASH}")
+
+Parsers = Mapping[str, Callable[[str], object]]  # by option name
 
 
 def read_text(path: str) -> str:
@@ -59,13 +64,16 @@ def read_toml_file(path: str, keys: Collection[str]) -> dict[str, Any]:
     return table
 
 
-def read_model_file(path: str, parsers: Mapping[str, Callable[[str], object]]) -> dict[str, Any]:
-    """`parsers` has the argument type of each key's option, which also parses the key's value."""
+def read_model_file(path: str, parsers: Parsers, formula: str = "") -> dict[str, Any]:
+    """`parsers` has the argument type of each key's option, which also parses the key's value.
+
+    `formula` overrides the file's, and may use its terms.
+    """
     model = read_toml_file(path, [*parsers, "terms"])
     for key, value in model.items():
         if key == "terms":
-            used_names = re.findall(r"\w+", str(model.get("formula", "")))
-            _check_terms(path, value, parsers.keys() - used_names)
+            operands = _list_operand_names(f"{model.get('formula', '')} + {formula}")
+            _check_terms(path, value, parsers, operands)
             continue
         if parsers[key] is str and not isinstance(value, str):
             raise UsageError(f"{path}: {key} must be text in quotes, got {value!r}")
@@ -76,15 +84,48 @@ def read_model_file(path: str, parsers: Mapping[str, Callable[[str], object]]) -
     return model
 
 
-def _check_terms(path: str, terms: object, option_names: Collection[str]) -> None:
-    if not isinstance(terms, dict) or not all(isinstance(text, str) for text in terms.values()):
+def _list_operand_names(formula: str) -> set[str]:
+    """Return the names outside every call, without the slow import of the formula parser."""
+    names, call_depth = set(), 0
+    for match in re.finditer(_FORMULA_TOKEN, formula):
+        if match["call"] or match[0] == "{" or (call_depth and match[0] == "("):
+            call_depth += 1
+        elif call_depth:
+            call_depth -= match[0] in ")}"
+        else:
+            names.add(match[0].strip("`"))
+    return names
+
+
+def _check_terms(path: str, terms: object, parsers: Parsers, operands: Collection[str]) -> None:
+    """TOML puts every line after a table's header in that table, so an option may be among them."""
+    if not isinstance(terms, dict):
         raise UsageError(f'{path}: [terms] must have only lines of name = "expression"')
-    # TOML puts every line after a table's header in that table.
-    if misplaced := [name for name in terms if name in option_names]:
-        raise UsageError(
-            f"{path}: {misplaced[0]} is an option, but it is below [terms]. Move it above that"
-            " line, or give the term another name."
-        )
+    for name, text in terms.items():
+        if name in parsers and (name not in operands or _can_parse(parsers[name], str(text))):
+            raise UsageError(
+                f"{path}: {name} is an option, but it is below [terms]. Move it above that"
+                " line, or give the term another name."
+            )
+    for name, text in terms.items():
+        if not isinstance(text, str):
+            raise UsageError(f'{path}: [terms] must have only lines of name = "expression"')
+        if name not in operands:
+            from fewround.errors import suggest_match
+
+            raise UsageError(
+                f"{path}: [terms] defines {name!r}, which is not a whole operand of the formula."
+                f"{suggest_match(name, [*parsers, *operands])} Use the term, remove its line,"
+                " or move an option above [terms]."
+            )
+
+
+def _can_parse(parse: Callable[[str], object], text: str) -> bool:
+    try:
+        parse(text)
+    except (ArgumentTypeError, ValueError):
+        return False
+    return True
 
 
 def read_result_file(path: str, result_type: type[ResultType]) -> ResultType:
