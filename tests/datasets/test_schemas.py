@@ -1,15 +1,17 @@
 """A commit derives its schema from the new files, or once from all files of an earlier release."""
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from fewround.datasets.difference import compute_difference
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.hash_samples import HashSettings
-from fewround.protocol.schema import ColumnType
+from fewround.protocol.schema import ColumnType, format_definition
 from fewround.storage.split import split_block
 from fewround.store.changelog import create_entry
 from fewround.store.records import DatasetRecord
@@ -25,10 +27,10 @@ class History:
             name=DATASET, worker_count=1, replica_count=1, worker_local_paths=False
         )
 
-    def commit(self, stores_schema=True):
+    def commit(self, stores_schema=True, **options):
         replicas = ReplicaIndex(self.dataset, {"w": self.data.scanner.scan_dataset(DATASET)})
         difference = compute_difference(
-            self.dataset, self.blocks, set(self.blocks), CommitRequest(), replicas
+            self.dataset, self.blocks, set(self.blocks), CommitRequest(**options), replicas
         )
         change = SchemaChange(difference)
         assert not list(change.find_obstacles())
@@ -92,3 +94,81 @@ def test_samples_outlast_a_new_column_but_not_a_new_type():
     settings = HashSettings(1, (), {"a": number})
     assert settings.is_compatible(HashSettings(1, (), {"a": number, "b": text}))
     assert not settings.is_compatible(HashSettings(1, (), {"a": text}))
+
+
+NULL_COLUMNS = [
+    pa.nulls(2, pa.float64()),
+    pa.array([np.nan, None]),
+    pa.nulls(2, pa.date32()),
+    pa.nulls(2, pa.string()),
+    pa.nulls(2, pa.timestamp("us", "Asia/Tokyo")),
+]
+TYPED_COLUMNS = {
+    "text": ["01", "02"],
+    "number": [1, 2],
+    "categorical number": pa.DictionaryArray.from_arrays([0, 1], [1, 2], ordered=True),
+    "timestamp:Europe/Paris": pa.array([1, 2], pa.timestamp("us", "Europe/Paris")),
+}
+
+
+@pytest.mark.parametrize("nulls", NULL_COLUMNS, ids=lambda array: str(array.type))
+@pytest.mark.parametrize("expected", TYPED_COLUMNS)
+@pytest.mark.parametrize("is_separate_commit", [False, True])
+def test_column_of_nulls_decides_no_type(history, nulls, expected, is_separate_commit):
+    history.data.write_file("a", {"x": nulls}, write_statistics=is_separate_commit)
+    if is_separate_commit:
+        history.commit()
+    history.data.write_file("b", {"x": TYPED_COLUMNS[expected]})
+    history.commit()
+    definition = history.dataset.get_schema(history.dataset.latest_snapshot)["x"]
+    assert format_definition(definition) == expected
+    assert not definition.has_only_nulls
+
+
+@pytest.mark.parametrize(("last_value", "expected"), [(None, "text"), (1.0, "number")])
+def test_type_from_release_0_4_0_stays_only_if_a_file_has_a_value(history, last_value, expected):
+    values = pa.array([*[None] * 9000, last_value], pa.float64())
+    history.data.write_file("a", {"x": values}, write_statistics=False)
+    schema = history.commit().schema
+    schema["x"] = replace(schema["x"], has_only_nulls=False)
+    history.data.write_file("b", {"x": ["01"]})
+    assert history.commit().schema["x"].type.kind == expected
+
+
+@pytest.mark.parametrize(
+    ("texts", "expected"),
+    [
+        *((["100", text], "number") for text in ("NULL", "nan", "None", "", "-0", "inf")),
+        *((["100", text], "number") for text in ("-Infinity", "1e+100", str(2**63 - 1))),
+        (["2024-01-01", "NULL"], "date"),
+        (["North", "NULL"], "text"),
+        (["100", "none"], "text"),
+        (["100", str(2**63)], "text"),
+    ],
+)
+def test_partition_type_covers_the_spellings_of_writers(history, texts, expected):
+    for index, text in enumerate(texts):
+        history.data.write_file(f"x={text}/a", {"y": [index]})
+    assert history.commit().list_changed_types()["x"] == expected
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        (["1", "2"], "text"),
+        (np.array(["1", "2"], object), "text"),
+        ([True, False], "boolean"),
+        ([1, 2], "number"),
+    ],
+)
+def test_partition_has_the_type_that_pandas_recorded(history, values, expected):
+    frame = pd.DataFrame({"x": values, "y": [1, 2]})
+    frame.to_parquet(history.data.directory, partition_cols=["x"])
+    assert history.commit().list_changed_types()["x"] == expected
+
+
+def test_declared_order_outlasts_the_replacement_of_every_file(history):
+    history.data.write_file("a", {"size": ["low", "high"]})
+    history.commit(column_types={"size": "low<medium<high"})
+    history.data.write_file("a", {"size": ["low", "high", "medium"]})
+    assert history.commit().schema["size"].categories == ("low", "medium", "high")

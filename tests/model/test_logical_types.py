@@ -218,3 +218,22 @@ def test_predict_reads_local_dates_from_csv(policies, tmp_path, monkeypatch, ter
     assert main(["predict", "fit.json", "in.csv", "--output", "out.parquet"]) == 0
     expected = fit.predict({"start": datetime.date(2024, 3, 1)})
     assert pd.read_parquet("out.parquet").prediction.tolist() == expected.tolist()
+
+
+@pytest.mark.parametrize("text", ["NULL", "nan", "None", ""])
+def test_null_directory_is_null_among_numbers_and_a_label_among_text(text):
+    bound = bind_partitions("y ~ key", ["-0", "250", text], where="notnull(key)")
+    assert (bound.selected_row_count, bound.design.factors) == (4, ())
+    assert set(bind_partitions("y ~ key", ["A", text]).design.factors[0].levels) == {"A", text}
+
+
+@pytest.mark.parametrize("convert_time", [str, pd.Timestamp])
+def test_fit_of_dates_refuses_a_time_of_day(convert_time):
+    days = [datetime.date(2024, month, 1) for month in (2, 3)]
+    frame = pd.DataFrame({"start": days * 50, "y": [1, 3] * 50})
+    fit = Fit(fit_locally(frame, "y ~ I(start <= '2024-02-01')"))
+    assert fit.predict({"start": [convert_time("2024-02-01 00:00")]}).tolist() == pytest.approx(
+        [1], rel=1e-3
+    )
+    with pytest.raises(RefusalError, match="has the type date in the model"):
+        fit.predict({"start": [convert_time("2024-02-01 09:30")]})

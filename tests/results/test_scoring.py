@@ -224,7 +224,7 @@ def test_command_checks_page_checksums(policies, run_predict, tmp_path):
     content = bytearray((tmp_path / "in").read_bytes())
     content[1000] ^= 1
     (tmp_path / "in").write_bytes(content)
-    assert "checksum" in run_predict("in", "--output", "out.parquet", exit_code=1)
+    assert "checksum" in run_predict("in", "--output", "out.parquet", exit_code=3)
     assert not (tmp_path / "out.parquet").exists()
 
 

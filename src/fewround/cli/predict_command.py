@@ -18,8 +18,9 @@ from fewround.errors import RefusalError
 from fewround.files import stream_atomically
 from fewround.results.csv_output import format_csv
 from fewround.results.scoring import Scorer
-from fewround.storage.partitions import parse_partitions
-from fewround.tabular.table_files import check_names, open_parquet, read_table
+from fewround.storage.file_partitions import read_file_partitions
+from fewround.tabular.parquet_tables import iterate_parquet_tables
+from fewround.tabular.table_files import check_names, read_table
 
 BATCH_ROW_COUNT = 2**18
 
@@ -50,7 +51,7 @@ def run_predict(arguments: Namespace) -> int:
 
     def score_tables() -> Iterator[pa.Table]:
         is_parquet = has_parquet_footer(path)
-        partitions = parse_partitions(str(path.absolute())) if is_parquet else ()
+        partitions = read_file_partitions(path) if is_parquet else ()
         for table in read_parquet(path) if is_parquet else read_csv(scorer, arguments, writes_csv):
             if arguments.column in table.column_names:
                 message = f"{path} already has a column {arguments.column!r}. Pass --column NAME."
@@ -97,12 +98,12 @@ def has_parquet_footer(path: Path) -> bool:
 
 def read_parquet(path: Path) -> Iterator[pa.Table]:
     """Yield at least one table, so that an empty file keeps its columns."""
-    with open_parquet(path) as file:
-        check_names(file.schema_arrow.names)
-        if not file.metadata.num_rows:
-            yield file.schema_arrow.empty_table()
-        for batch in file.iter_batches(BATCH_ROW_COUNT):
-            yield pa.Table.from_batches([batch])
+    try:
+        for table in iterate_parquet_tables(path, BATCH_ROW_COUNT):
+            check_names(table.column_names)
+            yield table
+    except (OSError, pa.ArrowException) as error:  # Arrow reports a damaged page as either
+        raise ValueError(str(error)) from error
 
 
 def read_csv(scorer: Scorer, arguments: Namespace, keeps_text: bool) -> Iterator[pa.Table]:

@@ -30,8 +30,10 @@ LOGICAL_KINDS: dict[ColumnKind, LogicalKind] = {
 PANDAS_INDEX_PREFIX = "__index_level_"  # a rewrite adds such a column, or renumbers it
 PARTITION_INTEGER = re.compile(r"0|-?[1-9][0-9]{0,17}")  # the text of an int64, as `str` writes it
 _PARTITION_FLOAT = re.compile(
-    r"-?(0|[1-9][0-9]*)(\.[0-9]+([eE][-+]?[0-9]{1,2})?|[eE][-+][0-9]{1,2})"
+    r"-?(0|[1-9][0-9]*)(\.[0-9]+([eE][-+]?[0-9]{1,3})?|[eE][-+][0-9]{1,3})|-0|-?(inf|Infinity)"
 )
+# What writers put in a directory's name for a null. In a column of text, each is a label.
+PARTITION_NULLS = frozenset({"", "NULL", "null", "None", "nan", "-nan", "NaN", "NaT", "<NA>"})
 _KIND_PRECEDENCE: tuple[LogicalKind, ...] = ("timestamp", "date", "number", "boolean", "text")
 
 
@@ -43,9 +45,16 @@ def describe_field(field: pa.Field) -> ColumnDefinition | None:
     return ColumnDefinition(ColumnType(kind, get_time_zone(field.type)))
 
 
-def describe_partition(text: str) -> ColumnDefinition:
-    """Return a number, a date or a timestamp if `text` is written as one, otherwise text."""
-    if PARTITION_INTEGER.fullmatch(text) or _PARTITION_FLOAT.fullmatch(text):
+def describe_partition(text: str, written_kind: LogicalKind | None = None) -> ColumnDefinition:
+    """Return the kind that the writer recorded, or else the one in which `text` is written."""
+    if written_kind:
+        return replace(
+            describe_partition(text), type=ColumnType(written_kind), has_only_nulls=False
+        )
+    if text in PARTITION_NULLS:
+        return ColumnDefinition(ColumnType("text"), is_partition=True, has_only_nulls=True)
+    is_long_integer = re.fullmatch("-?[1-9][0-9]{18}", text) and -(2**63) <= int(text) < 2**63
+    if is_long_integer or PARTITION_INTEGER.fullmatch(text) or _PARTITION_FLOAT.fullmatch(text):
         fraction = text.partition(".")[2]
         return ColumnDefinition(
             ColumnType("number"),
@@ -66,7 +75,9 @@ def infer_definition(definitions: Collection[ColumnDefinition]) -> ColumnDefinit
     """Return the definition to which the files' `definitions` most likely convert.
 
     A stored type takes precedence over a partition value, and any type over stored text.
+    Files with only nulls count only if no file has a value.
     """
+    definitions = [item for item in definitions if not item.has_only_nulls] or definitions
     stored = [item for item in definitions if not item.is_partition]
     types = [item.type for item in stored or definitions]
     kinds = {item.kind for item in types}
@@ -78,7 +89,7 @@ def infer_definition(definitions: Collection[ColumnDefinition]) -> ColumnDefinit
     has_common_kind = len(kinds) == 1 or kinds == {"date", "timestamp"}
     if not stored and (has_ambiguous_fractions(inferred) or not has_common_kind):
         return replace(inferred, type=ColumnType("text"))
-    if len({zone or UTC_ZONE for zone in zones}) > 1:
+    if len({zone or UTC_ZONE for zone in zones}) > 1 and not inferred.has_only_nulls:
         return replace(inferred, type=ColumnType("mixed"))
     return inferred
 
@@ -100,6 +111,7 @@ def extend_definition(
         any(item.has_padded_integer for item in items),
         all(item.is_partition for item in items),
         is_unordered and bool(categories or orders),
+        all(item.has_only_nulls for item in items),
     )
 
 

@@ -33,8 +33,8 @@ _FileDefinitions = dict[str, dict[ColumnDefinition, list[bytes]]]
 class SchemaChange:
     """The schema of the next snapshot. It takes time only for the new files.
 
-    A column keeps its type while the snapshot keeps any earlier file. A declared type stays until
-    another is declared.
+    A column keeps its type while the snapshot keeps any earlier file, unless it has only nulls.
+    A declared type stays until another is declared.
     """
 
     def __init__(self, difference: Difference) -> None:
@@ -57,7 +57,11 @@ class SchemaChange:
         if self._stored is None and self._has_schemas:
             earlier_keys = (key for key in difference.latest if key not in difference.dropped)
         self._earlier = self._list_definitions((x, held[x]) for x in earlier_keys if x in held)
-        self._kept = self._find_kept_definitions()
+        self._kept = {
+            name: definition
+            for name, definition in self._find_kept_definitions().items()
+            if not self._receives_first_values(name, definition)
+        }
         self.schema: Schema = dict(self._kept)
         for name, declared in self._declared.items():
             kept = self._kept.get(name, declared)
@@ -110,7 +114,7 @@ class SchemaChange:
         return [self._create_obstacle(name, keys) for name, keys in sorted(keys_by_column.items())]
 
     def fall_back_to_text(self, obstacles: Sequence[Obstacle]) -> bool:
-        """Return whether `schema` has changed. Writers give a column of nulls any type."""
+        """Return whether `schema` has changed."""
         names = [name for item in obstacles for name in item.columns if self._can_fall_back(name)]
         for name in names:
             self.schema[name] = replace(self.schema[name], type=ColumnType("text"))
@@ -122,7 +126,7 @@ class SchemaChange:
         return (
             name not in self._declared
             and self.schema[name].type.kind != "text"
-            and any(item.type.kind == "text" for item in files.get(name, ()))
+            and any(x.type.kind == "text" and not x.has_only_nulls for x in files.get(name, ()))
         )
 
     def _find_kept_definitions(self) -> Schema:
@@ -132,7 +136,30 @@ class SchemaChange:
         dropped_row_count = sum(difference.previous[key].row_count for key in difference.dropped)
         if difference.latest.row_count > dropped_row_count:
             return stored
-        return {name: ColumnDefinition(x.type) for name, x in stored.items() if x.type.is_declared}
+        return {
+            name: ColumnDefinition(item.type, () if item.is_unordered else item.categories)
+            for name, item in stored.items()
+            if item.type.is_declared
+        }
+
+    def _receives_first_values(self, name: str, kept: ColumnDefinition) -> bool:
+        types = [item.type for item in self._delivered.get(name, ()) if not item.has_only_nulls]
+        if kept.type.is_declared or not types:
+            return False
+        if kept.has_only_nulls or kept.is_partition or set(types) == {kept.type}:
+            return kept.has_only_nulls
+        # A schema of release 0.4.0 lacks `has_only_nulls`, so the earlier files must show it.
+        difference, held = self._difference, self._difference.replicas.blocks
+        has_null_file = False
+        for key in difference.latest:
+            if key not in held:
+                return False
+            content = self._find_file_schema(key, held[key])
+            if content and (definition := decode_schema(content).get(name)):
+                if not definition.has_only_nulls:
+                    return False
+                has_null_file = True
+        return has_null_file
 
     def _find_conflicts(self, name: str) -> list[ColumnDefinition]:
         definition, delivered = self.schema[name], self._delivered[name]

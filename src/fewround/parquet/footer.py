@@ -1,4 +1,4 @@
-"""The location and codec of each column chunk, parsed from a file's footer.
+"""The location, codec and statistics of each column chunk, parsed from a file's footer.
 
 pyarrow's `RowGroupMetaData.column` has the same facts, but it aborts the process if the chunk is
 encrypted or its metadata is invalid.
@@ -17,11 +17,13 @@ from fewround.parquet.thrift import ABSENT, Fields, create_fields, parse_struct,
 UNCOMPRESSED, SNAPPY, ZSTD = 0, 1, 6
 PHYSICAL_TYPES = {"INT32": 1, "INT64": 2, "FLOAT": 4, "DOUBLE": 5, "BYTE_ARRAY": 6}
 
-# Field ids of FileMetaData, RowGroup, ColumnChunk and ColumnMetaData.
+# Field ids of FileMetaData, RowGroup, ColumnChunk, ColumnMetaData and Statistics.
 _SCHEMA, _ROW_GROUPS = 2, 4
 _COLUMNS, _ROW_COUNT = 1, 3
 _CRYPTO_METADATA = 8
 _TYPE, _CODEC, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 1, 4, 7, 9, 11
+_VALUE_COUNT, _STATISTICS = 5, 12
+_DEPRECATED_MAXIMUM, _NULL_COUNT, _MAXIMUM = 1, 3, 5
 
 _ROW_COUNT_FIELD_BYTES = 12  # at most, with the header of the next field
 
@@ -33,6 +35,7 @@ class ChunkLocation(NamedTuple):
     stop: int
     codec: int
     physical_type: int  # repeats the type in the schema, unless the footer is damaged
+    has_maximum: int  # 1 if the statistics show a value that is neither null nor NaN
 
 
 def list_row_groups(footer: Bytes) -> tuple[list[int], bytes]:
@@ -86,3 +89,7 @@ def _fill_locations(footer: Bytes, locations: NDArray[np.int64], fields: Fields)
                 locations[group, column, 1] = start + fields[1, _STORED_SIZE]
                 locations[group, column, 2] = fields[1, _CODEC]
                 locations[group, column, 3] = fields[1, _TYPE]
+                value_count = fields[1, _VALUE_COUNT]
+                parse_struct(footer, fields[1, _STATISTICS], fields)
+                has_maximum = max(fields[0, _MAXIMUM], fields[0, _DEPRECATED_MAXIMUM]) != ABSENT
+                locations[group, column, 4] = has_maximum and fields[0, _NULL_COUNT] < value_count

@@ -16,6 +16,7 @@ from fewround.columns.construction import (
     create_numeric_column,
 )
 from fewround.columns.memory import allocate_array, copy_array
+from fewround.columns.operations import get_range
 from fewround.columns.row_loops import gather_entries
 from fewround.parquet.bit_packing import PADDING_BYTES, Bytes
 from fewround.parquet.footer import PHYSICAL_TYPES, SNAPPY, UNCOMPRESSED, ZSTD
@@ -58,10 +59,17 @@ class ValueFormat(NamedTuple):
     dtype: np.dtype[Any]  # for strings, that of their codes
     physical_type: int
     is_optional: bool
+    narrow_type: str | None  # the integer type of fewer bits than `dtype`
 
     def check_chunk(self, codec: int, physical_type: int) -> None:
         if physical_type != self.physical_type or codec not in (UNCOMPRESSED, SNAPPY, ZSTD):
             raise UnsupportedChunkError
+
+    def check_range(self, column: Column) -> None:
+        if self.narrow_type:
+            limits, (minimum, maximum) = np.iinfo(self.narrow_type), get_range(column)
+            if minimum < limits.min or maximum > limits.max:
+                raise ValueError(f"a page has a value outside the range of {self.narrow_type}")
 
 
 class DecodedPages(NamedTuple):
@@ -70,7 +78,7 @@ class DecodedPages(NamedTuple):
     levels: Bytes  # if some row is null: 0 for each null row, and 1 for the others
     row_count: int
 
-    def create_column(self, kind: ColumnKind, start: int, stop: int) -> Column:
+    def create_column(self, value_format: ValueFormat, start: int, stop: int) -> Column:
         """Return rows `start` to `stop`."""
         values = self.values
         nulls: Nulls = None
@@ -87,8 +95,11 @@ class DecodedPages(NamedTuple):
         elif self.row_count > stop - start:
             values = copy_array(values[start:stop], values.dtype)
         if self.dictionary is None:
-            return create_numeric_column(kind, values, nulls)
-        return create_dictionary_column(kind, values, self.dictionary, nulls)
+            column = create_numeric_column(value_format.kind, values, nulls)
+        else:
+            column = create_dictionary_column(value_format.kind, values, self.dictionary, nulls)
+        value_format.check_range(column)
+        return column
 
 
 def find_value_format(column: pq.ColumnSchema, arrow_type: pa.DataType) -> ValueFormat | None:
@@ -97,8 +108,9 @@ def find_value_format(column: pq.ColumnSchema, arrow_type: pa.DataType) -> Value
     if (found := _FORMATS.get((column.physical_type, str(arrow_type)))) is None:
         return None
     is_optional = column.max_definition_level > 0
+    narrow_type = str(arrow_type) if found[0] == "integer" and arrow_type.bit_width < 32 else None
     return ValueFormat(
-        found[0], np.dtype(found[1]), PHYSICAL_TYPES[column.physical_type], is_optional
+        found[0], np.dtype(found[1]), PHYSICAL_TYPES[column.physical_type], is_optional, narrow_type
     )
 
 

@@ -13,7 +13,7 @@ ABSENT = -(2**62)
 _STOP, _TRUE, _FALSE, _BYTE, _INT16, _INT32, _INT64, _DOUBLE, _BINARY, _LIST, _SET = range(11)
 _STRUCT = 12
 _MAXIMUM_DEPTH = 8
-_MAXIMUM_FIELD_ID = 11
+_MAXIMUM_FIELD_ID = 12
 # The parser's state at each depth is in the columns that no field id uses.
 _CURRENT_ID, _ELEMENT_TYPE, _REMAINING_COUNT = 0, _MAXIMUM_FIELD_ID + 1, _MAXIMUM_FIELD_ID + 2
 

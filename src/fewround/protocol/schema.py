@@ -39,6 +39,7 @@ class ColumnDefinition(Struct, frozen=True, omit_defaults=True):
     has_padded_integer: bool = False
     is_partition: bool = False  # no file stores the column
     is_unordered: bool = False  # of a pandas categorical: `categories` only arranges its levels
+    has_only_nulls: bool = False  # unless it is declared, `type` is then arbitrary
 
 
 ColumnTypes = dict[str, ColumnType]

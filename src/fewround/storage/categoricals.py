@@ -1,45 +1,54 @@
-"""The columns that a file's writer marked as categorical.
+"""The columns that a file's writer marked as categorical, and their categories.
 
 Arrow's reader restores only dictionaries of text, so the marks come from the footer's metadata.
 """
 
-import base64
-from contextlib import suppress
-from functools import lru_cache
+from collections.abc import Iterable
 
-import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from fewround.storage.writer_metadata import read_pandas_columns, read_written_fields
 
-class _PandasColumn(msgspec.Struct):
-    field_name: str | None = None
-    pandas_type: str | None = None
-
-
-class _PandasMetadata(msgspec.Struct):
-    columns: list[_PandasColumn]
+CATEGORICAL_KEY = b"fewround.categorical"  # in the metadata of a field that is not text
 
 
 def list_categoricals(metadata: pq.FileMetaData) -> dict[str, bool]:
-    """Return whether each pandas categorical and each ordered Arrow dictionary is ordered.
-
-    Invalid metadata marks no column.
-    """
-    entries, is_ordered = metadata.metadata or {}, {}
-    if b'"categorical"' in (content := entries.get(b"pandas", b"")):
-        with suppress(ValueError, msgspec.DecodeError):
-            columns = msgspec.json.decode(content, type=_PandasMetadata).columns
-            names = [item.field_name for item in columns if item.pandas_type == "categorical"]
-            is_ordered = dict.fromkeys(filter(None, names), False)
-    if content := entries.get(b"ARROW:schema", b""):
-        with suppress(ValueError, OSError, pa.ArrowException):
-            schema = pa.ipc.read_schema(pa.py_buffer(base64.b64decode(content)))
-            is_ordered |= _list_ordered_fields(schema.remove_metadata().serialize().to_pybytes())
+    """Return whether each pandas categorical and each ordered Arrow dictionary is ordered."""
+    is_ordered = {
+        name: (item.metadata or {}).get("ordered") is True
+        for name, item in read_pandas_columns(metadata).items()
+        if item.pandas_type == "categorical"
+    }
+    for name, field in (read_written_fields(metadata) or {}).items():
+        if getattr(field.type, "ordered", False):
+            is_ordered[name] = True
+        elif field.type in (pa.string(), pa.large_string(), pa.string_view()):
+            is_ordered.pop(name, None)  # a cast keeps the pandas metadata, but not the categories
+        elif name in is_ordered or CATEGORICAL_KEY in (field.metadata or {}):
+            is_ordered[name] = False
     return is_ordered
 
 
-@lru_cache(64)
-def _list_ordered_fields(content: bytes) -> dict[str, bool]:
-    fields = pa.ipc.read_schema(pa.py_buffer(content))
-    return {field.name: True for field in fields if getattr(field.type, "ordered", False)}
+def list_categorical_indices(metadata: pq.FileMetaData) -> list[int]:
+    """Return the leaf columns that a reader must be told to read as dictionaries."""
+    names = list_categoricals(metadata) if read_written_fields(metadata) is None else {}
+    return [
+        index for index, column in enumerate(pq.ParquetSchema(metadata)) if column.path in names
+    ]
+
+
+def read_dictionaries(reader: pq.ParquetReader, names: Iterable[str]) -> dict[str, pa.Array]:
+    """Return the categories of those `names` that `reader` reads as dictionaries.
+
+    One row shows each whole dictionary page, or a single label if the writer stored none.
+    """
+    paths = [[field.name] for field in reader.schema_arrow if pa.types.is_dictionary(field.type)]
+    indices = [reader.column_paths.index([name]) for name in names if [name] in paths]
+    if not (indices and reader.metadata.num_rows):
+        return {}
+    for batch in reader.iter_batches(1, range(reader.num_row_groups), indices, False):
+        return {
+            name: x.dictionary for name, x in zip(batch.schema.names, batch.columns, strict=True)
+        }
+    raise ValueError("a column has fewer rows than its Parquet footer states")

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from fewround.columns.construction import select_index_dtype
 from fewround.columns.memory import allocate_array
 from fewround.parquet.bit_packing import PADDING_BYTES, Bytes
-from fewround.parquet.footer import ChunkLocation
+from fewround.parquet.footer import PHYSICAL_TYPES, ChunkLocation
 from fewround.parquet.labels import NO_LABEL_TABLE
 from fewround.parquet.page_formats import (
     DecodedPages,
@@ -49,7 +49,9 @@ class ChunkDecoder:
     ) -> None:
         _check_location(file, location, value_format)
         self._file, self._codec, self._format = file, location.codec, value_format
-        pages = _read_page_table(file.read_range, location.start, location.stop, value_format)
+        pages = _read_page_table(
+            file.read_range, location.start, location.stop, value_format.is_optional
+        )
         contents = pages[:, CONTENT].tolist()
         dictionary_count = contents.count(DICTIONARY)
         self._dictionary_page, self._pages = pages[:dictionary_count], pages[dictionary_count:]
@@ -73,7 +75,7 @@ class ChunkDecoder:
             decoded = self._decode_indices(data, pages, row_count)
         else:
             decoded = decode_values(self._format, data, pages, np.array([len(pages)]), self._codec)
-        return decoded.create_column(self._format.kind, start - first_row, stop - first_row)
+        return decoded.create_column(self._format, start - first_row, stop - first_row)
 
     def _decode_indices(self, data: Bytes, pages: Pages, row_count: int) -> DecodedPages:
         """Decode a dictionary page and pages of indices, which stay indices."""
@@ -142,7 +144,9 @@ class ChunkSeries:
         if len(self._codecs) != 1 or stop > sum(self._row_counts):
             raise UnsupportedChunkError
         data = np.frombuffer(self._data, np.uint8)
-        pages = _read_page_table(lambda a, b: data[a:b], 0, len(data), self.value_format)
+        pages = _read_page_table(
+            lambda a, b: data[a:b], 0, len(data), self.value_format.is_optional
+        )
         byte_stops = pages[:, OFFSET] + pages[:, STORED_SIZE]
         row_stops = (pages[:, VALUE_COUNT] * (pages[:, CONTENT] != DICTIONARY)).cumsum()
         last_pages = byte_stops.searchsorted(self._byte_stops)
@@ -150,7 +154,19 @@ class ChunkSeries:
         if not is_aligned or row_stops[last_pages].tolist() != list(accumulate(self._row_counts)):
             raise UnsupportedChunkError
         decoded = decode_values(self.value_format, data, pages, last_pages + 1, *self._codecs)
-        return decoded.create_column(self.value_format.kind, start, stop)
+        return decoded.create_column(self.value_format, start, stop)
+
+
+def has_mixed_text_pages(file: VerifiedFile, location: ChunkLocation) -> bool:
+    """Return whether a chunk, in any codec, has text as dictionary indices and in PLAIN pages."""
+    is_text = location.physical_type == PHYSICAL_TYPES["BYTE_ARRAY"]
+    if not (is_text and 0 < location.start < location.stop <= file.size):
+        return False
+    try:
+        pages = _read_page_table(file.read_range, location.start, location.stop, True)
+    except UnsupportedChunkError:
+        return True  # it may have both
+    return {INDICES, VALUES} <= set(pages[:, CONTENT].tolist())
 
 
 def _check_location(file: VerifiedFile, location: ChunkLocation, value_format: ValueFormat) -> None:
@@ -160,13 +176,13 @@ def _check_location(file: VerifiedFile, location: ChunkLocation, value_format: V
 
 
 def _read_page_table(
-    read_range: Callable[[int, int], Bytes], position: int, stop: int, value_format: ValueFormat
+    read_range: Callable[[int, int], Bytes], position: int, stop: int, is_optional: bool
 ) -> Pages:
     tables, window = [], np.empty(0, np.uint8)
     while position < stop:
         if len(window) < min(stop - position, _WINDOW_BYTES // 16):
             window = read_range(position, min(stop, position + _WINDOW_BYTES))
-        pages, byte_count = parse_pages(window, value_format.is_optional)
+        pages, byte_count = parse_pages(window, is_optional)
         if not len(pages) or position + byte_count > stop:
             raise UnsupportedChunkError
         pages[:, OFFSET] += position

@@ -16,13 +16,14 @@ from fewround.parquet.footer import ChunkLocation, list_row_groups, locate_chunk
 from fewround.parquet.page_formats import UnsupportedChunkError, ValueFormat, find_value_format
 from fewround.protocol.rows import Column
 from fewround.storage.checksums import VerifiedFile
-from fewround.storage.chunks import ChunkDecoder, ChunkSeries
+from fewround.storage.chunks import ChunkDecoder, ChunkSeries, has_mixed_text_pages
 from fewround.storage.records import (
     get_parquet_schema,
     list_row_group_boundaries,
     open_arrow_reader,
     read_footer,
 )
+from fewround.storage.stored_times import list_julian_columns, restore_time_zones, restore_times
 
 _ARROW_BATCH_ROWS = 2**16
 _MAXIMUM_PREFETCH_BYTES = 2**23
@@ -35,7 +36,8 @@ class FileSchema:
     def __init__(self, file: VerifiedFile) -> None:
         self.metadata = read_footer(file)
         reader = open_arrow_reader(file, self.metadata)
-        self._arrow_schema = reader.schema_arrow
+        self._arrow_schema = restore_time_zones(reader.schema_arrow, self.metadata)
+        self.julian_names = list_julian_columns(self.metadata)
         self.column_indices = {
             path[0]: index
             for index, path in enumerate(reader.column_paths)
@@ -48,6 +50,8 @@ class FileSchema:
     def find_value_format(self, name: str) -> ValueFormat | None:
         """Return None if the column needs Arrow."""
         if name not in self.column_indices or get_unknown_extension(self.get_field(name)):
+            return None
+        if name in self.julian_names:
             return None
         column = get_parquet_schema(self.metadata).column(self.column_indices[name])
         return find_value_format(column, self.get_field(name).type)
@@ -121,16 +125,25 @@ class FileDecoder:
             self._dense_names.add(name)
             table = self._get_cursor(name, group_index).read_rows(start, stop)
             return create_digest_column(table.column(0).cast(pa.large_string()).combine_chunks())
+        if name not in self._dense_names and self._has_plain_fallback(name, group_index, stop):
+            self._dense_names.add(name)
+            self._arrow_cursors.pop(name, None)
         try:
             table = self._get_cursor(name, group_index).read_rows(start, stop)
         except OSError:  # Arrow has no dictionary reader for the delta encodings of text
             self._dense_names.add(name)
             self._arrow_cursors.pop(name, None)
             table = self._get_cursor(name, group_index).read_rows(start, stop)
-        column = convert_column(table.column(0), self._schema.get_field(name))
+        field, is_julian = self._schema.get_field(name), name in self._schema.julian_names
+        column = convert_column(restore_times(table.column(0), field, is_julian), field)
         if name in self._digested_names and pa.types.is_decimal(table.field(0).type):
             return digest_decimals(table.column(0).combine_chunks(), column)
         return column
+
+    def _has_plain_fallback(self, name: str, group_index: int, stop: int) -> bool:
+        """Arrow adds PLAIN text to its dictionary, in which a damaged index may then be valid."""
+        groups = range(group_index, bisect_right(self._boundaries, stop - 1))
+        return any(has_mixed_text_pages(self._file, self._locate_chunk(name, x)[0]) for x in groups)
 
     def _get_cursor(self, name: str, group_index: int) -> "ArrowCursor":
         """Return the column's cursor, or a new one if it has not reached the row group."""
@@ -138,7 +151,10 @@ class FileDecoder:
         if cursor is None or cursor.row < self._boundaries[group_index]:
             column_indices = [self._schema.column_indices[name]]
             dictionary_columns = None if name in self._dense_names else column_indices
-            reader = open_arrow_reader(self._file, self._schema.metadata, dictionary_columns)
+            metadata = self._schema.metadata
+            if not dictionary_columns and pa.types.is_dictionary(self._schema.get_field(name).type):
+                metadata = read_footer(self._file, uses_arrow_schema=False)
+            reader = open_arrow_reader(self._file, metadata, dictionary_columns)
             cursor = ArrowCursor(reader, group_index, self._boundaries[group_index], column_indices)
             self._arrow_cursors[name] = cursor
         return cursor

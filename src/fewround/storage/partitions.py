@@ -1,18 +1,28 @@
 """Hive directories (`region=A/`) as columns."""
 
+import re
+from datetime import datetime, timedelta
 from pathlib import PurePosixPath
+from typing import Any
 from urllib.parse import unquote
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fewround.columns.definitions import PARTITION_INTEGER
-from fewround.columns.operations import get_entries
+from fewround.columns.definitions import PARTITION_INTEGER, PARTITION_NULLS
+from fewround.columns.logical_types import TIME_OFFSET
+from fewround.columns.operations import TIME_KINDS, get_used_entries, mark_nan_as_null
 from fewround.protocol.rows import Column
 
 # Column names with their unescaped text or None, sorted by name.
 Partitions = tuple[tuple[str, str | None], ...]
 
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+_PARTITION_TIME = re.compile(
+    r"(?P<local>\d{4}(-\d\d(-\d\d([ T]\d\d(:\d\d(:\d\d(\.\d{1,6})?)?)?)?)?)?)"
+    rf"(?(4)\d*(?P<offset>{TIME_OFFSET})?)"
+)
+_MAXIMUM_UTC_OFFSET = np.timedelta64(14, "h")
 
 
 def parse_partitions(path: str) -> Partitions:
@@ -41,13 +51,48 @@ def create_partition_column(text: str | None, row_count: int) -> Column:
 
 
 def check_stored_partition(name: str, text: str | None, column: Column) -> None:
-    """Raise `ValueError` if a partition column that the file also stores contradicts its path.
-
-    Writers spell floats, booleans and times in different ways, so those are not compared.
-    """
-    if text is None or column.kind not in ("string", "integer"):
+    """Raise `ValueError` if a partition column that the file also stores contradicts its path."""
+    if column.kind == "unsupported" or column.extension_name:
         return
-    entries = get_entries(column)
-    expected = int(text) if column.kind == "integer" and text.lstrip("-").isdecimal() else text
-    if column.nulls is not None or any(entry != expected for entry in entries.tolist()):
+    column = mark_nan_as_null(column)
+    entries = get_used_entries(column)
+    allows_nulls = text is None or text in PARTITION_NULLS
+    # Hive and Spark put empty text in the directory of nulls.
+    if (column.nulls is not None and not allows_nulls) or (
+        len(entries) and not _has_partition_value(column, entries, text or "")
+    ):
         raise ValueError(f"its column {name!r} differs from the partition value in its path")
+
+
+def _has_partition_value(column: Column, entries: NDArray[Any], text: str) -> bool:
+    if column.kind == "string":
+        return all(entry == text for entry in entries)
+    if column.kind in TIME_KINDS:
+        return text not in PARTITION_NULLS and _is_within_period(column, entries, text)
+    if column.kind == "boolean":
+        text = {"true": "1", "false": "0"}.get(text.lower(), text)
+    try:
+        number = int(text) if re.fullmatch(r"-?[0-9]{1,20}", text) else float(text)
+    except ValueError:
+        return False
+    with np.errstate(over="ignore"):
+        return bool((entries == number).all())  # NumPy rounds `number` to a float32 column's type
+
+
+def _is_within_period(column: Column, entries: NDArray[Any], text: str) -> bool:
+    """`text` stands for a period as long as its last unit, such as the month `2024-02`.
+
+    Text that is not ISO 8601 has no known meaning, and contradicts no time.
+    """
+    if not (match := _PARTITION_TIME.fullmatch(text)):
+        return True
+    try:
+        period = np.datetime64(match["local"])
+        offset = datetime.fromisoformat(f"2000-01-01T00:00{match['offset'] or ''}").utcoffset()
+    except ValueError:
+        return True
+    bounds = np.array([period, period + 1]).astype("M8[us]") - np.timedelta64(offset or timedelta())
+    if column.kind == "timestamp" and (offset is None or column.time_zone is None):
+        bounds += np.array([-1, 1]) * _MAXIMUM_UTC_OFFSET  # the writer's zone is unknown
+    times = entries.astype(np.int64).astype("M8[D]" if column.kind == "date" else "M8[us]")
+    return bool(bounds[0] <= times.min() and times.max() < bounds[1])

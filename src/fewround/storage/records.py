@@ -17,7 +17,11 @@ from fewround.columns.definitions import describe_field, describe_partition
 from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.protocol.datasets import Piece
 from fewround.protocol.schema import ColumnDefinition, encode_schema
-from fewround.storage.categoricals import list_categoricals
+from fewround.storage.categoricals import (
+    list_categorical_indices,
+    list_categoricals,
+    read_dictionaries,
+)
 from fewround.storage.checksums import (
     FileChangedError,
     Signature,
@@ -26,8 +30,11 @@ from fewround.storage.checksums import (
     hash_file,
     open_regular_file,
 )
+from fewround.storage.null_columns import list_null_columns
 from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.pieces import read_piece_label
+from fewround.storage.stored_times import restore_time_zones
+from fewround.storage.writer_metadata import ARROW_SCHEMA_KEY, read_pandas_columns
 
 MAXIMUM_SEGMENT_ROWS = 2**20
 MAXIMUM_SEGMENT_BYTES = 2**28  # of all the columns of a file, decoded
@@ -105,8 +112,9 @@ def inspect_file(
         piece = None
         if (label := read_piece_label(file, metadata)) is not None:
             block_id, partitions, piece = label.block_id, label.partitions, label.piece
-        arrow_schema = open_arrow_reader(file, metadata).schema_arrow
-        schema = _encode_file_schema(file, metadata, arrow_schema, partitions)
+        reader = open_arrow_reader(file, metadata)
+        arrow_schema = restore_time_zones(reader.schema_arrow, metadata)
+        schema = _encode_file_schema(file, reader, arrow_schema, partitions)
     start = piece.start if piece else 0
     boundaries = tuple(start + row for row in _compute_segment_boundaries(metadata))
     names = tuple(sys.intern(name) for name in arrow_schema.names)
@@ -115,8 +123,10 @@ def inspect_file(
     )
 
 
-def read_footer(file: VerifiedFile) -> pq.FileMetaData:
-    footer = file.read_footer_bytes()
+def read_footer(file: VerifiedFile, uses_arrow_schema: bool = True) -> pq.FileMetaData:
+    footer = file.read_footer_bytes().tobytes()
+    if not uses_arrow_schema:  # Arrow has no option to ignore the key
+        footer = footer.replace(ARROW_SCHEMA_KEY, ARROW_SCHEMA_KEY.swapcase())
     try:
         reader = pq.ParquetReader()
         reader.open(pa.BufferReader(pa.py_buffer(footer)))
@@ -167,12 +177,14 @@ def _check_magic(descriptor: int, size: int) -> None:
 
 
 def _encode_file_schema(
-    file: VerifiedFile, metadata: pq.FileMetaData, arrow_schema: pa.Schema, partitions: Partitions
+    file: VerifiedFile, reader: pq.ParquetReader, arrow_schema: pa.Schema, partitions: Partitions
 ) -> bytes:
-    names = arrow_schema.names
+    metadata, names = reader.metadata, arrow_schema.names
     stored = _describe_fields(arrow_schema.remove_metadata().serialize().to_pybytes())
+    pandas_columns = read_pandas_columns(metadata) if partitions else {}
+    kinds = {name: item.get_partition_kind() for name, item in pandas_columns.items()}
     schema = {
-        name: describe_partition(text)
+        name: describe_partition(text, kinds.get(name))
         for name, text in partitions
         if text is not None and name not in names
     } | stored
@@ -182,12 +194,15 @@ def _encode_file_schema(
             continue
         if definition.type.kind != "text":  # Parquet does not keep the order of such categories
             schema[name] = replace(definition, type=replace(definition.type, is_factor=True))
-        elif name in stored and pa.types.is_dictionary(arrow_schema.field(name).type):
+        elif name in stored:
             text_names.append(name)
     for name, labels in _read_categories(file, metadata, text_names).items():
         is_ordered, is_short = categoricals[name], len(labels) <= _MAXIMUM_UNORDERED_CATEGORY_COUNT
         if is_ordered or (is_short and list(labels) != sorted(labels)):
             schema[name] = replace(schema[name], categories=labels, is_unordered=not is_ordered)
+    for name in list_null_columns(file.read_footer_bytes(), reader) if metadata.num_rows else ():
+        if name in stored:
+            schema[name] = replace(schema[name], has_only_nulls=True)
     return _intern_bytes(encode_schema(schema))
 
 
@@ -210,14 +225,11 @@ def _intern_bytes(content: bytes) -> bytes:
 def _read_categories(
     file: VerifiedFile, metadata: pq.FileMetaData, names: list[str]
 ) -> dict[str, tuple[str, ...]]:
-    """One row shows each whole dictionary page, or a single label if the writer stored none."""
     if not names:
         return {}
-    reader = open_arrow_reader(file, metadata)
-    indices = [reader.column_paths.index([name]) for name in names]
+    reader = open_arrow_reader(file, metadata, list_categorical_indices(metadata))
     try:
-        batch = next(reader.iter_batches(1, range(metadata.num_row_groups), indices, False))
-        dictionaries = {name: batch.column(name).dictionary for name in names}
+        dictionaries = read_dictionaries(reader, names)
         return {
             name: tuple(labels.cast(pa.large_string()).to_pylist())
             for name, labels in dictionaries.items()

@@ -10,15 +10,15 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec import Struct
 
-from fewround.columns.construction import check_dictionary_indices
 from fewround.files import sync_directory
 from fewround.protocol.datasets import Piece
+from fewround.storage.categoricals import list_categorical_indices
 from fewround.storage.checksums import FileChangedError, VerifiedFile, open_regular_file
 from fewround.storage.decoder import ArrowCursor
-from fewround.storage.delta_log import read_delta_log
-from fewround.storage.partitions import parse_partitions
+from fewround.storage.file_partitions import make_absolute, read_file_partitions
 from fewround.storage.pieces import LABEL_KEY, PieceLabel, write_checksum
 from fewround.storage.records import BlockFile, inspect_file, open_arrow_reader, read_footer
+from fewround.storage.table_restorer import TableRestorer
 
 
 class WrittenPiece(Struct, frozen=True):
@@ -41,16 +41,13 @@ def split_block(
     The partition values in the path below `dataset_directory` are part of the block's identity;
     the argument is needed only if the path is ambiguous. A failure raises `ValueError`.
     """
-    file = _make_absolute(file)
-    root = _make_absolute(dataset_directory) if dataset_directory else _find_partition_root(file)
+    file = make_absolute(file)
+    root = make_absolute(dataset_directory) if dataset_directory else _find_partition_root(file)
     try:
         if not file.is_relative_to(root):
             raise ValueError(f"it is not in the dataset directory {root}")
-        log, path = read_delta_log(root), file.relative_to(root).as_posix()
-        if log and log.problem:
-            raise ValueError(f"{root}: {log.problem}")
-        get_partitions = log.get_partitions if log else parse_partitions
-        source = inspect_file(root, path, get_partitions=get_partitions)
+        partitions, path = read_file_partitions(file, root), file.relative_to(root).as_posix()
+        source = inspect_file(root, path, get_partitions=lambda _: partitions)
         row_count = source.stop - source.start
         if not 1 <= piece_count <= row_count:
             raise ValueError(f"it has {row_count} rows, which cannot fill {piece_count} pieces")
@@ -59,10 +56,6 @@ def split_block(
         raise ValueError(f"Cannot split {file}: it changed while it was being read.") from error
     except (ValueError, OSError, pa.ArrowException) as error:
         raise ValueError(f"Cannot split {file}: {str(error).strip().rstrip('.')}.") from error
-
-
-def _make_absolute(path: Path) -> Path:
-    return Path(os.path.normpath(path.absolute()))  # like a scan, it does not resolve links
 
 
 def _find_partition_root(file: Path) -> Path:
@@ -89,7 +82,9 @@ def _write_pieces(
     try:
         with open_regular_file(file) as descriptor:
             verified_file = VerifiedFile(descriptor, source.size, source.checksums)
-            reader = open_arrow_reader(verified_file, read_footer(verified_file))
+            metadata = read_footer(verified_file)
+            reader = open_arrow_reader(verified_file, metadata, list_categorical_indices(metadata))
+            restorer = TableRestorer(reader)
             cursor = ArrowCursor(reader, 0, source.start, None)
             for start, stop in pairwise(boundaries):
                 path = output_directory / f"piece-{source.block_id}-{start}-{stop}.parquet"
@@ -97,8 +92,8 @@ def _write_pieces(
                 pieces[temporary_path] = WrittenPiece(str(path), source.block_id, start, stop)
                 piece = Piece(parent_row_count, start, stop)
                 label = PieceLabel(source.block_id, source.partitions, piece)
-                tables = _iterate_tables(cursor, source, piece)
-                _write_piece(temporary_path, reader.schema_arrow, tables, label)
+                tables = map(restorer.restore_table, _iterate_tables(cursor, source, piece))
+                _write_piece(temporary_path, restorer.schema, tables, label)
         for temporary_path, written in pieces.items():
             temporary_path.replace(written.path)
         sync_directory(output_directory)
@@ -111,16 +106,13 @@ def _write_pieces(
 def _iterate_tables(cursor: ArrowCursor, source: BlockFile, piece: Piece) -> Iterator[pa.Table]:
     inner = [row for row in source.segment_boundaries if piece.start < row < piece.stop]
     for start, stop in pairwise([piece.start, *inner, piece.stop]):
-        table = cursor.read_rows(start, stop)
-        for column in table.columns:
-            check_dictionary_indices(column)
-        yield table
+        yield cursor.read_rows(start, stop)
 
 
 def _write_piece(
     path: Path, schema: pa.Schema, tables: Iterator[pa.Table], label: PieceLabel
 ) -> None:
-    with pq.ParquetWriter(path, schema.remove_metadata(), compression="zstd") as writer:
+    with pq.ParquetWriter(path, schema, compression="zstd") as writer:
         for table in tables:
             writer.write_table(table)
         writer.add_key_value_metadata({LABEL_KEY: msgspec.json.encode(label)})

@@ -79,7 +79,9 @@ def write_share(table: pa.Table, directory: Path, settings: Settings, worker_ind
         name = f"part-{worker_index:03d}-{file_index:05d}.parquet"
         part = table.slice(file_index * settings.file_row_count, settings.file_row_count)
         # The name makes parts with equal rows differ in their bytes, so that both are blocks.
-        part = part.replace_schema_metadata({"fewround.part": name})
+        part = part.replace_schema_metadata(
+            {**(table.schema.metadata or {}), b"fewround.part": name}
+        )
         stream = pa.BufferOutputStream()
         pq.write_table(part, stream, compression="zstd")
         content = stream.getvalue()

@@ -7,11 +7,13 @@ from dataclasses import replace
 from pathlib import Path
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 
 from fewround.errors import RefusalError, abbreviate_names, suggest_match
 from fewround.tabular.csv_cells import Cells, CsvFormat, has_only_matches, read_cells
 from fewround.tabular.csv_types import convert_columns
+from fewround.tabular.parquet_tables import iterate_parquet_tables
+
+_BATCH_ROW_COUNT = 2**20
 
 
 def read_table(path: str | os.PathLike[str], csv_format: CsvFormat | None = None) -> pa.Table:
@@ -22,24 +24,13 @@ def read_table(path: str | os.PathLike[str], csv_format: CsvFormat | None = None
             prefix = stream.read(8)
             if not prefix.startswith(b"PAR1") or prefix.isalnum():
                 return read_csv(path, csv_format or CsvFormat())
-            table = open_parquet(pa.BufferReader(prefix + stream.read())).read()
+            source = pa.BufferReader(prefix + stream.read())
+            table = pa.concat_tables(iterate_parquet_tables(source, _BATCH_ROW_COUNT))
             check_names(table.column_names)
             return table
         except (ValueError, OSError, csv.Error, pa.ArrowException) as error:
             message = f"Cannot read {path}: {error}"
             raise RefusalError("invalid_value", message, [str(path)]) from error
-
-
-def open_parquet(source: Path | pa.NativeFile) -> pq.ParquetFile:
-    """Open a file so that it has the values that a worker reads."""
-    return pq.ParquetFile(
-        source,
-        buffer_size=2**20,  # without a buffer, Arrow reads a whole row group at once
-        pre_buffer=False,
-        coerce_int96_timestamp_unit="us",  # nanoseconds would overflow after the year 2262
-        page_checksum_verification=True,
-        arrow_extensions_enabled=True,  # Parquet's UUID type
-    )
 
 
 def read_csv(path: Path, csv_format: CsvFormat) -> pa.Table:

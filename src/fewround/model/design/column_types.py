@@ -12,13 +12,20 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from fewround.columns.definitions import LOGICAL_KINDS, describe_partition, infer_definition
+from fewround.columns.construction import create_null_column
+from fewround.columns.definitions import (
+    LOGICAL_KINDS,
+    PARTITION_NULLS,
+    describe_partition,
+    infer_definition,
+)
 from fewround.columns.operations import (
     MICROSECONDS_PER_DAY,
     NUMERIC_KINDS,
     TIME_KINDS,
     convert_to_labels,
     count_rows,
+    expand_entries,
     get_entries,
     index_column,
     is_entirely_null,
@@ -35,7 +42,7 @@ _COLUMN = create_column("")
 _INTEGER = re.compile(r"[-+]?0*[0-9]{1,19}(\.0*)?")
 # A float64 tells apart no more than 17 significant digits.
 _FLOAT = re.compile(
-    r"[-+]?(?=\.?[0-9])[0.]*(\.?[0-9]){0,17}\.?0*([eE][-+]?[0-9]{1,3})?|NaN|nan|-?inf"
+    r"[-+]?(?=\.?[0-9])[0.]*(\.?[0-9]){0,17}\.?0*([eE][-+]?[0-9]{1,3})?|NaN|nan|-?(inf|Infinity)"
 )
 _BOOLEANS = {"false": 0, "true": 1, "0": 0, "1": 1}
 
@@ -49,7 +56,7 @@ def convert_to_type(column: Column, column_type: ColumnType) -> Column:
     kind = LOGICAL_KINDS.get(column.kind)
     if kind is None or (kind, column.time_zone) == (column_type.kind, column_type.time_zone):
         return column
-    column = mark_nan_as_null(column)
+    column = _mark_partition_nulls(mark_nan_as_null(column))
     if is_entirely_null(column):
         return column
     try:
@@ -58,11 +65,24 @@ def convert_to_type(column: Column, column_type: ColumnType) -> Column:
         raise ConversionError from None
 
 
+def _mark_partition_nulls(column: Column) -> Column:
+    if not (column.is_partition and column.kind == "string"):
+        return column
+    is_null = np.array([text in PARTITION_NULLS for text in get_entries(column)])
+    if not count_rows(column, is_null):
+        return column
+    nulls = expand_entries(column, is_null)
+    nulls = nulls if column.nulls is None else nulls | column.nulls
+    if nulls.all():
+        return create_null_column(len(nulls))
+    return dataclasses.replace(column, nulls=nulls, is_dictionary_exact=False)
+
+
 def interpret_column(name: str, column: Column, roles: Roles) -> Column:
     """Return the stored `column` with the type that it has in the model.
 
-    Expressions treat all numbers alike and all times alike. So rows that no commit has checked
-    raise `ConversionError` only if they have neither the type nor a related one.
+    Rows that no commit has checked raise `ConversionError` unless they convert to the type, or
+    expressions treat their own type alike.
     """
     column_type = next((item for key, item in roles.column_types if key == name), None)
     if roles.ignores_logical_types:
@@ -92,10 +112,8 @@ def _convert_related(name: str, column: Column, column_type: ColumnType) -> Colu
         return column
     if column_type.time_zone and column.kind in TIME_KINDS:
         return convert_to_timestamps(create_column(name), column, column_type.time_zone)
-    if column.kind in TIME_KINDS and column_type.kind in ("text", *TIME_KINDS):
+    if column.kind in TIME_KINDS and column_type.kind in ("text", "timestamp"):
         return column
-    if column.kind == "string" and column_type.kind == "date":
-        return _convert_related(name, column, ColumnType("timestamp"))
     raise ConversionError(
         f"Column {name!r} has the type {format_type(column_type)} in the model, but holds"
         f" {KIND_NAMES[column.kind]} that does not convert to it without loss or ambiguity."

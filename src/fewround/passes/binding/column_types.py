@@ -37,7 +37,11 @@ class ColumnTypesRequest(ColumnRequest[EncodedDefinitions], frozen=True):
                 result.setdefault(name, set()).add(_encode_definition(definition))
 
     def create_stored_result(self, schema: Schema) -> EncodedDefinitions:
-        return {name: {_encode_definition(schema[name])} for name in self.names if name in schema}
+        return {
+            name: {_encode_definition(item)}
+            for name in self.names
+            if (item := schema.get(name)) and (item.type.is_declared or not item.has_only_nulls)
+        }
 
 
 def decode_definitions(definitions: set[Label]) -> list[ColumnDefinition]:

@@ -1,0 +1,12 @@
+# Two kinds of damaged page were read
+
+- **Found by:** an independent tester (a model), on input files: `input/int8_out_of_range_is_read`,
+  `input/dictionary_index_beyond_page_is_read`.
+- **Symptom:** A flipped bit gave an int8 the value 4096, or 1,000 rows the label of another page.
+- **Cause:** Narrow integers had no range check. Arrow's dictionary reader appends PLAIN text to the dictionary, so an
+  invalid index became valid.
+- **Fix:** The compiled decoder checks the range. Text chunks with both kinds of page go to Arrow's dense reader, which
+  checks indices. With Gzip, Brotli, LZ4 or delta encoding, Arrow discards an integer's excess bits, which undoes a flip
+  among them.
+- **Cost:** Not measured.
+- **Test:** `tests/storage/test_invalid_values.py`.

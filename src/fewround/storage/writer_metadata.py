@@ -1,0 +1,62 @@
+"""What Arrow and pandas record about the columns in the key-value metadata of a footer."""
+
+import base64
+import json
+from functools import lru_cache
+from typing import Any
+
+import msgspec
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fewround.protocol.schema import LogicalKind
+
+ARROW_SCHEMA_KEY = b"ARROW:schema"
+
+
+class PandasColumn(msgspec.Struct):
+    name: Any = None
+    field_name: Any = None
+    pandas_type: Any = None
+    numpy_type: Any = None
+    metadata: dict[str, Any] | None = None
+
+    def get_partition_kind(self) -> LogicalKind | None:
+        """Return the column's kind if the name of a partition directory does not show it."""
+        if self.pandas_type == "unicode" or self.numpy_type in ("str", "string"):
+            return "text"
+        return "boolean" if self.pandas_type == "bool" else None
+
+
+class _PandasMetadata(msgspec.Struct):
+    columns: list[PandasColumn] = []
+    partition_columns: list[PandasColumn] = []  # only from fastparquet
+
+
+def read_pandas_columns(metadata: pq.FileMetaData) -> dict[str, PandasColumn]:
+    """Return the stored columns and the partition columns by name, or raise `ValueError`."""
+    content = (metadata.metadata or {}).get(b"pandas") or b"{}"
+    try:  # unlike msgspec, `json` accepts the NaN that pandas writes
+        document = msgspec.convert(json.loads(content), _PandasMetadata)
+    except (ValueError, RecursionError, msgspec.ValidationError) as error:
+        raise ValueError(f"the pandas metadata in its footer is invalid ({error})") from error
+    return {
+        str(item.name if item.field_name is None else item.field_name): item
+        for item in (*document.partition_columns, *document.columns)
+    }
+
+
+def read_written_fields(metadata: pq.FileMetaData) -> dict[str, pa.Field] | None:
+    """Return the fields of the writer's Arrow schema, None without one, or raise `ValueError`."""
+    if not (content := (metadata.metadata or {}).get(ARROW_SCHEMA_KEY)):
+        return None
+    try:
+        schema = pa.ipc.read_schema(pa.py_buffer(base64.b64decode(content)))
+    except (ValueError, OSError, pa.ArrowException) as error:
+        raise ValueError(f"the Arrow schema in its footer is invalid ({error})") from error
+    return _index_fields(schema.remove_metadata().serialize().to_pybytes())
+
+
+@lru_cache(64)
+def _index_fields(content: bytes) -> dict[str, pa.Field]:
+    return {field.name: field for field in pa.ipc.read_schema(pa.py_buffer(content))}

@@ -1,0 +1,36 @@
+"""A page that decodes, but has a value that its type or its dictionary excludes."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fewround.storage.reader import BlockUnavailableError
+
+
+@pytest.mark.parametrize("dtype", ["int8", "uint8", "int16", "uint16"])
+@pytest.mark.parametrize("uses_dictionary", [False, True])
+def test_integer_outside_its_type_is_refused(data, dtype, uses_dictionary):
+    values = np.arange(100, dtype=dtype)
+    file = data.write_file("a", {"x": values}, compression="none", use_dictionary=uses_dictionary)
+    content = bytearray(file.read_bytes())
+    content[content.index(values.astype("<i4").tobytes()) + 2] ^= 1
+    file.write_bytes(content)
+    with pytest.raises(BlockUnavailableError, match=f"outside the range of {dtype}"):
+        data.read_values(data.scan_files()["a"], "x")
+
+
+@pytest.mark.parametrize("is_categorical", [False, True])
+def test_index_beyond_the_dictionary_page_is_refused(data, is_categorical):
+    """The dictionary page has three labels, and the PLAIN page after it a fourth."""
+    chunks = [pa.array(np.repeat(list(labels), 50)) for labels in ("ABC", "DAB")]
+    labels = pa.chunked_array([x.dictionary_encode() if is_categorical else x for x in chunks])
+    options = {"dictionary_pagesize_limit": 8, "write_batch_size": 150}
+    file = data.write_file("a", {"x": labels}, compression="none", **options)
+    assert data.read_values(data.scan_files()["a"], "x") == labels.to_pylist()
+    content = bytearray(file.read_bytes())
+    page_start = pq.read_metadata(file).row_group(0).column(0).data_page_offset
+    content[content.index(bytes([100, 0, 100, 1, 100, 2]), page_start) + 3] = 3
+    (data.directory / "b").write_bytes(content)
+    with pytest.raises(BlockUnavailableError):
+        data.read_values(data.scan_files()["b"], "x")

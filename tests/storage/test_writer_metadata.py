@@ -1,0 +1,178 @@
+"""What a footer records about a column holds for workers, and in every file derived from it."""
+
+from datetime import UTC, date, datetime
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import write_deltalake
+
+from fewround.cli.main import main
+from fewround.notebook.functions import fit
+from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema
+from fewround.storage.reader import BlockUnavailableError
+from fewround.storage.records import inspect_file
+from tests.support.parquet_writers import SPARK_LEGACY_METADATA, write_fastparquet_file
+
+RISKS = ("low", "medium", "high")
+STARTS = pd.date_range("2024-01-01", periods=4, freq="MS", tz="Europe/Paris")
+FRAME = pd.DataFrame(
+    {
+        "risk": pd.Categorical.from_codes([1, 0, 2, 1], RISKS, ordered=True),
+        "cover": pd.Categorical.from_codes([1, 0, 0, 1], ["standard", "basic"]),
+        "tariff": pd.Categorical([1, 2, 9, 9]),
+        "start": STARTS,
+        "period": pd.Categorical(STARTS),
+        "y": [1, 2, 3, 4],
+    }
+)
+SCHEMA = {
+    "risk": ColumnDefinition(ColumnType("text"), RISKS),
+    "cover": ColumnDefinition(ColumnType("text"), ("standard", "basic"), is_unordered=True),
+    "tariff": ColumnDefinition(ColumnType("number", is_factor=True)),
+    "start": ColumnDefinition(ColumnType("timestamp", "Europe/Paris")),
+    "period": ColumnDefinition(ColumnType("timestamp", "Europe/Paris", is_factor=True)),
+}
+
+
+def read_definitions(path, names):
+    schema = decode_schema(inspect_file(path.parents[1], f"{path.parent.name}/{path.name}").schema)
+    return {name: schema[name] for name in names}
+
+
+@pytest.fixture(params=["source", "partition", "split", "predict", "split predict partition"])
+def derive_file(request, tmp_path):
+    """A function that passes a file through the commands, and returns a file that they wrote."""
+
+    def run_commands(path):
+        fit(FRAME, "y ~ 1").save(tmp_path / "fit.json")
+        for command in request.param.removeprefix("source").split():
+            (directory := tmp_path / command).mkdir()
+            arguments = {
+                "partition": ["partition", path, directory, "--workers", 1],
+                "split": ["block", "split", path, "--pieces", 1, "--output-dir", directory],
+                "predict": [
+                    "predict",
+                    tmp_path / "fit.json",
+                    path,
+                    "--output",
+                    directory / "a.parquet",
+                ],
+            }
+            assert main(list(map(str, arguments[command]))) == 0
+            (path,) = directory.rglob("*.parquet")
+        return path
+
+    return run_commands
+
+
+@pytest.mark.parametrize("flavor", [None, "spark"])
+def test_categoricals_and_zones_are_kept(tmp_path, derive_file, flavor):
+    frame = FRAME.copy()
+    frame.attrs["score"] = np.nan if flavor else 1.0
+    frame.to_parquet(path := tmp_path / "a.parquet", flavor=flavor)
+    assert read_definitions(derive_file(path), SCHEMA) == SCHEMA
+
+
+def test_ordered_numbers_are_a_factor_without_pandas_metadata(tmp_path, derive_file):
+    tariffs = pa.DictionaryArray.from_arrays([0, 1], [1, 2], ordered=True)
+    pq.write_table(pa.table({"tariff": tariffs}), path := tmp_path / "a.parquet")
+    assert read_definitions(derive_file(path), ["tariff"]) == {"tariff": SCHEMA["tariff"]}
+
+
+def test_categoricals_are_kept_without_an_arrow_schema(tmp_path, derive_file):
+    names = ["risk", "cover", "tariff"]
+    write_fastparquet_file(FRAME[names], path := tmp_path / "a.parquet")
+    assert read_definitions(derive_file(path), names) == {name: SCHEMA[name] for name in names}
+
+
+def test_partition_column_of_fastparquet_is_categorical(tmp_path):
+    write_fastparquet_file(FRAME[2:], path := tmp_path / "tariff=9/a.parquet", "tariff")
+    assert read_definitions(path, ["tariff"])["tariff"].type.is_factor
+
+
+def test_file_without_dictionary_pages_gets_no_order(tmp_path, derive_file):
+    FRAME.to_parquet(path := tmp_path / "a.parquet", use_dictionary=False)
+    definitions = read_definitions(derive_file(path), ["risk", "cover"])
+    assert [item.categories for item in definitions.values()] == [(), ()]
+
+
+@pytest.mark.parametrize("content", ["{", "[" * 100_000, '{"columns": 1}'], ids=len)
+def test_invalid_pandas_metadata_makes_a_file_unreadable(data, content):
+    data.write_file("a", pa.table({"x": [1]}, metadata={"pandas": content}))
+    assert "pandas metadata" in data.scan_problems()["a"]
+
+
+# By date, its day number in the calendar of java.sql.Date.
+JULIAN_DAYS = {
+    date(1, 1, 1): -719_164,
+    date(1000, 2, 28): -354_222,
+    date(1000, 3, 1): -354_220,
+    date(1582, 10, 4): -141_428,
+    date(1582, 10, 15): -141_427,
+    date(2024, 1, 1): 19_723,
+}
+
+
+@pytest.mark.parametrize(
+    ("metadata", "is_julian"),
+    [
+        (SPARK_LEGACY_METADATA, True),
+        ({"org.apache.spark.version": "2.4.8"}, True),
+        ({"org.apache.spark.version": "3.5.1"}, False),
+    ],
+)
+@pytest.mark.parametrize("flavor", [None, "spark"])
+def test_legacy_calendar_of_spark(data, tmp_path, derive_file, metadata, is_julian, flavor):
+    def convert_to_times(days):
+        return [day and day * 86_400_000_000 + 1 for day in days]
+
+    days = [None, *JULIAN_DAYS.values()]
+    times = pa.array(convert_to_times(days), pa.timestamp("us", "UTC"))
+    table = pa.table({"day": pa.array(days, pa.date32()), "time": times}, metadata=metadata)
+    pq.write_table(table, path := tmp_path / "a.parquet", flavor=flavor)
+    derive_file(path).rename(data.directory / "a")
+    entry = data.scan_files()["a"]
+    expected = [None, *((x - date(1970, 1, 1)).days for x in JULIAN_DAYS)] if is_julian else days
+    assert data.read_values(entry, "day", 2, 4) == expected[2:4]
+    assert data.read_values(entry, "day") == expected
+    assert data.read_values(entry, "time") == convert_to_times(expected)
+
+
+@pytest.mark.parametrize(
+    ("text", "valid_value", "invalid_value"),
+    [
+        ("2024-02-01", date(2024, 2, 1), date(2024, 1, 1)),
+        ("2024-02", date(2024, 2, 29), date(2024, 3, 1)),
+        ("2024-02-01 00%3A00%3A00", STARTS[1], STARTS[0]),
+        ("2024-02-01 00%3A00%3A00.000000000+0100", STARTS[1], datetime(2024, 2, 1, tzinfo=UTC)),
+        ("0.1", np.float32(0.1), 0.2),
+        ("2.0", 2, 3),
+        ("True", True, False),
+        ("NULL", None, 1),
+        ("NULL", "NULL", "North"),
+        ("__HIVE_DEFAULT_PARTITION__", "", "North"),
+        ("__HIVE_DEFAULT_PARTITION__", np.nan, date(2024, 1, 1)),
+    ],
+)
+def test_stored_value_must_agree_with_its_directory(data, text, valid_value, invalid_value):
+    data.write_file(f"x={text}/valid", {"x": [valid_value]})
+    data.write_file(f"x={text}/invalid", {"x": [invalid_value]})
+    entries = data.scan_files()
+    assert len(data.read_values(entries[f"x={text}/valid"], "x")) == 1
+    with pytest.raises(BlockUnavailableError, match="differs from the partition value"):
+        data.read_values(entries[f"x={text}/invalid"], "x")
+
+
+def test_predict_reads_partition_values_from_the_delta_log(tmp_path):
+    frame = pd.DataFrame({"channel": ["web", None], "y": [1, 5]})
+    fit(frame, "y ~ C(channel, missing='unknown', fallback='web')").save(tmp_path / "fit.json")
+    write_deltalake(
+        tmp_path / "table", pa.table({"channel": [""], "y": [0]}), partition_by=["channel"]
+    )
+    (path,) = tmp_path.glob("table/*/*.parquet")
+    output = tmp_path / "output.parquet"
+    assert main(["predict", str(tmp_path / "fit.json"), str(path), "--output", str(output)]) == 0
+    assert pq.read_table(output)["prediction"].to_pylist() == pytest.approx([5], rel=0.01)
