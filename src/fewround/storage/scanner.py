@@ -24,7 +24,7 @@ from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
-_RECORD_FORMAT = "records 5"  # must change with `_Record` and `BlockFile`
+_RECORD_FORMAT = "records 6"  # must change with `_Record` and `BlockFile`
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
