@@ -204,9 +204,10 @@ def test_night_without_fitted_new_rows_passes(settings):
         assert get_limits(run_night(previous, new))["delivery_ratio"]["value"] == 1
 
 
-def test_unknown_delivery_breaks_only_a_stated_delivery_limit():
+def test_unknown_delivery_breaks_a_stated_or_default_delivery_limit():
     saved = extract_saved_fit(msgspec.convert(fit_claims(), FitResult))
-    for bounds, status in [(Bounds(0.05), "not_set"), (Bounds(0.05, 1.5), "broken")]:
+    cases = [(NO_BOUNDS, "not_set"), (Bounds(0.05), "broken"), (Bounds(0.05, 1.5), "broken")]
+    for bounds, status in cases:
         program = refit_model(saved, None, bounds)
         document = complete_document(run_program(program, [create_source(OLD)]))
         assert get_limits(document)["delivery_ratio"]["status"] == status

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import tracemalloc
 from collections import namedtuple
 
 import msgspec
@@ -10,6 +11,8 @@ import pandas as pd
 import pytest
 
 from fewround import Fit, RefusalError
+from fewround.model.design.encoding import Encoder
+from fewround.model.design.saved import load_model
 from fewround.programs.fit import fit_model
 from fewround.programs.refit import renewal
 from fewround.programs.refit.preparation import list_next_requests
@@ -367,3 +370,27 @@ def test_random_nights_give_the_pooled_fit(tmp_path, seed):
         if generator.random() < 0.5:
             site.prepare_sums()
         site.refit()
+
+
+def test_many_strata_take_bounded_memory_and_the_general_path():
+    labels = np.random.default_rng(0).integers(0, 200, (2, 8000))
+    frame = create_policies(8000).assign(first=labels[0], second=labels[1])
+    terms = " + ".join(f"C({x}, levels={[*range(60)]}, fallback=0)" for x in ("first", "second"))
+    previous = fit_locally(frame, f"claims ~ {terms}", exposure="exposure")
+    program = refit_model(extract_saved_fit(msgspec.convert(previous, FitResult)), [])
+    tracemalloc.start()
+    try:
+        document = run_program(program, [create_source(frame)])
+        assert tracemalloc.get_traced_memory()[1] < 2**27
+    finally:
+        tracemalloc.stop()
+    assert document["deviance"] == pytest.approx(previous["deviance"], abs=0.02)
+
+
+def test_unchecked_encoding_reports_a_label_without_a_level():
+    frame = create_policies(2000)
+    design = load_model(fit_locally(frame.query("power < 7"), "claims ~ C(power)"))[0]
+    encoder = Encoder(design, checks_values=False)
+    (batch,) = create_source(frame).iterate_batches(encoder.column_names)
+    rows, (error,) = encoder.encode_batch(batch)
+    assert (rows.row_count, error.row_count) == (0, (frame.power == 7).sum())

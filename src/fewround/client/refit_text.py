@@ -23,7 +23,7 @@ from fewround.results.summary_tables import tabulate_shifts
 
 _LEVEL_SENTENCES = {
     "added": "the level {!r} is new and has its own estimate",
-    "removed": "the level {!r} has no rows and was removed",
+    "removed": "the level {!r} no longer has its own estimate",
     "reference": "the reference is now {!r}",
 }
 _UNDEFINED_CHANGE = (

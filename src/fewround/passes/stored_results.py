@@ -29,6 +29,7 @@ _MEMBER_COUNT = 32  # the small ranges of an entry, and the entries of a subtota
 # An entry that exceeds both limits would cost about as much to load as its rows.
 _MAXIMUM_ENTRY_BYTES_PER_RANGE = 2**18
 _MAXIMUM_ENTRY_BYTES_PER_ROW = 4
+_MAXIMUM_MEMBER_BYTES = 2**21  # the members of a subtotal stay in memory until it is complete
 
 
 class BlockSource(RowSource, Protocol):
@@ -146,7 +147,9 @@ class _BlockRun:
         classes: dict[RowRange, Hashable] = {rows: rows[0] in new_ids for rows in ranges}
         for segment, block_class in self._results.take_segments(classes):
             entry = decode_entry(segment.content)
-            self._add_member(segment.level, block_class, segment.ranges, entry)
+            self._add_member(
+                segment.level, block_class, segment.ranges, entry, len(segment.content)
+            )
             yield segment.ranges[0][0], block_class, entry
             source.start_read()
         self.read.block_ids.update(rows[0] for rows in classes)
@@ -162,7 +165,7 @@ class _BlockRun:
             )
             if is_storable and len(content := encode_value(entry)) <= limit:
                 self._results.save_segment(0, group, content)
-                self._add_member(0, classes[group[0]], group, entry)
+                self._add_member(0, classes[group[0]], group, entry, len(content))
             yield group[0][0], classes[group[0]], entry
 
     def _group_ranges(self, classes: dict[RowRange, Hashable]) -> list[list[RowRange]]:
@@ -181,9 +184,15 @@ class _BlockRun:
         return groups
 
     def _add_member(
-        self, level: int, block_class: Hashable, ranges: Sequence[RowRange], entry: Any
+        self,
+        level: int,
+        block_class: Hashable,
+        ranges: Sequence[RowRange],
+        entry: Any,
+        byte_count: int,
     ) -> None:
-        if not self._request.uses_segments or ranges[0][0] in self._borrowed_ids:
+        is_excluded = byte_count > _MAXIMUM_MEMBER_BYTES or ranges[0][0] in self._borrowed_ids
+        if is_excluded or not self._request.uses_segments:
             return
         members = self._members[level, block_class]
         members.append((ranges, entry))
@@ -191,5 +200,5 @@ class _BlockRun:
             del self._members[level, block_class]
             if (subtotal := self._request.merge_entries([x for _, x in members])) is not None:
                 ranges = [rows for member_ranges, _ in members for rows in member_ranges]
-                self._results.save_segment(level + 1, ranges, encode_value(subtotal))
-                self._add_member(level + 1, block_class, ranges, subtotal)
+                self._results.save_segment(level + 1, ranges, content := encode_value(subtotal))
+                self._add_member(level + 1, block_class, ranges, subtotal, len(content))

@@ -31,6 +31,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     next_basis: SavedBasis | None = None
     expected_jump: ExpectedJump | None = None
     recent_deliveries: list[Delivery] = []  # see `RefitChanges`
+    dispersion: float = 1.0
 
 
 def extract_saved_fit(fit: FitResult) -> SavedFit:
@@ -44,9 +45,21 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         model=structs.replace(model, shape="auto") if fit.shape_estimate else model,
         design=fit.design,
         coefficients=[SavedCoefficient(entry.name, entry.estimate) for entry in fit.coefficients],
-        approved_levels=manifest.refit.approved_levels if manifest.refit else {},
+        approved_levels=_list_approved_levels(fit),
         basis=manifest.refit.basis if manifest.refit else None,
         next_basis=manifest.next_basis,
         expected_jump=manifest.expected_jump,
         recent_deliveries=fit.changes.recent_deliveries if fit.changes else [],
+        dispersion=fit.dispersion,
     )
+
+
+def _list_approved_levels(fit: FitResult) -> dict[str, list[Label]]:
+    """A `fit` approves the levels that it merged only for lack of rows or claims."""
+    if fit.manifest.refit:
+        return fit.manifest.refit.approved_levels
+    levels: dict[str, list[Label]] = {}
+    for entry in fit.merged_levels:
+        if entry.reason != "new":
+            levels.setdefault(entry.factor, []).append(entry.level)
+    return levels

@@ -32,6 +32,7 @@ _MINIMUM_DEFERRED_ROW_COUNT = 2**14  # for fewer, lowering a spline costs more t
 class Encoder:
     """Encodes many batches for one design. `checks_values` is needless on rows that were bound.
 
+    A label without a level is an error in either case.
     With `fallback_row_counts`, a later period counts as the latest one. It receives, by factor, the
     rows whose label that period or the fallback level replaces.
     """
@@ -162,7 +163,7 @@ class _FactorEncoder:
             if row_count := count_rows(column, is_unknown):
                 self._fallback_row_counts[self._factor.name] += row_count
         if -1 in indices:
-            if selection.checks_values:
+            if -1 in indices[int(values.min()) : int(values.max()) + 1]:
                 self._report_unknown(
                     selection,
                     Column("string", values, np.array(labels, object), column.nulls),

@@ -8,15 +8,16 @@ from dataclasses import dataclass, replace
 import numpy as np
 from msgspec import Struct
 
-from fewround.columns.operations import get_float_values
+from fewround.columns.operations import get_float_values, get_range, get_values
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder
 from fewround.model.families.families import get_family
 from fewround.passes.contract import ColumnRequest
 from fewround.passes.inference.likelihood import MAXIMUM_MEAN
-from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.aggregate import FloatArray, Range
 from fewround.protocol.rows import Batch
+from fewround.protocol.specification import ModelSpecification
 
 _MAXIMUM_PREDICTOR = math.log(MAXIMUM_MEAN)
 
@@ -27,12 +28,12 @@ class FittedModel(Struct, frozen=True):
     term_estimates: tuple[FloatArray, ...] = ()  # each has the coefficients of one term
 
     def compute_means(self, rows: EncodedBatch) -> tuple[FloatArray, FloatArray]:
-        """Return the means and their finite logarithms, or with the identity link, the means."""
+        """Return the means and their logarithms, which only the identity link can make NaN."""
         family = get_family(self.design.specification)
         predictors = compute_predictor(self.design, self.estimate, rows)
-        if family.link == "identity":
-            return predictors, predictors
-        means = family.compute_mean(np.minimum(predictors, _MAXIMUM_PREDICTOR, out=predictors))
+        if family.link != "identity":
+            np.minimum(predictors, _MAXIMUM_PREDICTOR, out=predictors)
+        means = family.compute_mean(predictors)
         logarithms = predictors if family.link == "log" else np.log(means)
         return means, np.maximum(logarithms, -_MAXIMUM_PREDICTOR, out=logarithms)
 
@@ -44,7 +45,7 @@ class FittedModel(Struct, frozen=True):
 @dataclass(slots=True)
 class ChangeSums:
     """A row's change is the logarithm of its new mean over its earlier one, and has the weight of
-    the new mean. With the identity link it is their difference, and has the row's own weight.
+    the new mean. If the new link is the identity, it is their difference, with the row's weight.
     """
 
     term_sums: FloatArray  # Σ weight * the change of each term's effect
@@ -75,7 +76,8 @@ class RateChangeRequest(ColumnRequest[ChangeSums], frozen=True):
         encoders = Encoder(self.earlier.design), Encoder(self.current.design, checks_values=False)
 
         def add_batch(batch: Batch) -> None:
-            earlier_rows, rows = (encoder.encode_batch(batch)[0] for encoder in encoders)
+            earlier_rows = encoders[0].encode_batch(batch)[0]
+            rows = encoders[1].encode_valid_batch(batch)
             if earlier_rows.row_count != rows.row_count:
                 result.unscored_count += 1
             elif rows.row_count:
@@ -88,10 +90,12 @@ class RateChangeRequest(ColumnRequest[ChangeSums], frozen=True):
         after, targets = self.current.compute_means(rows)
         result.actual += _sum_rows(rows, get_float_values(rows.response))
         result.expected += _sum_rows(rows, before)
-        changes = targets - origins
-        weights = (
-            np.ones(len(after)) if self.current.design.specification.link == "identity" else after
-        )
+        changes, weights = targets - origins, after
+        if self.current.design.specification.link == "identity":
+            changes, weights = after - before, np.ones(len(after))
+        elif np.isnan(changes).any():  # an earlier mean is negative
+            result.unscored_count += 1
+            return
         if rows.weights is not None:
             weights = weights * get_float_values(rows.weights)
         result.weight += float(weights.sum())
@@ -107,41 +111,61 @@ class BlockTotals:
     actual: FloatArray
     expected: FloatArray
     variance: FloatArray  # of `actual`, for a dispersion of 1
+    ranges: tuple[Range, ...] = ()  # of each of `DeliveryRequest.variable_indices`
 
 
 class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
     """The totals under `model`, whose design must have a level for every label of the rows."""
 
     model: FittedModel
-    block_ids: tuple[str, ...] = ()  # a total for each; empty gives one total of all rows
+    parts: tuple[tuple[str, ...], ...] = ()  # the block ids of each total; empty gives one total
+    factor_index: int | None = None  # gives a total for each of its levels instead
+    variance_model: ModelSpecification | None = None  # replaces the variance function of `model`
+    variable_indices: tuple[int, ...] = ()
 
     @property
     def merges_blocks(self) -> bool:
-        return not self.block_ids
+        return not self.parts
 
     def create_result(self) -> BlockTotals:
-        return BlockTotals(*np.zeros((3, len(self.block_ids) or 1)))
+        count = len(self.parts) or 1
+        if self.factor_index is not None:
+            count = len(self.model.design.factors[self.factor_index].levels)
+        ranges = tuple(Range() for _ in self.variable_indices)
+        return BlockTotals(np.zeros(count), np.zeros(count), np.zeros(count), ranges)
 
     def list_columns(self) -> Sequence[str]:
         return Encoder(self.model.design).column_names
 
     @contextmanager
     def accumulate(self, result: BlockTotals, row_count: int) -> Iterator[Callable[[Batch], None]]:
-        encoder = Encoder(self.model.design, checks_values=False)
-        indices = {block_id: index for index, block_id in enumerate(self.block_ids)}
-        family = get_family(self.model.design.specification)
+        encoder = Encoder(self.model.design)
+        indices = {block_id: index for index, part in enumerate(self.parts) for block_id in part}
+        family = get_family(self.variance_model or self.model.design.specification)
+
+        def add_values(
+            totals: FloatArray, values: FloatArray, rows: EncodedBatch, index: int
+        ) -> None:
+            if self.factor_index is None:
+                totals[index] += _sum_rows(rows, values)
+            else:
+                weights = 1.0 if rows.weights is None else get_float_values(rows.weights)
+                levels = get_values(rows.factors[self.factor_index])
+                totals += np.bincount(levels, weights * values, len(totals))
 
         def add_batch(batch: Batch) -> None:
-            if not (rows := encoder.encode_batch(batch)[0]).row_count:
+            if not (rows := encoder.encode_valid_batch(batch)).row_count:
                 return
             means = self.model.compute_means(rows)[0]
             residuals = 1 + np.abs(means)  # arbitrary: variance = residual² / Pearson term
             pearson = family.evaluate_rows(means + residuals, family.apply_link(means))[-1]
             variances = np.nan_to_num(residuals**2 / pearson, posinf=MAXIMUM_MEAN)
             index = indices.get(batch.block_id, 0)
-            result.actual[index] += _sum_rows(rows, get_float_values(rows.response))
-            result.expected[index] += _sum_rows(rows, means)
-            result.variance[index] += _sum_rows(rows, variances)
+            add_values(result.actual, get_float_values(rows.response), rows, index)
+            add_values(result.expected, means, rows, index)
+            add_values(result.variance, variances, rows, index)
+            for extremes, variable_index in zip(result.ranges, self.variable_indices, strict=True):
+                extremes.extend(*get_range(rows.variables[variable_index]))
 
         yield add_batch
 

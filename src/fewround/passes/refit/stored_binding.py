@@ -7,13 +7,16 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fewround.passes.binding.levels import LevelsRequest
+from fewround.model.design.design import Design, Input
+from fewround.model.design.selection import create_selection_roles
+from fewround.passes.binding.levels import InputQuery, LevelsRequest
 from fewround.passes.execution import run_request
 from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.passes.row_cache import RowCache
 from fewround.passes.stored_results import BlockRequest, ReadRows
 from fewround.protocol.aggregate import (
     Aggregate,
+    DataError,
     FloatArray,
     Label,
     merge_aggregates,
@@ -21,6 +24,13 @@ from fewround.protocol.aggregate import (
     unpack_result,
 )
 from fewround.protocol.rows import RowSource
+
+_UNVALIDATED_LABEL = DataError(
+    "invalid_value",
+    "",
+    "A worker's level totals have a label that the validation of the same rows did not find."
+    " Check that all workers have the same time zone database, and refit again.",
+)
 
 
 @dataclass(slots=True)
@@ -55,17 +65,11 @@ class StoredBindingRequest(BlockRequest[StoredBindingResult, BindingEntry], froz
         return replace(design, factors=tuple(replace(x, levels=()) for x in design.factors))
 
     def compute_entry(self, source: RowSource) -> tuple[BindingEntry, bool]:
-        aggregate = run_request(self.request, source, RowCache())
-        if aggregate.errors or isinstance(self.request, LevelsRequest):
-            return BindingEntry(aggregate), not aggregate.errors
-        tables = unpack_result(aggregate, self.request.create_result()).tables
-        level_totals = [
-            ((index, label), totals)
-            for index, factor in enumerate(self.request.design.factors)
-            for label, totals in zip(factor.levels, tables[index], strict=True)
-            if totals.any()
-        ]
-        return BindingEntry(Aggregate(), level_totals), True
+        if isinstance(self.request, LevelsRequest):
+            entry = BindingEntry(run_request(self.request, source, RowCache()))
+        else:
+            entry = _sum_by_label(self.request.design, source)
+        return entry, not entry.aggregate.errors
 
     def merge_entries(self, entries: Sequence[BindingEntry]) -> BindingEntry | None:
         merged = _add_entries(entries)
@@ -82,8 +86,33 @@ class StoredBindingRequest(BlockRequest[StoredBindingResult, BindingEntry], froz
         level_totals, totals = dict(merged.level_totals), self.request.create_result()
         for index, factor in enumerate(self.request.design.factors):
             for level_index, label in enumerate(factor.levels):
-                totals.tables[index][level_index] = level_totals.get((index, label), 0.0)
+                totals.tables[index][level_index] = level_totals.pop((index, label), 0.0)
+        if level_totals:
+            return Aggregate(errors=[_UNVALIDATED_LABEL])
         return pack_result(StoredBindingResult(totals, read))
+
+
+def _sum_by_label(design: Design, source: RowSource) -> BindingEntry:
+    """Use the labels of `source`, since the key lacks the levels of `design`."""
+    queries = tuple(InputQuery(Input(x.name, x.expression), "factor", True) for x in design.factors)
+    validation = LevelsRequest(design.specification, create_selection_roles(design.roles), queries)
+    if (aggregate := run_request(validation, source, RowCache())).errors:
+        return BindingEntry(aggregate)
+    summaries = unpack_result(aggregate, validation.create_result()).summaries
+    factors = tuple(
+        replace(x, levels=tuple({x.missing_label if y is None else y for y in summary.levels}))
+        for x, summary in zip(design.factors, summaries, strict=True)
+    )
+    request = GroupTotalsRequest(replace(design, factors=factors))
+    if (aggregate := run_request(request, source, RowCache())).errors:
+        return BindingEntry(aggregate)
+    tables = unpack_result(aggregate, request.create_result()).tables
+    level_totals = [
+        ((index, label), totals)
+        for index, factor in enumerate(factors)
+        for label, totals in zip(factor.levels, tables[index], strict=True)
+    ]
+    return BindingEntry(Aggregate(), level_totals)
 
 
 def _add_entries(entries: Sequence[BindingEntry]) -> BindingEntry:

@@ -20,6 +20,7 @@ from fewround.passes.refit.stratum_sums import (
     TOTAL_COUNT,
     Stratum,
     StratumAccumulator,
+    exceeds_memory_limit,
 )
 from fewround.passes.stored_results import BlockRequest, ReadRows
 from fewround.protocol.aggregate import (
@@ -135,6 +136,8 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         for entry in entries:
             for stratum, sums in zip(entry.strata, entry.sums, strict=True):
                 by_stratum[stratum] = by_stratum.get(stratum, 0.0) + sums
+            if exceeds_memory_limit(by_stratum):
+                return None
         validation = merge_aggregates([entry.validation for entry in entries])
         sums, totals = np.array(list(by_stratum.values())), np.sum([x.totals for x in entries], 0)
         if not (validation.is_finite() and are_finite([np.append(sums, totals)])):
@@ -146,6 +149,13 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
     ) -> Aggregate:
         result, validations = self.create_result(), []
         by_stratum: dict[tuple[Stratum, bool], FloatArray] = {}  # by (stratum, is_new_block)
+        hessian = np.zeros((len(result.gradient),) * 2)
+
+        def flush_strata() -> None:
+            for (stratum, is_new), sums in by_stratum.items():
+                self._add_stratum(result, hessian, stratum, is_new, sums)
+            by_stratum.clear()
+
         for _, block_class, entry in entries:
             validations.append(entry.validation)
             if not entry.is_complete:
@@ -156,11 +166,11 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
             result.new_actual += is_new * entry.totals[ACTUAL]
             for stratum, sums in zip(entry.strata, entry.sums, strict=True):
                 by_stratum[stratum, is_new] = by_stratum.get((stratum, is_new), 0.0) + sums
+            if exceeds_memory_limit(by_stratum):
+                flush_strata()
         if (validation := merge_aggregates(validations)).errors:
             return validation
-        hessian = np.zeros((len(result.gradient),) * 2)
-        for (stratum, is_new), sums in by_stratum.items():
-            self._add_stratum(result, hessian, stratum, is_new, sums)
+        flush_strata()
         result.hessian = pack_triangle(hessian)
         if not are_finite([pack_result(result).sums]):
             result = self.create_result()

@@ -33,6 +33,14 @@ DEVIANCE, PEARSON, GRADIENT = range(3)
 
 _SAMPLED_ROW_COUNT = 64  # evenly spaced rows from which `_group_rows` guesses the largest group
 _MAXIMUM_CODE = 2**62
+_MAXIMUM_STRATA_BYTES = 2**25
+_STRATUM_OVERHEAD_BYTES = 512  # of its key and its array object
+
+
+def exceeds_memory_limit(strata: Mapping[Any, FloatArray]) -> bool:
+    """`strata` has the sums of each stratum."""
+    stratum_bytes = next((sums.nbytes for sums in strata.values()), 0) + _STRATUM_OVERHEAD_BYTES
+    return len(strata) * stratum_bytes > _MAXIMUM_STRATA_BYTES
 
 
 class StratumAccumulator:
@@ -45,7 +53,7 @@ class StratumAccumulator:
     def add_batch(self, batch: Batch, labels: Mapping[int, set[Label]]) -> bool:
         """Add validated rows. `labels` has their labels, by the index of a stratified factor.
 
-        Return False if the basis does not apply to them.
+        Return False if the basis does not apply to them, or if there are too many strata.
         """
         design, factors = self._basis.design, list(self._basis.design.factors)
         others: dict[int, list[Label]] = {}
@@ -63,6 +71,9 @@ class StratumAccumulator:
             self._add_totals(rows)
             for stratum, part in self._split_rows(rows, others):
                 self._add_stratum(stratum, part)
+                if exceeds_memory_limit(self.sums):
+                    self.sums.clear()
+                    return False
         return True
 
     def _add_totals(self, rows: EncodedBatch) -> None:

@@ -15,11 +15,16 @@ def follow_levels(saved: Factor, observed: Factor, component: Component) -> list
     """Drop the levels without rows, and add new periods, bands and the label of null rows.
 
     With credibility, any new level is added. A formula that lists the levels or names a fallback
-    has stated another rule.
+    has stated another rule. A level that returns then takes the position that a `fit` gives it.
     """
     present = set(observed.levels)
     kept = {level: level for level in saved.levels if level in present}
-    if component.fallback is not None or component.levels is not None:
+    if component.fallback is not None:
+        approved = {level: level for level in (*(component.levels or ()), *saved.levels)}
+        order = dict.fromkeys(component.levels or observed.levels)
+        ordered = (approved[label] for label in order if label in approved)
+        return [next(ordered) if level in order else level for level in approved.values()]
+    if component.levels is not None:
         return list(saved.levels)
     is_open = observed.expression.operator == "cut" or component.credibility is not None
     levels = [

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,11 +20,13 @@ from fewround.model.design.design import (
 )
 from fewround.model.design.predictor_bounds import IndexArray
 from fewround.model.design.saved import convert_to_working, load_model
-from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.saved_fits import SavedFit
 
 # Each argument x of `poly` as center + scale * t. Its monomials are powers of t, not of x.
 _Bases = dict[Expression, Polynomial]
+
+_MAXIMUM_COMPLETION_COUNT = 8  # bounds the memory of the synthetic rows
 
 
 def check_start(link: str, start: SavedFit) -> None:
@@ -39,40 +42,79 @@ def check_start(link: str, start: SavedFit) -> None:
 def convert_start(design: Design, start: SavedFit) -> FloatArray:
     """Return working parameters that predict what `start` predicts.
 
-    Both models are evaluated on one synthetic row per parameter: its cell, with other factors at
-    their reference, and the leading monomial of its variable at 1, with other monomials at 0.
-    Monomials are common to both fits, whereas the columns of `poly` depend on each fit's rows. A
-    new level starts at the earlier fit's fallback or reference level, and a new term at zero.
+    Both models are compared on synthetic rows, at least one per parameter: its cell, with other
+    factors at their reference. A row's value is the coefficient of the leading monomial of the
+    parameter's variable. Monomials are common to both fits, whereas the columns of `poly` depend on
+    each fit's rows. A new level starts at the earlier fit's fallback or reference level, and a new
+    term at zero. Equal designs keep their coefficients exactly.
     """
     earlier, earlier_coefficients = load_model(start)
     earlier = _move_knots(earlier, design)
     size = len(design.parameter_names)
-    levels = np.tile([factor.reference_index for factor in design.factors], (size, 1))
+    cells = np.full((len(design.factors), size), -1, np.intp)
     bases = _get_polynomial_bases(earlier) | _get_polynomial_bases(design)
     monomials: list[Monomial] = [frozenset()] * size
+    # Terms with credibility overlap the others, so the predictors do not determine them.
+    is_free = np.ones(size, np.bool_)
     for term in design.terms:
         sizes = (range(len(design.factors[index].levels)) for index in term.factor_indices)
         for cell, parameter in zip(itertools.product(*sizes), term.parameter_indices, strict=True):
             if parameter >= 0:
-                levels[parameter, list(term.factor_indices)] = cell
+                cells[list(term.factor_indices), parameter] = cell
+                is_free[parameter] = term.credibility is None
                 if term.variable_index is not None:
                     variable = design.variables[term.variable_index]
                     *_, monomials[parameter] = _expand_variable(variable, bases)
-    columns = list(levels.T.astype(np.intp))
-    earlier_columns = [_convert_levels(design, columns, factor) for factor in earlier.factors]
+    completions = _complete_cells(design, cells)
+    columns, monomials = list(np.hstack(completions)), monomials * len(completions)
+    earlier_columns = [_convert_levels(design, columns, x, len(monomials)) for x in earlier.factors]
     predictors = _build_rows(earlier, earlier_columns, monomials, bases) @ earlier_coefficients
     rows = _build_rows(design, columns, monomials, bases)
-    # Terms with credibility overlap the others, so the predictors do not determine them.
-    coefficients, is_free = np.zeros(size), np.ones(size, np.bool_)
     by_name = dict(zip(earlier.parameter_names, earlier_coefficients.tolist(), strict=True))
-    for term in design.terms:
-        for parameter in term.parameter_indices if term.credibility is not None else ():
-            coefficients[parameter] = by_name.get(design.parameter_names[parameter], 0.0)
-            is_free[parameter] = False
-    predictors, rows = predictors - rows @ coefficients, rows[:, is_free]
-    norms = np.linalg.norm(rows, axis=0)
-    coefficients[is_free] = np.linalg.lstsq(rows / norms, predictors)[0] / norms
+    coefficients = np.array([by_name.get(name, 0.0) for name in design.parameter_names])
+    is_free &= rows.any(axis=0)
+    norms = np.linalg.norm(rows[:, is_free], axis=0)
+    for _ in range(2):  # the first step leaves large coefficients' rounding errors in small ones
+        if (residuals := predictors - rows @ coefficients).any():
+            coefficients[is_free] += np.linalg.lstsq(rows[:, is_free] / norms, residuals)[0] / norms
     return convert_to_working(design, coefficients)
+
+
+def _complete_cells(design: Design, cells: IndexArray) -> list[IndexArray]:
+    """Return copies of `cells`, which has each factor's level indices, without the value -1.
+
+    Factors with one expression get one label in a row. Each of their references has a copy.
+    """
+    groups: dict[Expression, list[int]] = {}
+    for index, factor in enumerate(design.factors):
+        groups.setdefault(factor.expression, []).append(index)
+    references = [factor.levels[factor.reference_index] for factor in design.factors]
+    choices = ({references[index]: index for index in group}.values() for group in groups.values())
+    completions = []
+    for defaults in itertools.islice(itertools.product(*choices), _MAXIMUM_COMPLETION_COUNT):
+        levels = cells.copy()
+        for default, group in zip(defaults, groups.values(), strict=True):
+            is_open = (levels[group] < 0).all(axis=0)
+            levels[default, is_open] = design.factors[default].reference_index
+            for source, target in itertools.permutations(group, 2):
+                is_copied = (levels[target] < 0) & (levels[source] >= 0)
+                indices = map_labels(design.factors[target], design.factors[source].levels)
+                levels[target, is_copied] = indices[levels[source, is_copied]]
+        completions.append(levels)
+    return completions
+
+
+def map_labels(factor: Factor, labels: Sequence[Label]) -> IndexArray:
+    """Return the level index of each label, or else that of the fallback or of the reference."""
+    default = factor.reference_index if factor.fallback_index is None else factor.fallback_index
+    indices = {label: index for index, label in enumerate(factor.levels)}
+    return np.array([indices.get(label, default) for label in labels], np.intp)
+
+
+def find_matching_factor(design: Design, factor: Factor) -> Factor | None:
+    """Return a factor of `design` with the expression of `factor`, preferably of the same name."""
+    matches = [item for item in design.factors if item.expression == factor.expression]
+    return min(matches, key=lambda item: item.name != factor.name, default=None)
 
 
 def _move_knots(earlier: Design, design: Design) -> Design:
@@ -117,14 +159,13 @@ def _expand_variable(variable: Variable, bases: _Bases) -> dict[Monomial, float]
     return expansion
 
 
-def _convert_levels(design: Design, columns: list[IndexArray], earlier: Factor) -> IndexArray:
+def _convert_levels(
+    design: Design, columns: list[IndexArray], earlier: Factor, row_count: int
+) -> IndexArray:
     """Return the synthetic rows' level indices in a factor of the earlier design."""
-    default = earlier.reference_index if earlier.fallback_index is None else earlier.fallback_index
-    indices = {label: index for index, label in enumerate(earlier.levels)}
-    for factor, column in zip(design.factors, columns, strict=True):
-        if factor.expression == earlier.expression:
-            return np.array([indices.get(label, default) for label in factor.levels])[column]
-    return np.full(len(design.parameter_names), earlier.reference_index)
+    if factor := find_matching_factor(design, earlier):
+        return map_labels(earlier, factor.levels)[columns[design.factors.index(factor)]]
+    return np.full(row_count, earlier.reference_index)
 
 
 def _build_rows(
@@ -133,11 +174,10 @@ def _build_rows(
     """Return the design matrix of the synthetic rows, in the columns of the user's coefficients."""
     rows = np.zeros((len(monomials), len(design.parameter_names) + 1))
     for term in design.terms:
-        values = np.ones(len(rows))
+        expansion: dict[Monomial, float] = {frozenset(): 1.0}
         if term.variable_index is not None:
             expansion = _expand_variable(design.variables[term.variable_index], bases)
-            constant = expansion.pop(frozenset())
-            values = constant + np.array([expansion.get(key, 0.0) for key in monomials])
+        values = np.array([expansion.get(key, 0.0) for key in monomials])
         levels = [columns[index] for index in term.factor_indices]
         rows[np.arange(len(rows)), find_parameter_indices(design, term, levels)] = values
     return rows[:, :-1]

@@ -13,7 +13,7 @@ from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import find_intercept
 from fewround.passes.inference.likelihood import LikelihoodRequest
 from fewround.passes.refit.rate_changes import ChangeSums, FittedModel, RateChangeRequest
-from fewround.programs.pilot.start import convert_start
+from fewround.programs.pilot.start import convert_start, find_matching_factor, map_labels
 from fewround.programs.refit.delivery_ratio import (
     append_delivery,
     list_deviating_files,
@@ -66,6 +66,8 @@ def describe_changes(
     """
     earlier, current = _load_models(previous, fit)
     start = convert_start(current.design, previous)
+    if _merges_earlier_levels(earlier.design, fit):
+        inverse_root = None
     if inverse_root is None:
         sums = yield from run_exchange("rate_change", RateChangeRequest(earlier, current))
     else:
@@ -83,7 +85,7 @@ def describe_changes(
                 earlier, fit, new_blocks, previous.recent_deliveries, known and known.new_blocks
             )
     max_rate_change, max_delivery_ratio = bounds
-    if max_delivery_ratio is None and max_rate_change is not None and new_blocks is not None:
+    if max_delivery_ratio is None and max_rate_change is not None:
         max_delivery_ratio = DEFAULT_MAX_DELIVERY_RATIO
     mean, rms, delivery = limits = [
         create_limit("mean_rate_change", rate_change, max_rate_change),
@@ -99,7 +101,8 @@ def describe_changes(
             files = yield from list_deviating_files(earlier, new_blocks, experience)
             for limit in explained:
                 limit.files = files
-    if rms.status == "broken" and rms_change:
+    has_same_link = previous.model.link == fit.model.link  # otherwise effects do not compare
+    if rms.status == "broken" and rms_change and has_same_link:
         names = _list_term_names(current.design, earlier.design)
         if inverse_root is None:
             request = RateChangeRequest(*(_add_terms(x, names) for x in (earlier, current)))
@@ -109,7 +112,6 @@ def describe_changes(
                 current.design, current.estimate - start, inverse_root, names
             )
         rms.terms = _list_term_changes(names, sums, scale, rms_change)
-    has_same_link = previous.model.link == fit.model.link
     return RefitChanges(
         shifts=_list_shifts(previous, fit, current.design, start) if has_same_link else [],
         levels=list(_list_level_changes(earlier.design, current.design)),
@@ -135,6 +137,16 @@ def _load_models(previous: SavedFit, fit: FitResult) -> tuple[FittedModel, Fitte
     shared = {x: getattr(source, x) for x in ("response", "weights", "where", "multipliers")}
     roles = add_column_types(replace(earlier.design.roles, **shared), dict(source.column_types))
     return replace(earlier, design=replace(earlier.design, roles=roles)), current
+
+
+def _merges_earlier_levels(earlier: Design, fit: FitResult) -> bool:
+    """If so, no parameters of `fit` give the predictions of `earlier`."""
+    return any(
+        len(set(map_labels(factor, [entry.level, entry.fallback]))) > 1
+        for factor in earlier.factors
+        for entry in fit.merged_levels
+        if entry.row_count and entry.factor == factor.name
+    )
 
 
 def _score_rows(model: FittedModel) -> Steps[Totals]:
@@ -209,11 +221,9 @@ def _list_shifts(
 def _list_level_changes(earlier: Design, design: Design) -> Iterator[LevelChange]:
     factors = {factor.name: factor for factor in earlier.factors}
     for new in design.factors:
-        old = factors.get(new.name, new)
+        old = find_matching_factor(earlier, new) or factors.get(new.name, new)
         old_levels, new_levels = set(old.levels), {*new.levels, None}  # see `add_default_levels`
         yield from (LevelChange(new.name, x, "added") for x in new.levels if x not in old_levels)
-        if new.fallback_index is None:  # otherwise they are in `merged_levels`
-            removed = [level for level in old.levels if level not in new_levels]
-            yield from (LevelChange(new.name, level, "removed") for level in removed)
+        yield from (LevelChange(new.name, x, "removed") for x in old.levels if x not in new_levels)
         if (reference := new.levels[new.reference_index]) != old.levels[old.reference_index]:
             yield LevelChange(new.name, reference, "reference")

@@ -42,7 +42,8 @@ def score_delivery(
     variance = expected
     if blocks and poisson_totals is None:
         block_ids = frozenset(block.id for block in blocks)
-        sums = yield from run_exchange("new_blocks", DeliveryRequest(earlier), block_ids=block_ids)
+        request = DeliveryRequest(earlier, variance_model=fit.model)  # that of `fit.dispersion`
+        sums = yield from run_exchange("new_blocks", request, block_ids=block_ids)
         actual, expected, variance = sums.actual.item(), sums.expected.item(), sums.variance.item()
     result = NewBlocks(
         block_count=len(blocks),
@@ -80,8 +81,8 @@ def list_deviating_files(
 ) -> Steps[list[FileTotals]]:
     """Return the files that add most to the delivery's deviation from its usual ratio."""
     blocks = sorted(blocks, key=lambda block: -block.row_count)[:_MAXIMUM_EXAMINED_FILE_COUNT]
-    request = DeliveryRequest(earlier, tuple(block.id for block in blocks))
-    sums = yield from run_exchange("new_files", request, block_ids=frozenset(request.block_ids))
+    request = DeliveryRequest(earlier, tuple((block.id,) for block in blocks))
+    sums = yield from run_exchange("new_files", request, block_ids=frozenset(x.id for x in blocks))
     usual_ratio = totals.usual_ratio or 1.0
     sign = math.copysign(1.0, totals.actual - usual_ratio * totals.expected)
     deviations = sign * (sums.actual - usual_ratio * sums.expected)

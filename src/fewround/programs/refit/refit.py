@@ -6,10 +6,11 @@ import msgspec
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError, abbreviate_names
-from fewround.model.design.design import Design, Factor
+from fewround.model.design.design import Design, Factor, Roles
 from fewround.model.design.periods import find_latest_period, select_periods
-from fewround.model.design.saved import load_model
+from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.families.families import get_family
+from fewround.passes.refit.rate_changes import DeliveryRequest, FittedModel
 from fewround.programs.binding.binding import bind_design
 from fewround.programs.binding.levels import sum_by_level
 from fewround.programs.binding.refit_levels import (
@@ -23,7 +24,7 @@ from fewround.programs.refit.stored_refit import StoredRefit
 from fewround.programs.stored_basis import supports_stored_sums
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Block
-from fewround.protocol.exchange import Program, Steps
+from fewround.protocol.exchange import Program, Steps, run_exchange
 from fewround.protocol.results import FitResult, FullReadCause, MergedLevel, RefitEntry
 from fewround.protocol.saved_fits import SavedFit
 
@@ -50,7 +51,7 @@ def refit_model(
     else:
         bound = yield from bind_design(previous.model, frozen, follows_data=True)
     if fit is None:
-        if pending := (yield from _find_pending_periods(bound.design, design)):
+        if pending := (yield from _find_pending_periods(bound.design, start)):
             bound = yield from bind_design(previous.model, frozen, True, pending_periods=pending)
         fit = yield from fit_design(bound, previous.options, start)
     changes = yield from describe_changes(start, fit, new_blocks, bounds, totals, inverse_root)
@@ -81,11 +82,11 @@ def _add_defaults(previous: SavedFit, design: Design) -> SavedFit:
     return replace(previous, design=msgspec.to_builtins(add_default_levels(design)))
 
 
-def _find_pending_periods(design: Design, previous: Design) -> Steps[list[MergedLevel]]:
+def _find_pending_periods(design: Design, start: SavedFit) -> Steps[list[MergedLevel]]:
     """Return the new periods without a claim, to merge into the latest period that has one."""
     if get_family(design.specification).lower_boundary != 0 or design.specification.alpha:
         return []
-    known = {factor.name: set(factor.levels) for factor in previous.factors}
+    known = {factor.name: set(factor.levels) for factor in load_model(start)[0].factors}
     added: dict[Factor, list[int]] = {}
     for index, factor in enumerate(design.factors):
         is_shrunk = {x.credibility is not None for x in design.terms if index in x.factor_indices}
@@ -98,7 +99,10 @@ def _find_pending_periods(design: Design, previous: Design) -> Steps[list[Merged
     for (factor, indices), level_totals in zip(added.items(), totals, strict=True):
         row_counts, exposures, claim_counts = level_totals
         if pending := [index for index in indices if not claim_counts[index]]:
-            latest_index = _choose_latest_period(factor, pending, level_totals)
+            expected = yield from _count_expected_claims(
+                start, design.roles, factor, pending, claim_counts.sum()
+            )
+            latest_index = _choose_latest_period(factor, pending, level_totals, expected)
             records += [
                 MergedLevel(
                     factor=factor.name,
@@ -113,18 +117,40 @@ def _find_pending_periods(design: Design, previous: Design) -> Steps[list[Merged
     return records
 
 
-def _choose_latest_period(factor: Factor, pending: list[int], totals: FloatArray) -> int:
+def _count_expected_claims(
+    start: SavedFit, roles: Roles, factor: Factor, pending: list[int], claim_row_count: float
+) -> Steps[float]:
+    """Return the number of claims that `start` predicts for the `pending` levels of `factor`.
+
+    The response may be an amount. One claim is then at most the mean of the `claim_row_count` rows
+    that have any, and at most the variance of all rows' total over its mean.
+    """
+    design, coefficients = load_model(start)
+    model = FittedModel(
+        replace(design, factors=(*design.factors, factor), roles=roles),
+        convert_to_working(design, coefficients),
+    )
+    request = DeliveryRequest(model, factor_index=len(design.factors))
+    sums = yield from run_exchange("new_periods", request)
+    expected = float(sums.expected[pending].sum())
+    if not (expected and claim_row_count):
+        return 0.0
+    unit_variance = sums.variance.sum() / sums.expected.sum() if start.model.power else 1.0
+    claim_size = min(sums.actual.sum() / claim_row_count, (start.dispersion or 1.0) * unit_variance)
+    return expected / float(claim_size)
+
+
+def _choose_latest_period(
+    factor: Factor, pending: list[int], totals: FloatArray, expected_count: float
+) -> int:
     """Return the level index that the `pending` levels count as, or refuse the refit."""
-    row_counts, exposures, claim_counts = totals
+    row_counts, _, claim_counts = totals
     labels = [factor.levels[index] for index in pending]
-    exposure, claim_count = exposures[pending].sum(), claim_counts.sum()
-    other_exposure = exposures.sum() - exposure
     cause = "The claims are missing from the delivery. Deliver them or remove these rows"
-    if not claim_count:
+    if not claim_counts.any():
         problem = f"and no other row has one. {cause}"
-    elif exposure * claim_count > _MAXIMUM_EXPECTED_CLAIM_COUNT * other_exposure:
-        expected = exposure * claim_count / other_exposure
-        problem = f"although the other periods imply about {expected:,.0f}. {cause}"
+    elif expected_count > _MAXIMUM_EXPECTED_CLAIM_COUNT:
+        problem = f"although the other periods imply about {expected_count:,.0f}. {cause}"
     elif (latest_index := find_latest_period(factor, labels)) is None:
         problem = (
             "and the labels do not show which other period is the latest. Remove these rows until"

@@ -1,0 +1,13 @@
+# A claim-free period was judged by row counts and exposure
+
+- **Found by:** an independent tester (a model), on refits and caches.
+- **Shown:** `claim_free_period_of_aggregated_rows_is_merged`: a month without 800 claims was merged.
+  `claim_free_period_ignores_offset`: 3.9 expected claims were refused as 116.
+- **Cause:** The expected claims were the period's exposure times the other periods' rows with a claim per exposure.
+- **Fix:** They are the previous fit's predictions for the period's rows, over the size of one claim. That size is 1 for
+  counts with a dispersion of 1. Otherwise it is the smaller of the mean of the rows with a claim and the variance of
+  the total over its mean.
+- **Failed:** The variance of the period's own rows. A Tweedie model with an offset gives rows of tiny exposure tiny
+  claims, so 3 expected claims became 11.
+- **Cost:** One more pass over all rows, only on a night with a claim-free new period; not measured.
+- **Tests:** `test_claim_free_period_of_aggregated_rows_is_refused`, `test_claim_free_period_is_judged_with_its_offset`.
