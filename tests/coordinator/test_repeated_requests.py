@@ -1,0 +1,250 @@
+"""Requests that are repeated, delayed or cancelled, with a real store and no network."""
+
+import asyncio
+from unittest.mock import AsyncMock
+
+import pytest
+from msgspec.structs import replace
+
+from fewround.coordinator import retention
+from fewround.coordinator.commits import run_commit
+from fewround.coordinator.core.worker_registry import BRIEF_SILENCE_SECONDS, WorkerRegistry
+from fewround.coordinator.datasets import RowComparison
+from fewround.coordinator.errors import ApiError
+from fewround.errors import RefusalError
+from fewround.passes.inference.cluster_sketch import read_sketch_key
+from fewround.protocol.api import CommitRequest, DatasetCreation, RefitSubmission
+from fewround.protocol.datasets import Inventory
+from fewround.protocol.messages import Registration
+from fewround.store.interface import ConflictError
+from fewround.store.repository import Repository
+from fewround.store.sqlite import SqliteStore
+from tests.coordinator.test_jobs import Connection, answer_scan, commit_files, run_leader
+from tests.protocol.test_job_kinds import SAVED_FIT
+from tests.support.commits import X, Y
+from tests.support.stores import SUBMISSION, create_file, run_in_event_loop
+
+REQUEST_ID, OTHER_REQUEST_ID = "a" * 32, "b" * 32
+REFIT = RefitSubmission(
+    dataset="claims", fit=SAVED_FIT, commit=CommitRequest(), idempotency_key="monday"
+)
+
+
+def set_files(leader, **paths_by_worker):
+    """Have each commit find these files, and each job's fit end in a refusal that is final."""
+    inventories = {
+        worker: Inventory(tuple(map(create_file, paths)))
+        for worker, paths in paths_by_worker.items()
+    }
+    leader.driver.scan_dataset = AsyncMock(return_value=inventories)
+    leader.hash_samples.compare_rows = AsyncMock(return_value=RowComparison([]))
+    leader.jobs._execute_job = AsyncMock(side_effect=RefusalError("null_value", "x has nulls."))
+
+
+async def run_job(leader, submission=REFIT):
+    return await leader.jobs.wait_for_job((await leader.jobs.submit_job(submission)).job_id, 60)
+
+
+async def wait_until(condition):
+    async with asyncio.timeout(60):
+        while not condition():
+            await asyncio.sleep(0.005)
+
+
+def connect_worker(leader, name):
+    connection = Connection()
+    connection.name = name
+    leader.handle_message(connection, Registration(None, ()), 0)
+    return connection
+
+
+def test_repeated_key_refuses_a_removal_unless_the_holder_is_silent(dataset):
+    dataset.create(2)
+    first = dataset.commit({"a": [X], "b": [Y]}, idempotency_key="k").snapshot
+    dataset.commit({"a": [X]}, "unchanged", idempotency_key="k", parent=first)
+    disks = {"a": [X], "b": []}
+    obstacle = dataset.expect_refusal("reused_key", disks, idempotency_key="k", parent=first)
+    assert obstacle.paths == ("y",)
+
+
+def test_retransmission_of_an_unchanged_commit_ignores_later_files(dataset):
+    options = {"parent": dataset.create_and_commit({"a": [X]}).snapshot, "idempotency_key": "k"}
+    for files in ([X], [X, Y]):
+        dataset.commit({"a": files}, "unchanged", request_id=REQUEST_ID, **options)
+    dataset.expect_refusal("reused_key", {"a": [X, Y]}, request_id=OTHER_REQUEST_ID, **options)
+
+
+def test_delayed_creation_does_not_undo_a_later_key(dataset):
+    dataset.create_and_commit({"a": [X]})
+    for _ in range(2):
+        dataset.create(1, key_columns=("later",), key_version=0)
+    with pytest.raises(ConflictError, match="later"):
+        dataset.create(1, key_columns=("delayed",), key_version=0)
+    dataset.create(1, key_columns=("next",), key_version=1)
+
+
+@run_in_event_loop
+async def test_duplicate_of_a_refused_commit_is_refused(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        request = CommitRequest(expect_rows=200, request_id=REQUEST_ID)
+        for paths in ("a", "ab"):
+            set_files(leader, worker=paths)
+            assert (await run_commit(leader, "claims", request, None)).status == "refused"
+        request = replace(request, request_id=OTHER_REQUEST_ID)
+        assert (await run_commit(leader, "claims", request, None)).status == "committed"
+
+
+@run_in_event_loop
+async def test_duplicate_submission_does_not_restart_a_cancelled_job(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        submission = replace(REFIT, request_id=REQUEST_ID)
+        cancelled = await leader.jobs.cancel_job((await leader.jobs.submit_job(submission)).job_id)
+        assert await leader.jobs.submit_job(submission) == cancelled
+        repeated = await leader.jobs.submit_job(replace(REFIT, request_id=OTHER_REQUEST_ID))
+        assert repeated.job_id != cancelled.job_id
+
+
+@pytest.mark.parametrize("is_cancelled_first", [True, False])
+@run_in_event_loop
+async def test_cancelled_job_names_exactly_the_commit_that_it_made(tmp_path, is_cancelled_first):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        repository, is_released = leader.repository, asyncio.Event()
+        first, lock = repository.datasets["claims"].latest_snapshot, repository._write_lock
+
+        async def compare_rows(*_):
+            await is_released.wait()
+            return RowComparison([])
+
+        set_files(leader, worker="ab")
+        leader.hash_samples.compare_rows = compare_rows
+        job_id = (await leader.jobs.submit_job(REFIT)).job_id
+        async with lock:
+            if not is_cancelled_first:
+                is_released.set()
+                await wait_until(lambda: lock._waiters)
+            cancellation = asyncio.create_task(leader.jobs.cancel_job(job_id))
+            await wait_until(lambda: lock._waiters)
+            is_released.set()
+            await wait_until(lambda: len(lock._waiters) == 2)
+        status = await cancellation
+        async with lock:
+            latest = repository.datasets["claims"].latest_snapshot
+        assert (status.status, latest == first) == ("cancelled", is_cancelled_first)
+        assert status.snapshot == ("" if is_cancelled_first else latest)
+
+
+@run_in_event_loop
+async def test_refused_refit_is_repeated_only_after_a_change_of_files(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader, worker="ab")
+        first = await run_job(leader)
+        assert (first.reason.code, await run_job(leader)) == ("null_value", first)
+        set_files(leader, worker="ac")
+        assert "new --idempotency-key" in (await run_job(leader)).reason.message
+
+
+@run_in_event_loop
+async def test_key_of_a_deleted_job_does_not_hide_a_later_delivery(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader, worker="ab")
+        await leader.jobs.delete_job((await run_job(leader)).job_id)
+        await commit_files(leader.repository, *"abc")
+        set_files(leader, worker="abcd")
+        assert "new --idempotency-key" in (await run_job(leader)).reason.message
+
+
+@pytest.mark.parametrize("paths", ["a", "ab"], ids=["unchanged", "committed"])
+@run_in_event_loop
+async def test_expiry_frees_the_key_of_the_commit(tmp_path, paths):
+    store = SqliteStore(tmp_path)
+    async with run_leader(store) as (leader, _):
+        set_files(leader, worker=paths)
+        await retention._expire_job(leader, await run_job(leader))
+        assert (await Repository.read(store)).find_commit("claims", "monday") is None
+        set_files(leader, worker=paths + "c")
+        snapshot = await leader.repository.load_snapshot("claims", (await run_job(leader)).snapshot)
+        assert snapshot.block_count == len(paths) + 1
+
+
+@run_in_event_loop
+async def test_key_covers_the_content_of_a_saved_fit(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        job_id = (await leader.jobs.submit_job(REFIT)).job_id
+        assert (await leader.jobs.submit_job(REFIT)).job_id == job_id
+        fit = replace(SAVED_FIT, model=replace(SAVED_FIT.model, where="x < 10"))
+        with pytest.raises(ApiError, match="Use a new key"):
+            await leader.jobs.submit_job(replace(REFIT, fit=fit))
+
+
+def test_refusal_for_a_workers_configuration_is_retryable():
+    with pytest.raises(RefusalError) as raised:
+        read_sketch_key()
+    assert raised.value.reason.retryable
+
+
+@run_in_event_loop
+async def test_scan_of_a_job_saves_a_member_unless_it_was_just_retired(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        await leader.jobs.submit_job(SUBMISSION)
+        for name, path in (("retired", "a"), ("replica", "a"), ("new", "b")):
+            connection = connect_worker(leader, name)
+            if name == "retired":
+                leader.members.record_retirement("claims", name)
+            answer_scan(leader, connection, await connection.scans.get(), path)
+        await wait_until(lambda: len(leader.repository.datasets["claims"].members) > 2)
+        assert leader.repository.datasets["claims"].members == ("new", "replica", "worker")
+
+
+@run_in_event_loop
+async def test_only_a_new_member_may_change_a_dataset_during_a_commit(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        repository = leader.repository
+        expected = repository.datasets["claims"]
+        blocks = await repository.load_blocks(expected)
+        await repository.add_members("claims", {"new"}, is_new=True)
+        expected = await repository.commit_snapshot(expected, blocks, expected.members)
+        assert (expected.members, expected.new_members) == (("new", "worker"), ("new",))
+        creation = DatasetCreation(name="claims", worker_count=1, key_columns=("id",))
+        await repository.create_dataset(creation)
+        with pytest.raises(ConflictError):
+            await repository.commit_snapshot(expected, blocks, expected.members)
+
+
+@run_in_event_loop
+async def test_resumed_commit_waits_for_a_member_that_starts_late(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        await leader.repository.add_members("claims", {"late"})
+        job_id = (await leader.jobs.submit_job(REFIT)).job_id
+        leader.jobs.active[job_id].task.cancel()
+        await wait_until(lambda: not leader.jobs.active)
+        set_files(leader, worker="a")
+        leader.jobs.resume_jobs()
+        await wait_until(lambda: leader.jobs.get_status(job_id).reason)
+        assert leader.jobs.get_status(job_id).status == "delayed"
+        set_files(leader, worker="a", late="b")
+        connect_worker(leader, "late")
+        status = await leader.jobs.wait_for_job(job_id, 60)
+        assert (await leader.repository.load_snapshot("claims", status.snapshot)).block_count == 2
+
+
+def test_wait_for_a_worker_begins_at_the_first_connection():
+    registry = WorkerRegistry()
+    registry.advance_clock(2 * BRIEF_SILENCE_SECONDS)
+    registry.add_worker("first")
+    assert registry.is_recently_heard("second")
+    registry.advance_clock(2 * BRIEF_SILENCE_SECONDS)
+    assert not registry.is_recently_heard("second")
+
+
+@run_in_event_loop
+async def test_each_resumed_job_asks_a_late_worker_for_its_first_inventory(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        job_ids = {(await leader.jobs.submit_job(SUBMISSION)).job_id for _ in range(3)}
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        runs = leader.driver.core.jobs
+        await wait_until(lambda: runs.keys() == job_ids)
+        connection = connect_worker(leader, "late")
+        scans = [connection.scans.get_nowait() for _ in job_ids]
+        assert {scan.job_id for scan in scans if scan.needs_first_inventory} == job_ids
+        answer_scan(leader, connection, scans[0])
+        assert sum("late" in run.scan.pending for run in runs.values()) == 2
