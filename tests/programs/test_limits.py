@@ -98,14 +98,15 @@ def test_noise_range_has_the_width_of_the_standard_error(family):
 
 
 @PATHS
-def test_ordinary_delivery_passes_without_another_exchange(settings):
+def test_ordinary_delivery_passes_with_one_exchange_over_its_files(settings):
     previous, limited, plain = fit_claims(**settings), [], []
     document = run_night(previous, NEW, exchanges=limited)
     assert {limit["status"] for limit in get_limits(document).values()} == {"passed"}
     assert get_limits(document)["delivery_ratio"]["bound"] == 1.5
     unlimited = run_night(previous, NEW, Bounds(), exchanges=plain)
     assert {limit["status"] for limit in get_limits(unlimited).values()} == {"not_set"}
-    assert [item.name for item in limited] == [item.name for item in plain]
+    assert [item.name for item in limited] == [*(item.name for item in plain), "new_parts"]
+    assert limited[-1].block_ids == NEW.keys()
     assert ("rate_change" in [item.name for item in limited]) == bool(settings)
 
 

@@ -122,6 +122,10 @@ def _format_new_blocks(blocks: NewBlocks | None) -> str:
         return "No block is new"
     ratio = "" if blocks.ratio is None else f", actual/expected {blocks.ratio:.4f}"
     ratio += "" if blocks.usual_ratio is None else f" (usual: {blocks.usual_ratio:.4f})"
+    if blocks.part_ratio and blocks.part_ratio > 1:
+        ratio += f"; a part of the files differs by a factor of {blocks.part_ratio:.2f}"
+    if names := ", ".join(blocks.rescaled_columns):
+        ratio += escape_text(f"; the values of {names} are in another unit than the fitted ones")
     return (
         f"{format_count(blocks.block_count, 'new block')} ({format_count(blocks.row_count, 'row')})"
         f" under the previous fit: actual {blocks.actual:,.1f}, expected {blocks.expected:,.1f}"

@@ -36,14 +36,20 @@ def clip_ratio(ratio: float) -> float:
 
 
 def compute_delivery_ratio(blocks: NewBlocks | None) -> float | None:
-    """Return the factor, at least 1, between `usual_ratio` and the range of `lower` to `upper`."""
-    if blocks is None:
+    """Return the factor, at least 1, between `usual_ratio` and the range of `lower` to `upper`.
+
+    That of a part replaces it if it is larger. Values in another unit have no expected total.
+    """
+    if blocks is None or blocks.rescaled_columns:
         return None
     if blocks.actual == blocks.expected == 0:  # no new row is fitted
         return 1.0
     if blocks.lower is None or not blocks.upper or not blocks.usual_ratio:
         return None
-    return max(1.0, blocks.lower / blocks.usual_ratio, blocks.usual_ratio / blocks.upper)
+    part_ratio = (blocks.part_ratio or 1.0) / (blocks.usual_part_ratio or 1.0)
+    return max(
+        1.0, part_ratio, blocks.lower / blocks.usual_ratio, blocks.usual_ratio / blocks.upper
+    )
 
 
 def format_value(limit: Limit) -> str:

@@ -258,6 +258,10 @@ class NewBlocks(Record, kw_only=True):
     lower: float | None = None
     upper: float | None = None
     usual_ratio: float | None = None
+    # Only with a delivery limit; see `programs.refit.delivery_parts`.
+    part_ratio: float | None = None
+    usual_part_ratio: float | None = None
+    rescaled_columns: list[str] = []
 
 
 class Delivery(Record, kw_only=True):
@@ -265,6 +269,7 @@ class Delivery(Record, kw_only=True):
 
     row_count: Count
     ratio: Annotated[float, Meta(gt=0)]
+    part_ratio: Annotated[float, Meta(ge=1)] = 1.0
 
 
 class FileTotals(Record, kw_only=True):

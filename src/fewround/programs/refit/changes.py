@@ -14,6 +14,7 @@ from fewround.model.design.strata import find_intercept
 from fewround.passes.inference.likelihood import LikelihoodRequest
 from fewround.passes.refit.rate_changes import ChangeSums, FittedModel, RateChangeRequest
 from fewround.programs.pilot.start import convert_start, find_matching_factor, map_labels
+from fewround.programs.refit.delivery_parts import score_parts
 from fewround.programs.refit.delivery_ratio import (
     append_delivery,
     list_deviating_files,
@@ -87,6 +88,9 @@ def describe_changes(
     max_rate_change, max_delivery_ratio = bounds
     if max_delivery_ratio is None and max_rate_change is not None:
         max_delivery_ratio = DEFAULT_MAX_DELIVERY_RATIO
+    if max_delivery_ratio is not None and new_blocks and experience:
+        recent = previous.recent_deliveries
+        experience = yield from score_parts(earlier, fit, new_blocks, recent, experience)
     mean, rms, delivery = limits = [
         create_limit("mean_rate_change", rate_change, max_rate_change),
         create_limit("rms_rate_change", rms_change, max_rate_change),

@@ -12,9 +12,10 @@ from msgspec.structs import replace
 
 from fewround.model.families.families import Family, get_family
 from fewround.passes.refit.rate_changes import DeliveryRequest, FittedModel
+from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
-from fewround.protocol.limits import RATIO_RANGE, clip_ratio
+from fewround.protocol.limits import RATIO_RANGE, compute_delivery_ratio
 from fewround.protocol.results import Delivery, FileTotals, FitResult, NewBlocks
 from fewround.protocol.specification import ModelSpecification
 
@@ -54,10 +55,10 @@ def score_delivery(
     )
     if result.ratio is None:
         return result
-    relative_variance = fit.dispersion * variance / expected / expected
-    lower, upper = _bound_ratio(_get_noise_family(fit.model), result.ratio, relative_variance)
+    limit = NOISE_DEVIATION_COUNT**2 * fit.dispersion * variance / expected / expected
+    lower, upper = bound_ratios(fit.model, np.array([result.ratio]), np.array([limit]))
     usual_ratio = compute_usual_ratio(recent, result.row_count)
-    return replace(result, lower=lower, upper=upper, usual_ratio=usual_ratio)
+    return replace(result, lower=lower.item(), upper=upper.item(), usual_ratio=usual_ratio)
 
 
 def compute_usual_ratio(recent: Sequence[Delivery], row_count: int) -> float:
@@ -72,7 +73,10 @@ def append_delivery(recent: Sequence[Delivery], blocks: NewBlocks | None) -> lis
     if blocks and blocks.ratio and blocks.lower and blocks.upper:
         is_precise = blocks.upper <= _MAXIMUM_NOISE_FACTOR * blocks.lower
         if is_precise and blocks.ratio > 0:
-            recent = [*recent, Delivery(row_count=blocks.row_count, ratio=blocks.ratio)]
+            night = Delivery(
+                row_count=blocks.row_count, ratio=blocks.ratio, part_ratio=blocks.part_ratio or 1.0
+            )
+            recent = [*recent, night]
     return list(recent[-_NIGHT_COUNT:])
 
 
@@ -86,6 +90,8 @@ def list_deviating_files(
     usual_ratio = totals.usual_ratio or 1.0
     sign = math.copysign(1.0, totals.actual - usual_ratio * totals.expected)
     deviations = sign * (sums.actual - usual_ratio * sums.expected)
+    if compute_delivery_ratio(totals) != compute_delivery_ratio(replace(totals, part_ratio=None)):
+        deviations = np.abs(deviations)  # a part decides, whose sign the total does not show
     return [
         FileTotals(
             path=blocks[index].path,
@@ -104,13 +110,16 @@ def _get_noise_family(model: ModelSpecification) -> Family:
     return get_family(ModelSpecification(formula=model.formula)) if is_count else family
 
 
-def _bound_ratio(family: Family, ratio: float, relative_variance: float) -> tuple[float, float]:
-    """Return the likelihood interval of the true ratio, which also holds for few claims or none."""
-    limit = NOISE_DEVIATION_COUNT**2 * relative_variance
-    inside, outside = np.full(2, clip_ratio(ratio)), np.array(RATIO_RANGE)
+def bound_ratios(model: ModelSpecification, ratios: FloatArray, limits: FloatArray) -> FloatArray:
+    """Return the lower and the upper ends of the true ratios whose deviances are within `limits`.
+
+    These likelihood intervals also hold for few claims or none.
+    """
+    family, count = _get_noise_family(model), len(ratios)
+    ratios, limits = np.tile(ratios, 2), np.tile(limits, 2)
+    inside, outside = np.clip(ratios, *RATIO_RANGE), np.repeat(RATIO_RANGE, count)
     for _ in range(_BISECTION_COUNT):
         middle = np.sqrt(inside * outside)
-        deviances = family.evaluate_rows(np.full(2, ratio), family.apply_link(middle))[3]
-        is_inside = deviances <= limit
+        is_inside = family.evaluate_rows(ratios, family.apply_link(middle))[3] <= limits
         inside, outside = np.where(is_inside, middle, inside), np.where(is_inside, outside, middle)
-    return float(inside[0]), float(inside[1])
+    return inside.reshape(2, count)
