@@ -11,6 +11,8 @@ import xxhash
 from msgspec.structs import asdict, replace
 
 from fewround.datasets.copies import HeldCopies, get_file_identity
+from fewround.datasets.delta_rule import compute_table_versions
+from fewround.datasets.delta_tables import DeltaTables
 from fewround.datasets.difference import Difference, compute_difference
 from fewround.datasets.obstacles import create_obstacle
 from fewround.datasets.outcome import (
@@ -69,11 +71,10 @@ class ReplicaCache:
         """The index takes memory only for the blocks that differ from `latest`."""
 
         def update_index() -> ReplicaIndex:
-            copies = HeldCopies(
-                dataset, inventories, self._copies.get(dataset.name), latest.entries
-            )
+            current = DeltaTables(dataset, inventories).hide_lagging_files()
+            copies = HeldCopies(dataset, current, self._copies.get(dataset.name), latest.entries)
             self._copies[dataset.name] = copies
-            return ReplicaIndex(dataset, inventories, copies)
+            return ReplicaIndex(dataset, current, copies)
 
         async with self._locks[dataset.name]:
             return await asyncio.to_thread(update_index)
@@ -170,6 +171,7 @@ async def commit_dataset(
         submitter=submitter,
         path_keys=path_keys,
         request_id=request.request_id,
+        table_versions=await asyncio.to_thread(compute_table_versions, difference),
     )
     comparison.record_commit()
     await record_members(repository, name, inventories)

@@ -480,7 +480,7 @@ class JobService:
             is_early = is_committed and not is_committed.is_set()
             return candidate if is_early else self._get_latest_commit(status.dataset)
 
-        is_pinned = has_commit or submission.snapshot
+        is_pinned, dataset = has_commit or submission.snapshot, repository.datasets[status.dataset]
         job = JobOpened(
             job_id=status.job_id,
             snapshot=snapshot,
@@ -493,6 +493,7 @@ class JobService:
             client=submission.client,
             expected_share=estimate_work_share(submission, fits, new_blocks, snapshot.row_count),
             change_times=repository.datasets[status.dataset].change_times,
+            table_versions=dataset.table_versions if dataset.latest_snapshot == snapshot.id else {},
             get_latest_commit=get_latest_commit,
         )
         program = create_program(submission, fits, new_blocks)

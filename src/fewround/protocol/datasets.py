@@ -61,6 +61,14 @@ class TableVersion(Struct, frozen=True, array_like=True):
     checksums: tuple[int, ...] = ()
 
 
+class IncompleteJob(Struct, frozen=True, order=True, array_like=True):
+    """A writer's marker that lists parts which its directory lacks on this worker."""
+
+    changed_at: float
+    absent_paths: tuple[str, ...]
+    present_paths: tuple[str, ...]
+
+
 class Inventory(Struct, frozen=True):
     """What one worker has of one dataset, in path order."""
 
@@ -69,6 +77,9 @@ class Inventory(Struct, frozen=True):
     stall_reason: str = ""  # set if the scan makes no progress, so the files are unknown
     temporary_paths: tuple[str, ...] = ()  # of a writer that has not finished
     schemas: tuple[bytes, ...] = ()  # each distinct `Schema` of the files, encoded
+    table: TableVersion | None = None  # of a Delta table whose log is readable
+    linked_paths: tuple[tuple[str, ...], ...] = ()  # of each inode that is several blocks
+    incomplete_jobs: tuple[IncompleteJob, ...] = ()
 
     def __post_init__(self) -> None:
         if isinstance(self.files, list):

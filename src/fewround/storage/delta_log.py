@@ -3,21 +3,24 @@
 import os
 import posixpath
 import re
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from decimal import Decimal
 from functools import lru_cache
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import NamedTuple
 from urllib.parse import unquote
 
 import pyarrow as pa
 
 from fewround.columns.definitions import describe_field
+from fewround.protocol.datasets import TableVersion
 from fewround.protocol.schema import ColumnDefinition, decode_schema, encode_schema
 from fewround.storage.checksums import Signature, get_signature
+from fewround.storage.delta_history import History, check_file_counts, read_history
 from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.records import is_timestamp_recent
 
@@ -47,26 +50,44 @@ class DeltaLog:
     problem: str = ""
     changed_at: float = 0.0  # the latest status change time in the log's directory
     signatures: frozenset[Signature] | None = None  # None if the next scan must read the log again
+    table: TableVersion | None = None
+    modified_ns: int = 0  # the latest modification time of a version or checkpoint
+    column_names: frozenset[str] = frozenset()  # in lowercase, since Delta ignores their case
+    # The files that a remaining version has removed, with their values if the log still has them.
+    removed_files: Mapping[str, Partitions | None] = field(default_factory=dict)
+
+    def has_path(self, path: str) -> bool:
+        return path in self.live_files or path in self.removed_files
+
+    def list_hidden_names(self, names: Iterable[str]) -> tuple[str, ...]:
+        """Return the `names` that the table's schema lacks, such as materialized row ids."""
+        return tuple(name for name in names if name.lower() not in self.column_names)
 
     def get_partitions(self, path: str) -> Partitions:
-        """Return the log's values for a live file, and those of its directories for another.
+        """Return the log's values for a file, or else those of its directories.
 
         Both are formatted alike, so a removed file has the identity with which it was committed.
         """
         if live_file := self.live_files.get(path):
             return live_file.partitions
+        if partitions := self.removed_files.get(path):
+            return partitions
         types = {item.name: item.type for item in self.partition_schema}
         return tuple(
             (name, _normalize_text(text, types.get(name, pa.string())))
             for name, text in parse_partitions(path)
         )
 
-    def apply_partition_types(self, schema: bytes) -> bytes:
-        """Return a file's encoded `schema` with the table's types for its partition columns."""
-        return _apply_partition_types(schema, self.partition_schema)
+    def apply_partition_types(self, schema: bytes, hidden_names: tuple[str, ...]) -> bytes:
+        """Return the encoded `schema` with the table's partition types, less `hidden_names`."""
+        return _apply_partition_types(schema, self.partition_schema, hidden_names)
 
 
-def read_delta_log(directory: Path, previous: DeltaLog | None = None) -> DeltaLog | None:
+def read_delta_log(
+    directory: Path,
+    previous: DeltaLog | None = None,
+    on_progress: Callable[[], None] = lambda: None,
+) -> DeltaLog | None:
     """Return None unless `directory` is a Delta table, and `previous` if its log is unchanged."""
     log_directory = f"{directory}/{LOG_DIRECTORY}"
     if not os.path.lexists(log_directory):
@@ -80,8 +101,16 @@ def read_delta_log(directory: Path, previous: DeltaLog | None = None) -> DeltaLo
             return previous
         is_recent = any(map(is_timestamp_recent, statuses.values()))
         _check_version_sizes(statuses)
-        log = _load_latest_version(directory)
-        return replace(log, changed_at=changed_at, signatures=None if is_recent else signatures)
+        sizes = {name: status.st_size for name, status in statuses.items()}
+        with _hide_compactions(directory, sizes) as table_directory:
+            log = _load_latest_version(table_directory, sizes, on_progress)
+        modified_ns = max(x.st_mtime_ns for name, x in statuses.items() if name[:20].isdecimal())
+        return replace(
+            log,
+            changed_at=changed_at,
+            modified_ns=modified_ns,
+            signatures=None if is_recent else signatures,
+        )
     except ImportError:
         problem = (
             "It is a Delta table, and the package deltalake is not installed. "
@@ -121,7 +150,26 @@ def _check_version_sizes(statuses: Mapping[str, os.stat_result]) -> None:
             raise ValueError(f"{name} is empty")
 
 
-def _load_latest_version(directory: Path) -> DeltaLog:
+@contextmanager
+def _hide_compactions(directory: Path, sizes: Mapping[str, int]) -> Iterator[Path]:
+    """Yield a directory with the table's log, but without its optional compaction files.
+
+    `deltalake` prefers them to the versions, although it omits expired removals from them.
+    """
+    names = [name for name in sizes if not name.endswith(".compacted.json")]
+    if len(names) == len(sizes):
+        yield directory
+        return
+    with TemporaryDirectory() as view:
+        Path(view, LOG_DIRECTORY).mkdir()
+        for name in set(names) - {"."}:
+            Path(view, LOG_DIRECTORY, name).symlink_to(directory.absolute() / LOG_DIRECTORY / name)
+        yield Path(view)
+
+
+def _load_latest_version(
+    directory: Path, sizes: Mapping[str, int], on_progress: Callable[[], None]
+) -> DeltaLog:
     from deltalake import DeltaTable
 
     table = DeltaTable(directory.absolute().as_uri())
@@ -140,6 +188,12 @@ def _load_latest_version(directory: Path) -> DeltaLog:
     names = sorted(metadata.partition_columns)
     schema = pa.schema(table.schema().to_arrow())
     values = actions["partition"].to_pylist() if names and actions else [{}] * len(actions)
+    for value in {x for row in values for x in row.values() if isinstance(x, Decimal)}:
+        if Decimal(_format_value(value) or 0) != value:  # distinct values would become equal
+            raise _UnsupportedFeatureError(
+                f"a partition value that has more digits than a float64 ({value})",
+                "Partition it by a column of text",
+            )
     columns = (actions[name].to_pylist() for name in ("path", "size_bytes", "modification_time"))
     live_files = {
         _decode_path(uri): LiveFile(
@@ -147,7 +201,60 @@ def _load_latest_version(directory: Path) -> DeltaLog:
         )
         for uri, size, milliseconds, row in zip(*columns, values, strict=True)
     }
-    return DeltaLog(live_files, pa.schema(map(schema.field, names)))
+    check_file_counts(directory / LOG_DIRECTORY, sizes, table.version(), len(actions))
+    history = read_history(directory / LOG_DIRECTORY, sizes, table.version(), on_progress)
+    created_at = (metadata.created_time or 0) / 1000
+    log = DeltaLog(
+        live_files,
+        pa.schema(map(schema.field, names)),
+        table=TableVersion(str(metadata.id), created_at, table.version(), history.checksums),
+        column_names=frozenset(map(str.lower, schema.names)),
+    )
+    return _apply_history(log, history)
+
+
+def _apply_history(log: DeltaLog, history: History) -> DeltaLog:
+    """Add `removed_files`. Raise `ValueError` if the checkpoint contradicts other evidence."""
+    types = {item.name: item.type for item in log.partition_schema}
+    removed, added = dict[str, Partitions | None](), set[str]()
+    for uri, is_live in history.is_live.items():
+        path = posixpath.normpath(unquote(uri))
+        if path in removed or path in added:  # a later action has escaped it in another way
+            continue
+        values = _parse_values(history.partition_values.get(uri, {}).items(), types)
+        if is_live != (path in log.live_files) or (
+            is_live and not set(values) <= set(log.live_files[path].partitions)
+        ):
+            raise ValueError(f"its checkpoint and its versions disagree on {path}")
+        if is_live:
+            added.add(path)
+        else:
+            removed[path] = values if len(values) == len(types) else None
+    # A directory's name is arbitrary, but no writer puts another number or date into it.
+    types = {
+        name: x
+        for name, x in types.items()
+        if pa.types.is_primitive(x) and not pa.types.is_timestamp(x)
+    }
+    for path in log.live_files.keys() - added:
+        if history.is_complete:
+            raise ValueError(f"its checkpoint has {path}, which no version adds")
+        values = _parse_values(parse_partitions(path), types) if types else ()
+        if not set(values) <= set(log.live_files[path].partitions):
+            raise ValueError(f"its checkpoint has other partition values than the path {path}")
+    return replace(log, removed_files=removed)
+
+
+def _parse_values(
+    texts: Iterable[tuple[str, str | None]], types: Mapping[str, pa.DataType]
+) -> Partitions:
+    """Omit binary values, which have escapes, and any spelling that only `deltalake` parses."""
+    values = []
+    for name, text in texts:
+        if name in types and not pa.types.is_binary(types[name]):
+            with suppress(ValueError, pa.ArrowException):
+                values.append((name, _normalize_text(text, types[name])))
+    return tuple(sorted(values))
 
 
 def _decode_path(uri: str) -> str:
@@ -177,6 +284,7 @@ def _format_value(value: object) -> str | None:
     return str(value)
 
 
+@lru_cache(4096)
 def _normalize_text(text: str | None, data_type: pa.DataType) -> str | None:
     """Raise `ValueError` if a directory's `text` is not of `data_type`."""
     if not text:
@@ -187,8 +295,10 @@ def _normalize_text(text: str | None, data_type: pa.DataType) -> str | None:
 
 
 @lru_cache(1024)
-def _apply_partition_types(content: bytes, partition_schema: pa.Schema) -> bytes:
-    schema = dict(decode_schema(content))
+def _apply_partition_types(
+    content: bytes, partition_schema: pa.Schema, hidden_names: tuple[str, ...]
+) -> bytes:
+    schema = {name: x for name, x in decode_schema(content).items() if name not in hidden_names}
     for item in partition_schema:
         known, definition = schema.get(item.name), describe_field(item)
         if known and known.is_partition and definition:

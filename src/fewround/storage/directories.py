@@ -5,12 +5,13 @@ import re
 import stat
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from itertools import chain
 from pathlib import Path
 
-from fewround.protocol.datasets import FileProblem
+from fewround.protocol.datasets import FileProblem, IncompleteJob
 from fewround.storage.checksums import Signature, get_signature
 from fewround.storage.delta_log import LOG_DIRECTORY, DeltaLog
-from fewround.storage.job_markers import classify_job_files
+from fewround.storage.job_markers import JobFiles, classify_job_files
 
 _TABLE_MARKERS = {
     LOG_DIRECTORY: "a Delta",
@@ -18,6 +19,20 @@ _TABLE_MARKERS = {
     "_spark_metadata": "a Spark streaming",
 }
 _ICEBERG_SUFFIXES = (".metadata.json", ".metadata.json.gz", "version-hint.text")
+# Hive pads a write id to 7 digits, so a date such as `base_20300131` does not match.
+_HIVE_TRANSACTION_NAME = re.compile(r"(base|(delete_)?delta_[01]\d{6})_[01]\d{6}(_\d+)?(_v\d+)?")
+# A Delta writer puts a UUID into the name of each data file.
+_DELTA_DATA_PATH = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}[^/]*\.parquet$")
+_CHECKSUM_SUFFIXES = (
+    ".sha224",
+    ".sha256",
+    ".sha384",
+    ".sha512",
+    ".md5sum",
+    ".xxh128",
+    ".crc32c",
+    ".blake3",
+)
 # The hidden names under which writers keep files that they have not finished.
 _TEMPORARY_NAME = re.compile(
     r"""
@@ -40,6 +55,7 @@ class Listing:
     unchanged_paths: list[str] = field(default_factory=list)
     problems: list[FileProblem] = field(default_factory=list)
     temporary_paths: list[str] = field(default_factory=list)
+    incomplete_jobs: list[IncompleteJob] = field(default_factory=list)
 
 
 def list_files(
@@ -78,7 +94,9 @@ def list_files(
             child_ancestors = _extend_ancestors(ancestors, status)
             prefix = f"{path}/" if ancestors else ""
             is_table_root = log is not None and not ancestors
-            visible_names, temporary_names = _list_directory(full_path, is_table_root)
+            if _HIVE_TRANSACTION_NAME.fullmatch(path.rpartition("/")[2]):
+                raise ValueError(_describe_table("part of a transactional Hive"))
+            visible_names, jobs = _list_directory(full_path, prefix, is_table_root)
             for name in visible_names:  # most paths of a rescan end in this short loop
                 on_progress()
                 child = prefix + name
@@ -86,7 +104,8 @@ def list_files(
                     listing.unchanged_paths.append(child)
                 else:
                     pending.append((child, child_ancestors))
-            listing.temporary_paths += [_escape_path(prefix + name) for name in temporary_names]
+            listing.temporary_paths += [_escape_path(prefix + name) for name in jobs.unfinished]
+            listing.incomplete_jobs += jobs.incomplete_jobs
             continue
         except FileNotFoundError:
             if not Path(full_path).is_symlink():
@@ -106,11 +125,22 @@ def list_files(
 def _select_table_files(
     root: Path, found: Listing, signatures: Mapping[str, Signature | None], log: DeltaLog
 ) -> Listing:
-    """Add the live files that the walk has skipped. Only those and `root` can be problems."""
+    """Add the live files that the walk has skipped. Only those and `root` can be problems.
+
+    A data file that is newer than the log belongs to a version that has not arrived.
+    """
     problems = [problem for problem in found.problems if problem.path == "."]
     if log.problem and not problems:
         problems.append(FileProblem(".", log.problem, log.changed_at))
     listing = Listing(found.files, found.unchanged_paths, problems)
+    for path in chain(found.files, found.unchanged_paths) if log.table else ():
+        if not log.has_path(path) and _DELTA_DATA_PATH.search(path):
+            signature = (
+                get_signature(found.files[path]) if path in found.files else signatures[path]
+            )
+            if signature and signature[1] > log.modified_ns:
+                listing.temporary_paths.append(path)
+    listing.temporary_paths.sort()
     for path in sorted(log.live_files.keys() - found.files.keys() - set(found.unchanged_paths)):
         try:
             status = (root / path).stat()
@@ -155,19 +185,22 @@ def _escape_path(path: str) -> str:
     return os.fsencode(path).decode(errors="backslashreplace")
 
 
-def _list_directory(directory: str, is_table_root: bool) -> tuple[list[str], set[str]]:
+def _list_directory(directory: str, prefix: str, is_table_root: bool) -> tuple[list[str], JobFiles]:
     """Return the names that may have the dataset's rows, and those of unfinished writes."""
     names = os.listdir(directory)  # noqa: PTH208
     if not is_table_root and (table_format := _detect_table_format(directory, names.__contains__)):
         raise ValueError(_describe_table(table_format))
     hidden = {name for name in names if name.startswith(("_", "."))}
     if not hidden:
-        return names, set()
-    temporary, removed = classify_job_files(Path(directory), names)
-    temporary.update(filter(_TEMPORARY_NAME.fullmatch, hidden))
-    hidden -= _find_partitions(Path(directory), hidden - temporary, names)
-    skipped = hidden | temporary | removed
-    return [name for name in names if name not in skipped], temporary
+        return names, JobFiles(set(), set(), [])
+    jobs = classify_job_files(Path(directory), names, prefix)
+    temporary = filter(_TEMPORARY_NAME.fullmatch, hidden)
+    jobs.unfinished.update(
+        name for name in temporary if not name.lower().endswith(_CHECKSUM_SUFFIXES)
+    )
+    hidden -= _find_partitions(Path(directory), hidden - jobs.unfinished, names)
+    skipped = hidden | jobs.unfinished | jobs.removed
+    return [name for name in names if name not in skipped], jobs
 
 
 def _find_partitions(directory: Path, hidden: set[str], names: list[str]) -> set[str]:

@@ -1,5 +1,6 @@
 """Which blocks a worker holds: scans of its data directory that hash only what has changed."""
 
+import dataclasses
 import os
 import threading
 from collections.abc import Callable
@@ -24,7 +25,7 @@ from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
-_RECORD_FORMAT = "records 6"  # must change with `_Record` and `BlockFile`
+_RECORD_FORMAT = "records 7"  # must change with `_Record` and `BlockFile`
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
@@ -36,6 +37,7 @@ class _Record(Struct, frozen=True, array_like=True, gc=False):
     changed_at: float = 0.0
     modified_at: float = 0.0
     is_live: bool | None = None  # as in `FileEntry`
+    hidden_names: tuple[str, ...] = ()  # the stored columns that its Delta table lacks
 
 
 @dataclass(slots=True)
@@ -80,18 +82,19 @@ class Scanner:
         with state.lock:
             directory = self.data_directory / dataset
             previous, signatures = state.records, state.signatures
-            if previous is None:
+            if not previous:  # the first scan, or the volume was not mounted
                 previous = self._load_records(dataset)
                 signatures = {path: record.signature for path, record in previous.items()}
-            log = read_delta_log(directory, state.log)  # first, so that its files exist in the walk
-            if is_log_changed := log is not state.log or state.records is None:
+            # The log is read first, so that its files exist in the walk.
+            log = read_delta_log(directory, state.log, state.record_step)
+            if is_log_changed := log is not state.log or previous is not state.records:
                 signatures = {
                     path: signature
                     for path, signature in signatures.items()
                     if _is_record_valid(path, previous[path], log)
                 }
             listing = list_files(directory, state.record_step, signatures, log)
-            others = Listing(problems=listing.problems, temporary_paths=listing.temporary_paths)
+            others = dataclasses.replace(listing, files={}, unchanged_paths=[])
             has_same_files = not listing.files and len(listing.unchanged_paths) == len(previous)
             if (
                 has_same_files
@@ -106,9 +109,9 @@ class Scanner:
                 _apply_log(records, previous, log)
             if state.decoding_problems:
                 _apply_decoding_problems(records, state.decoding_problems)
-            if records != previous:
+            if records and records != previous:
                 self._save_records(dataset, records)
-            inventory = _create_inventory(records, listing, state.inventory.schemas)
+            inventory = _create_inventory(records, listing, log, state.inventory.schemas)
             state.set_records(records)
             state.listing, state.log, state.is_outdated = others, log, False
             if inventory != state.inventory:
@@ -177,7 +180,7 @@ def scan_directory(directory: Path) -> Inventory:
     records = _create_records(directory, files, lambda: None, get_partitions)
     if log:
         _apply_log(records, {}, log)
-    return _create_inventory(records, listing)
+    return _create_inventory(records, listing, log)
 
 
 def _is_dataset_name(name: str) -> bool:
@@ -192,16 +195,20 @@ def _is_record_valid(path: str, record: _Record, log: DeltaLog | None) -> bool:
     """Return False if an unchanged file must be inspected again, because the log has changed."""
     if log is None:
         return record.is_live is None
-    live_file = log.live_files.get(path)
-    return not live_file or (
-        record.file is not None
-        and (record.file.partitions, record.file.size) == (live_file.partitions, live_file.size)
+    live_file, file = log.live_files.get(path), record.file
+    if live_file is None:
+        return file is None or log.removed_files.get(path) in (None, file.partitions)
+    return (
+        file is not None
+        and (file.partitions, file.size) == (live_file.partitions, live_file.size)
+        and log.list_hidden_names((*file.column_names, *record.hidden_names)) == record.hidden_names
     )
 
 
 def _get_partitions(log: DeltaLog, previous: dict[str, _Record], path: str) -> Partitions:
     """A removed file keeps the values that it had, which its directories may not show."""
-    if path not in log.live_files and (record := previous.get(path)) and record.file:
+    is_logged = path in log.live_files or log.removed_files.get(path)
+    if not is_logged and (record := previous.get(path)) and record.file:
         return record.file.partitions
     return log.get_partitions(path)
 
@@ -225,8 +232,13 @@ def _apply_log(records: dict[str, _Record], previous: dict[str, _Record], log: D
             )
             record = replace(record, file=None, problem=problem)
         elif file:
-            schema = log.apply_partition_types(file.schema)
-            record = replace(record, file=replace(file, schema=schema))
+            hidden = record.hidden_names or log.list_hidden_names(file.column_names)
+            file = replace(file, schema=log.apply_partition_types(file.schema, hidden))
+            if hidden:
+                file = replace(
+                    file, column_names=tuple(x for x in file.column_names if x not in hidden)
+                )
+            record = replace(record, file=file, hidden_names=hidden)
         changed_at = max(record.changed_at, log.changed_at)
         records[path] = replace(
             record, is_live=True, changed_at=changed_at, modified_at=live_file.modified_at
@@ -288,7 +300,10 @@ def describe_content_error(error: Exception) -> str:
 
 
 def _create_inventory(
-    records: dict[str, _Record], listing: Listing, known_schemas: tuple[bytes, ...] = ()
+    records: dict[str, _Record],
+    listing: Listing,
+    log: DeltaLog | None,
+    known_schemas: tuple[bytes, ...] = (),
 ) -> Inventory:
     """Each of `known_schemas` keeps its index, so that the entries of unchanged files are equal."""
     entries, problems = [], list(listing.problems)
@@ -319,8 +334,25 @@ def _create_inventory(
     problems.sort(key=lambda problem: problem.path)
     temporary_paths = tuple(sorted(listing.temporary_paths))
     return Inventory(
-        tuple(entries), tuple(problems), temporary_paths=temporary_paths, schemas=schemas
+        tuple(entries),
+        tuple(problems),
+        temporary_paths=temporary_paths,
+        schemas=schemas,
+        table=log.table if log else None,
+        linked_paths=() if log else _find_linked_paths(records),
+        incomplete_jobs=tuple(sorted(listing.incomplete_jobs)),
     )
+
+
+def _find_linked_paths(records: dict[str, _Record]) -> tuple[tuple[str, ...], ...]:
+    """Return the paths of each inode that has several identities, by its partition values."""
+    first_files: dict[Signature, BlockFile] = {}
+    groups: dict[str, list[str]] = {}  # by the first file's path
+    for file in (record.file for record in records.values() if record.file and record.file.stop):
+        first = first_files.setdefault(file.signature, file)
+        if first.block_id != file.block_id and first.checksums == file.checksums:
+            groups.setdefault(first.path, [first.path]).append(file.path)
+    return tuple(sorted(tuple(sorted(paths)) for paths in groups.values()))
 
 
 def _group_by_block(records: dict[str, _Record]) -> dict[str, list[BlockFile]]:

@@ -10,7 +10,7 @@ from fewround.coordinator.core.parts import Part
 from fewround.errors import Reason
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.block_table import PackedBlocks
-from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.protocol.datasets import Inventory, Snapshot, TableVersion
 from fewround.protocol.messages import (
     Cancellation,
     Contribution,
@@ -80,6 +80,7 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     expected_share: float = 1.0  # of the work of a fit of `snapshot`
     age: float = 0.0  # of a resumed job: about the fits that each client has had since submission
     change_times: Mapping[str, float] = {}  # `DatasetRecord.change_times`
+    table_versions: Mapping[str, TableVersion] = {}  # empty unless `snapshot` is the latest
     # A function, since a later commit may remove the job's blocks. None if no commit can follow.
     get_latest_commit: Callable[[], LatestCommit] | None = None
     # True for the exchange of a commit. `snapshot` has only the blocks to read, and a scan has

@@ -1,13 +1,14 @@
 """A job's check of the workers' inventories for files that are not committed."""
 
 from collections import deque
-from collections.abc import Container, Generator
+from collections.abc import Container, Generator, Mapping
 from itertools import islice
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.work_budget import FILES_PER_BLOCK, Work, WorkBudget
-from fewround.protocol.datasets import FileEntry, Inventory, Snapshot
-from fewround.protocol.file_table import list_changed_files
+from fewround.datasets.delta_tables import follows_version
+from fewround.datasets.tombstone_paths import is_rewritten
+from fewround.protocol.datasets import FileEntry, Inventory, Snapshot, TableVersion
 
 # A search for one path reads the snapshot's table as text, about 50 times faster than decoding it.
 _MAXIMUM_PATH_SEARCH_COUNT = 32
@@ -18,10 +19,16 @@ _BATCH_SIZE = 4096
 class FileCheck:
     """Files of the snapshot are not visited if an earlier check of the worker has seen them."""
 
-    def __init__(self, snapshot: Snapshot, locations: BlockLocations) -> None:
+    def __init__(
+        self,
+        snapshot: Snapshot,
+        locations: BlockLocations,
+        table_versions: Mapping[str, TableVersion],
+    ) -> None:
         self.uncommitted_paths: dict[str, list[str]] = {}  # by worker
         self._snapshot = snapshot
         self._locations = locations
+        self._table_versions = table_versions
         self._pending: deque[Work] = deque()
         self._searched_paths: dict[str, bool] = {}
         self._all_paths: set[str] | None = None
@@ -56,8 +63,11 @@ class FileCheck:
 
         Those are a tombstoned file that arrived after `committed_time`, and an unreadable file. At
         a committed path, that is a damaged copy, which another holder can replace. Also find
-        the snapshot's files that a Delta table has removed after `committed_time`.
+        the snapshot's files that a Delta table has removed since its committed version.
         """
+        table, committed = inventory.table, self._table_versions.get(worker)
+        if table and committed and self._is_lagging_replica(table, committed):
+            return
         if inventory is self._locations.inventories[worker]:
             files, examined_count = self._locations.list_other_files(worker, self._snapshot)
         else:
@@ -65,18 +75,26 @@ class FileCheck:
             examined_count = len(inventory.files)
         files = [file for file in files if file.changed_at <= cutoff and file.is_live is not False]
         paths = {file.path for file in files if file.block_id not in committed_ids}
+        paths.update(file.path for file in files if is_rewritten(file, committed_ids))
         suspects = {file.path for file in files if file.changed_at > committed_time}
         suspects.update(x.path for x in inventory.problems if x.changed_at <= cutoff)
-        if not any(problem.path == "." for problem in inventory.problems):  # the log is readable
-            changed = list_changed_files(inventory.files, committed_time)
-            examined_count += len(changed)
-            paths.update(x.path for x in changed if x.changed_at <= cutoff and self._is_removed(x))
+        if table and not (committed and follows_version(committed, table)):
+            examined_count += len(inventory.files)
+            paths.update(
+                x.path for x in inventory.files if x.changed_at <= cutoff and self._is_removed(x)
+            )
         yield examined_count // FILES_PER_BLOCK
         for path in sorted(suspects - paths):
             if not (yield from self._is_committed_path(path)):
                 paths.add(path)
         if paths:
             self.uncommitted_paths[worker] = sorted(paths)
+
+    def _is_lagging_replica(self, table: TableVersion, committed: TableVersion) -> bool:
+        return not follows_version(table, committed) and any(
+            x.table and follows_version(x.table, committed) and follows_version(x.table, table)
+            for x in self._locations.inventories.values()
+        )
 
     def _is_removed(self, file: FileEntry) -> bool:
         block = self._snapshot.get_block(file.block_id) if file.is_live is False else None

@@ -1,0 +1,149 @@
+"""The JSON files of a Delta log, which show whether the state that `deltalake` loads is whole.
+
+A file of JSON lines that is truncated after a line is still valid, and no log file has a checksum.
+"""
+
+import re
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import xxhash
+from msgspec import Struct
+
+_CHECKSUM_COUNT = 256
+_CHECKPOINT_NAME = re.compile(r"(\d{20})\.checkpoint\..*")
+# Those of `deltalake`, whose counts of added files may include change data files.
+_ADDED_METRICS = ("num_added_files", "num_target_files_added", "numFilesAdded", "numRestoredFile")
+_REMOVED_METRICS = (
+    "num_removed_files",
+    "num_target_files_removed",
+    "numFilesRemoved",
+    "numRemovedFile",
+)
+
+
+class FileAction(Struct, rename="camel", gc=False):
+    path: str  # a URI
+    partition_values: dict[str, str | None] | None = None
+    stats: str | None = None
+
+
+class _Action(Struct, rename="camel", gc=False):
+    add: FileAction | None = None
+    remove: FileAction | None = None
+    cdc: FileAction | None = None
+    commit_info: dict[str, Any] | None = None
+    sidecar: dict[str, Any] | None = None
+
+
+class _Counts(Struct, rename="camel"):
+    """The optional fields of `_last_checkpoint`, of `VERSION.crc` and of a file's statistics."""
+
+    version: int | None = None
+    num_of_add_files: int | None = None
+    num_files: int | None = None
+    num_records: int | None = None
+
+
+_decode_actions = msgspec.json.Decoder(_Action).decode_lines
+
+
+@dataclass(slots=True)
+class History:
+    """What the consecutive versions up to the latest one state, by the URI of each file."""
+
+    is_live: dict[str, bool] = field(default_factory=dict)  # the latest action first
+    partition_values: dict[str, dict[str, str | None]] = field(default_factory=dict)
+    checksums: tuple[int, ...] = ()  # as in `TableVersion`
+    is_complete: bool = False  # whether it begins with version 0
+
+
+def read_history(
+    directory: Path, sizes: Mapping[str, int], latest_version: int, on_progress: Callable[[], None]
+) -> History:
+    """Raise `ValueError` if a version that no checkpoint covers is truncated.
+
+    `sizes` has the size of each file in the log's `directory`.
+    """
+    matches = (_CHECKPOINT_NAME.fullmatch(name) for name, size in sizes.items() if size)
+    checkpoint_version = max((int(match[1]) for match in matches if match), default=-1)
+    history, later_actions = History(), list[_Action]()
+    for version in range(latest_version, -1, -1):
+        if (name := f"{version:020}.json") not in sizes:
+            break
+        on_progress()
+        try:
+            actions = _decode_actions(content := (directory / name).read_bytes())
+            _check_metrics(name, actions)
+        except (ValueError, FileNotFoundError):
+            if version > checkpoint_version:
+                raise
+            break
+        if version >= checkpoint_version and _lacks_last_line(later_actions, actions):
+            raise ValueError(f"{version + 1:020}.json is truncated: it has no commitInfo")
+        for file, is_live in [
+            *((action.add, True) for action in actions if action.add),
+            *((action.remove, False) for action in actions if action.remove),
+        ]:
+            history.is_live.setdefault(file.path, is_live)
+            if file.partition_values:
+                history.partition_values.setdefault(file.path, file.partition_values)
+        if len(history.checksums) < _CHECKSUM_COUNT:
+            history.checksums = (xxhash.xxh32_intdigest(content), *history.checksums)
+        history.is_complete, later_actions = version == 0, actions
+    return history
+
+
+def check_file_counts(
+    directory: Path, sizes: Mapping[str, int], version: int, live_count: int
+) -> None:
+    """Raise `ValueError` if `VERSION.crc` or `_last_checkpoint` counts other files than the log."""
+    checksum, hint = (
+        _decode_counts((directory / name).read_bytes() if name in sizes else None)
+        for name in (f"{version:020}.crc", "_last_checkpoint")
+    )
+    if checksum.num_files not in (None, live_count):
+        raise ValueError(f"it has {live_count} live files, and its .crc {checksum.num_files}")
+    for name in sizes if hint.version is not None and hint.num_of_add_files else ():
+        if name.startswith(f"{hint.version:020}.checkpoint.") and name.endswith(".json"):
+            actions = _decode_actions((directory / name).read_bytes())
+            added_count = sum(action.add is not None for action in actions)
+            has_sidecar = any(action.sidecar for action in actions)
+            if actions and not has_sidecar and added_count != hint.num_of_add_files:
+                raise ValueError(f"{name} has {added_count} of {hint.num_of_add_files} files")
+
+
+def _decode_counts(content: bytes | str | None) -> _Counts:
+    with suppress(ValueError):  # the protocol lets a reader ignore each of these
+        return msgspec.json.decode(content or "{}", type=_Counts)
+    return _Counts()
+
+
+def _check_metrics(name: str, actions: list[_Action]) -> None:
+    """Raise `ValueError` if a leading `commitInfo` counts more files than `actions` has."""
+    metrics = (actions[0].commit_info or {}).get("operationMetrics") if actions else None
+    if not isinstance(metrics, dict):
+        return
+
+    def get_count(*keys: str) -> int:
+        return max((int(metrics[x]) for x in keys if str(metrics.get(x)).isdecimal()), default=0)
+
+    added = [action.add for action in actions if action.add]
+    is_truncated = get_count(*_ADDED_METRICS) > sum(bool(x.add or x.cdc) for x in actions)
+    is_truncated |= get_count(*_REMOVED_METRICS) > sum(bool(x.remove) for x in actions)
+    if get_count("numFiles") > len(added):  # Spark's count may include empty files that it omits
+        row_counts = [_decode_counts(file.stats).num_records for file in added]
+        has_fewer_rows = sum(filter(None, row_counts)) < get_count("numOutputRows")
+        is_truncated |= has_fewer_rows and None not in row_counts
+    if is_truncated:
+        raise ValueError(f"{name} is truncated: its commitInfo counts more files")
+
+
+def _lacks_last_line(actions: list[_Action], previous: list[_Action]) -> bool:
+    """Some writers end each version with its `commitInfo`, as the `previous` version shows."""
+    is_expected = len(previous) > 1 and previous[-1].commit_info is not None
+    return is_expected and bool(actions) and all(action.commit_info is None for action in actions)

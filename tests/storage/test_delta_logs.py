@@ -1,0 +1,156 @@
+"""Scans of Delta tables whose log is compacted, truncated, damaged or behind its data files."""
+
+import json
+import os
+import shutil
+import uuid
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable
+
+from fewround.protocol.schema import decode_schema
+from tests.storage.test_delta_tables import (
+    ROWS,
+    append_actions,
+    append_rows,
+    create_add_action,
+    create_protocol_action,
+    list_live_files,
+    read_live_values,
+)
+from tests.support.blocks import DATASET, DataDirectory
+
+
+def get_log_path(data, version, suffix=".json"):
+    return data.directory / f"_delta_log/{version:020}{suffix}"
+
+
+def read_actions(path):
+    return list(map(json.loads, path.read_text().splitlines()))
+
+
+def write_actions(path, actions):
+    path.write_text("".join(f"{json.dumps(action)}\n" for action in actions))
+
+
+def append_months(data, *months):
+    append_rows(data, pa.table({"x": months, "month": months}), partition_by=["month"])
+
+
+def test_compaction_file_is_ignored(data):
+    for month in (1, 2):
+        append_months(data, month)
+    DeltaTable(data.directory).delete("month = 1")
+    append_months(data, 3)
+    write_actions(
+        get_log_path(data, 1, f".{3:020}.compacted.json"), read_actions(get_log_path(data, 1))[1:]
+    )
+    assert (data.scan_problems(), read_live_values(data)) == ({}, [2, 3])
+
+
+@pytest.mark.parametrize("writer", ["deltalake", "spark", "trailing commitInfo"])
+def test_version_that_is_truncated_after_a_line_is_a_problem(data, writer):
+    for version, months in enumerate([(1,), (2, 3)]):
+        append_months(data, *months)
+        info, *actions = read_actions(path := get_log_path(data, version))
+        if writer == "spark":  # with an empty file that the log omits
+            counts = {"numFiles": str(len(months) + 1), "numOutputRows": str(len(months))}
+            info["commitInfo"]["operationMetrics"] = counts
+        actions.insert(len(actions) if writer == "trailing commitInfo" else 0, info)
+        write_actions(path, actions)
+    assert (data.scan_problems(), read_live_values(data)) == ({}, [1, 2, 3])
+    for line_count in (1, 2):
+        write_actions(path, actions[:line_count])
+        assert "truncated" in data.scan_problems()["."]
+
+
+def test_file_count_of_the_checksum_file_must_match(data):
+    append_months(data, 1, 2)
+    for count in (2, 3):
+        get_log_path(data, 0, ".crc").write_text(json.dumps({"numFiles": count}))
+        assert bool(data.scan_problems()) == (count == 3)
+
+
+def test_truncated_json_checkpoint_is_a_problem(data):
+    append_months(data, 1, 2)
+    append_actions(data, protocol := create_protocol_action("v2Checkpoint"))
+    actions = [{"checkpointMetadata": {"version": 1}}, protocol]
+    actions += [x for x in read_actions(get_log_path(data, 0)) if "add" in x or "metaData" in x]
+    hint = {"version": 1, "size": len(actions), "numOfAddFiles": 2}
+    (data.directory / "_delta_log/_last_checkpoint").write_text(json.dumps(hint))
+    get_log_path(data, 0).unlink()
+    write_actions(path := get_log_path(data, 1, f".checkpoint.{uuid.UUID(int=1)}.json"), actions)
+    assert read_live_values(data) == [1, 2]
+    write_actions(path, actions[:-1])
+    assert "1 of 2 files" in data.scan_problems()["."]
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_damaged_partition_value_in_a_checkpoint_is_a_problem(data, has_expired):
+    for month in (1, 2):
+        append_months(data, month)
+    DeltaTable(data.directory).create_checkpoint()
+    if has_expired:
+        get_log_path(data, 0).unlink()
+    assert read_live_values(data, "month") == [1, 2]
+    checkpoint = pq.read_table(path := get_log_path(data, 1, ".checkpoint.parquet"))
+    rows = checkpoint.to_pylist()
+    (action,) = (x["add"] for x in rows if x["add"] and x["add"]["path"].startswith("month=1"))
+    action["partitionValues"] = [("month", "3")]
+    pq.write_table(pa.Table.from_pylist(rows, checkpoint.schema), path)
+    assert "checkpoint" in data.scan_problems()["."]
+
+
+def test_data_file_is_temporary_only_while_it_is_newer_than_the_log(data):
+    for month in (1, 2):
+        append_months(data, month)
+    get_log_path(data, 1).unlink()
+    (orphan,) = data.directory.glob("month=2/*")
+    os.utime(get_log_path(data, 0), (1, 1))
+    os.utime(orphan, (2, 2))
+    assert data.scanner.scan_dataset(DATASET).temporary_paths == (f"month=2/{orphan.name}",)
+    append_months(data, 2)
+    assert data.scanner.scan_dataset(DATASET).temporary_paths == ()
+
+
+def test_file_has_only_the_columns_of_its_table(data):
+    append_rows(data)
+    size = data.write_file("a", {"x": [4], "_row-id-col-1": [7]}).stat().st_size
+    append_actions(data, create_add_action("a", size))
+    for directory in (data, DataDirectory(data.root)):
+        file = directory.scan_files()["a"]
+        schema = directory.scanner.scan_dataset(DATASET).schemas[file.schema_index]
+        batch = next(directory.iterate_batches(file, ["x", "_row-id-col-1"]))
+        assert (
+            list(decode_schema(schema)) == list(batch.columns) == list(batch.column_names) == ["x"]
+        )
+
+
+@pytest.mark.parametrize("lost", ["state", "versions"])
+def test_removed_file_keeps_its_values_after_a_scan_without_the_volume(data, tmp_path, lost):
+    append_months(data, 1)
+    size = data.write_file("Xy/a", ROWS).stat().st_size
+    append_actions(data, create_add_action("Xy/a", size, partitionValues={"month": "2"}))
+    block_id = data.scan_files()["Xy/a"].block_id
+    DeltaTable(data.directory).delete()
+    append_months(data, 3)
+    DeltaTable(data.directory).create_checkpoint()
+    data.scan_files()
+    if lost == "state":
+        shutil.rmtree(data.scanner._records_directory)
+    for version in range(3) if lost == "versions" else ():
+        get_log_path(data, version).unlink()
+    volume = data.directory.rename(tmp_path / "volume")
+    assert data.scan_files() == {}
+    volume.rename(data.directory)
+    assert data.scan_files()["Xy/a"].block_id == block_id
+
+
+def test_long_decimal_partitions_never_merge(data):
+    values = [Decimal("0.100000000000000001"), Decimal("0.100000000000000002")]
+    append_rows(data, pa.table({"x": [1, 2], "key": values}), partition_by=["key"])
+    assert "more digits than a float64" in data.scan_problems()["."]
+    assert list_live_files(data) == []
