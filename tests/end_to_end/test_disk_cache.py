@@ -2,6 +2,7 @@
 
 import dataclasses
 import os
+import shutil
 import subprocess
 import sys
 
@@ -80,6 +81,33 @@ def test_the_columns_of_a_rewritten_file_are_deleted(cluster, table):
     cluster.client.commit_dataset("claims")
     assert_matches_pooled_fit(fit_model(cluster).document, rows, FORMULA)
     wait_until(lambda: old_entries.isdisjoint(list_entries(cluster)))
+
+
+def test_merged_columns_are_deleted_with_any_of_their_files(cluster):
+    old_entries, directory = set(list_entries(cluster)), cluster.data_root / "w0/claims"
+    for index in range(1, 7):
+        write_table(create_table(10_000, index), directory / f"small-{index}.parquet")
+    cluster.client.commit_dataset("claims")
+    fit_model(cluster)
+    wait_until(lambda: len(list_entries(cluster)) >= len(old_entries) + COLUMN_COUNT)
+    merged_entries = set(list_entries(cluster)) - old_entries
+    (directory / "small-4.parquet").unlink()
+    cluster.client.commit_dataset("claims", remove=["small-4.parquet"])
+    fit_model(cluster)
+    wait_until(lambda: merged_entries.isdisjoint(list_entries(cluster)))
+    assert old_entries.issubset(list_entries(cluster))
+
+
+def test_a_removed_file_loses_its_columns_without_idle_time(cluster):
+    entry_count = len(list_entries(cluster))
+    (cluster.data_root / "w0/claims/1.parquet").unlink()
+    cluster.client.commit_dataset("claims", remove=["1.parquet"])
+    wait_until(lambda: fit_model(cluster) and len(list_entries(cluster)) <= entry_count / 2)
+
+
+def test_a_deleted_dataset_loses_its_columns_without_a_job(cluster):
+    shutil.rmtree(cluster.data_root / "w0/claims")
+    wait_until(lambda: not list_entries(cluster))
 
 
 @pytest.fixture

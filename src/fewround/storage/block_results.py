@@ -5,8 +5,10 @@ ranges. A segment of level 0 was computed from rows, and any other from segments
 """
 
 import functools
+import importlib.metadata
 import os
 import shutil
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
@@ -15,8 +17,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
-import pyarrow as pa
 import structlog
 import xxhash
 
@@ -38,6 +38,7 @@ _MAXIMUM_SPACE_SHARE = 0.25  # of the free space and the store's own
 _MAXIMUM_USED_COUNT = 256
 _MAXIMUM_UNUSED_COUNT = 16
 _MAXIMUM_PURPOSE_COUNT = 4
+_LIBRARIES = ("numpy", "pyarrow", "scipy", "numba")  # Python's version covers that of Unicode
 _USED_MARKER, _PREPARED_MARKER = ".used", ".prepared"
 
 
@@ -60,7 +61,8 @@ _decode_segment = msgspec.msgpack.Decoder(Segment).decode
 @functools.cache
 def compute_code_version() -> bytes:
     """Return a digest of all code that a result may depend on."""
-    digest = xxhash.xxh3_128(f"{np.__version__} {pa.__version__}".encode())
+    versions = [sys.version, *map(importlib.metadata.version, _LIBRARIES)]
+    digest = xxhash.xxh3_128(" ".join(versions).encode())
     for path in sorted(Path(fewround.__file__).parent.rglob("*.py")):
         digest.update(path.read_bytes())
     return digest.digest()

@@ -1,8 +1,8 @@
 """Values that are derived from blocks, on the worker's disk. See journal/columns-on-disk.md.
 
-An entry is a cache file: the size of a MessagePack header, the header, and the value's arrays, each
-aligned to a cache line. It is copied into memory and checked there, never mapped: a mapped file
-could change after its check, and an I/O error would end the process.
+An entry is a cache file: the ids of its blocks and a MessagePack header, each after its size, and
+the value's arrays, all aligned to a cache line. It is copied into memory and checked there, never
+mapped: a mapped file could change after its check, and an I/O error would end the process.
 """
 
 import math
@@ -85,14 +85,22 @@ class DiskCache:
                 os.utime(path)
         return None if payload is None else _decode_value(payload, value_type)
 
-    def save_value(self, block_id: str, key: str, value: object, quota_share: float = 1.0) -> bool:
+    def save_value(
+        self,
+        block_id: str,
+        key: str,
+        value: object,
+        quota_share: float = 1.0,
+        block_ids: Iterable[str] = (),
+    ) -> bool:
         """Return False if the write fails, or if the cache would exceed `quota_share` of its quota.
 
         `value` is what msgspec can encode, with any NumPy arrays of numbers or of strings.
+        `block_ids` are any further blocks from which it is derived.
         """
         if not self.is_enabled:
             return False
-        parts = _encode_value(value)
+        parts = [_encode_section(" ".join(block_ids).encode()), *_encode_value(value)]
         with suppress(OSError):
             self._directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
             if self._reserve_space(HEADER_BYTES + sum(map(len, parts)), quota_share):
@@ -121,12 +129,15 @@ class DiskCache:
                 path.unlink()
 
     def retain_blocks(self, block_ids: Set[str]) -> None:
+        """Delete each entry that is derived from any other block."""
         prefixes = set(map(_hash_text, block_ids))
         with suppress(OSError):
             remove_abandoned_files(self._directory)
-            for entry in self._list_entries():
-                if not (entry.name.startswith(".") or entry.name.partition("-")[0] in prefixes):
-                    Path(self._directory, entry.name).unlink(missing_ok=True)
+            for path in self._directory.glob("[!.]*"):
+                with suppress(FileNotFoundError):  # another process has removed it
+                    has_first_block = path.name.partition("-")[0] in prefixes
+                    if not (has_first_block and _read_block_ids(path) <= block_ids):
+                        path.unlink()
 
     def shrink_to_quota(self) -> None:
         """Remove the least recently used entries, if the free space has fallen."""
@@ -223,22 +234,38 @@ def _encode_value(value: object) -> list[bytes | memoryview]:
         return msgspec.msgpack.Ext(_ARRAY_EXTENSION, msgspec.msgpack.encode(location))
 
     header = msgspec.msgpack.encode(value, enc_hook=encode_array)
-    header = len(header).to_bytes(_SIZE_BYTES, "little") + header
-    return [header + bytes(-len(header) % _ALIGNMENT), *parts]
+    return [_encode_section(header), *parts]
+
+
+def _encode_section(content: bytes) -> bytes:
+    section = len(content).to_bytes(_SIZE_BYTES, "little") + content
+    return section + bytes(-len(section) % _ALIGNMENT)
+
+
+def _split_section(payload: memoryview) -> tuple[memoryview, memoryview]:
+    """Return the content of the first section, and all that follows it."""
+    stop = _SIZE_BYTES + int.from_bytes(payload[:_SIZE_BYTES], "little")
+    return payload[_SIZE_BYTES:stop], payload[stop + -stop % _ALIGNMENT :]
+
+
+def _read_block_ids(path: Path) -> set[str]:
+    """The entry is not verified. A damaged one, or one of another release, gives invalid ids."""
+    with path.open("rb") as file:
+        file.seek(HEADER_BYTES)
+        byte_count = min(int.from_bytes(file.read(_SIZE_BYTES), "little"), path.stat().st_size)
+        return set(file.read(byte_count).decode(errors="replace").split())
 
 
 def _decode_value(payload: memoryview, value_type: type[_Value]) -> _Value:
     """The arrays are views of `payload`."""
-    header_stop = _SIZE_BYTES + int.from_bytes(payload[:_SIZE_BYTES], "little")
-    arrays_start = header_stop + -header_stop % _ALIGNMENT
+    header, arrays = _split_section(_split_section(payload)[1])
 
     def decode_array(code: int, content: memoryview) -> Any:
         if code == _LABELS_EXTENSION:
             return np.array(msgspec.msgpack.decode(content), object)
         dtype, shape, offset = msgspec.msgpack.decode(content)
-        return np.ndarray(shape, dtype, payload, arrays_start + offset)
+        return np.ndarray(shape, dtype, arrays, offset)
 
-    header = payload[_SIZE_BYTES:header_stop]
     return msgspec.msgpack.decode(
         header, type=value_type, ext_hook=decode_array, dec_hook=lambda _, array: array
     )

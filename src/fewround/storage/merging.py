@@ -81,5 +81,6 @@ def _merge_files(
         reader.add_decoded_column(rows, name, columns[name], seconds / len(missing_names))
     if not columns.keys() >= set(names):
         return iterate_block_batches(reader, dataset, ranges, column_names)
-    reader.record_columns(dataset, rows, columns, partial(_merge_files, dataset, files))
+    block_ids = [file.block_id for file in files]
+    reader.record_columns(dataset, rows, columns, partial(_merge_files, dataset, files), block_ids)
     return [Batch(merged_id, 0, row_count, columns, all_names, merged_ranges=ranges)]

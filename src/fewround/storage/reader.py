@@ -144,13 +144,18 @@ class BlockReader:
         self.cache.put_column(get_cache_key(rows, name), column)
 
     def record_columns(
-        self, dataset: str, rows: RowsKey, columns: dict[str, Column], read_batches: BatchReader
+        self,
+        dataset: str,
+        rows: RowsKey,
+        columns: dict[str, Column],
+        read_batches: BatchReader,
+        merged_block_ids: Sequence[str] = (),
     ) -> None:
         """Note that a task has used `columns`, which `read_batches` can read again as one batch."""
         if self._parent is None:
             self._used_names.setdefault(dataset, set()).update(columns)
             read_columns = partial(self._read_again, rows, read_batches)
-            self._stored_columns.record_use(rows, columns, read_columns)
+            self._stored_columns.record_use(rows, columns, read_columns, merged_block_ids)
         elif self._hashed_types is not None:
             self._parent._keep_columns(dataset, rows, columns)
 

@@ -25,6 +25,7 @@ class StoredColumn(TimedValue, frozen=True):
 @dataclass(slots=True)
 class _UsedRows:
     read_columns: ColumnReader
+    block_ids: Sequence[str]  # of a merged batch
     byte_counts: dict[str, int] = field(default_factory=dict)  # by column name
     unsaved_names: set[str] = field(default_factory=set)
 
@@ -55,19 +56,25 @@ class StoredColumns:
         self._row_seconds[name] = seconds / row_count
         self._loads.record_decoding(seconds)
 
-    def record_use(self, rows: RowsKey, columns: dict[str, Column], reader: ColumnReader) -> None:
+    def record_use(
+        self,
+        rows: RowsKey,
+        columns: dict[str, Column],
+        reader: ColumnReader,
+        block_ids: Sequence[str],
+    ) -> None:
         used = self._used_rows.get(rows)
         if not self._disk_cache.is_enabled or (used and used.byte_counts.keys() >= columns.keys()):
             return
         for name, column in columns.items():
             if len(column.values) >= MINIMUM_SEGMENT_ROWS:
-                used = self._used_rows.setdefault(rows, _UsedRows(reader))
+                used = self._used_rows.setdefault(rows, _UsedRows(reader, block_ids))
                 used.byte_counts[name] = count_column_bytes(column)
                 used.unsaved_names.add(name)
 
     def retain_blocks(self, block_ids: set[str]) -> None:
-        for rows in list(self._used_rows):
-            if rows[0] not in block_ids:
+        for rows, used in list(self._used_rows.items()):
+            if not block_ids.issuperset((rows[0], *used.block_ids)):
                 self._used_rows.pop(rows, None)
 
     def save_columns(self, check_interrupt: Callable[[], None]) -> None:
@@ -87,7 +94,7 @@ class StoredColumns:
                 check_interrupt()
                 seconds = self._row_seconds.get(name, 0.0) * len(column.values)
                 stored = StoredColumn(column, decoding_seconds=seconds)
-                if not self._loads.save_value(get_disk_keys(rows, name), stored):
+                if not self._loads.save_value(get_disk_keys(rows, name), stored, used.block_ids):
                     return
             if names and needs_device_timing:
                 all_keys = [get_disk_keys(rows, name) for name in names]

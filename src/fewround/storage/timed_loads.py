@@ -56,8 +56,8 @@ class TimedLoads:
     def has_credit(self) -> bool:
         return self._credit_seconds > 0
 
-    def save_value(self, keys: DiskKeys, value: TimedValue) -> bool:
-        return self.disk_cache.save_value(*keys, value, _QUOTA_SHARE)
+    def save_value(self, keys: DiskKeys, value: TimedValue, block_ids: Iterable[str] = ()) -> bool:
+        return self.disk_cache.save_value(*keys, value, _QUOTA_SHARE, block_ids)
 
     def load_value(self, keys: DiskKeys, value_type: type[_Value]) -> _Value | None:
         value, gain_seconds = self._time_load(keys, value_type)

@@ -1,10 +1,12 @@
 """Maintenance of the disk cache: it drops removed blocks, and saves the columns that jobs use.
 
-It also gives space back while other files fill the disk, whether the worker is idle or not.
+Whether the worker is idle or not, it drops them, and gives space back while other files fill the
+disk.
 """
 
 import asyncio
 import time
+from contextlib import suppress
 
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.scanner import Scanner
@@ -13,6 +15,7 @@ from fewround.worker.idle import IdleQueue
 _DELAY_SECONDS = 1.0  # after the start of the latest task
 _LISTING_SECONDS = 600.0
 _QUOTA_CHECK_SECONDS = 1.0
+_REMOVAL_CHECK_SECONDS = 1.0
 
 
 class DiskMaintenance:
@@ -20,8 +23,9 @@ class DiskMaintenance:
         self._queue = queue
         self._scanner = scanner
         self._disk_cache = disk_cache
-        self._listed_state: tuple[int, float] | None = None
+        self._listed_state: tuple[int, list[str], float] | None = None
         queue.submit_work("disk-quota", self._enforce_quota, is_concurrent=True)
+        queue.submit_work("disk-removals", self._follow_removals, is_concurrent=True)
 
     def postpone_work(self) -> None:
         self._queue.submit_work("disk-cache", self._update_cache, _DELAY_SECONDS)
@@ -32,13 +36,36 @@ class DiskMaintenance:
             await asyncio.to_thread(self._disk_cache.shrink_to_quota)
             await asyncio.sleep(_QUOTA_CHECK_SECONDS)
 
+    async def _follow_removals(self) -> None:
+        while True:
+            await asyncio.sleep(_REMOVAL_CHECK_SECONDS)
+            with suppress(OSError):  # the data directory is unreadable for now
+                await asyncio.to_thread(self._remove_entries)
+
     async def _update_cache(self) -> None:
-        await asyncio.to_thread(self._remove_entries)
-        await self._queue.engine.save_columns()
+        state = self._listed_state
+        try:
+            await self._queue.engine.save_columns()
+        finally:
+            if state != self._listed_state:  # a block may have left before its columns were saved
+                self._listed_state = None
 
     def _remove_entries(self) -> None:
-        """It lists every entry, so it is repeated only after a file's removal, or after a while."""
-        state = self._scanner.generation, time.monotonic() // _LISTING_SECONDS
+        """It lists every entry, so it is repeated only after a file's removal, or after a while.
+
+        It tests each path, since no job may ever scan a dataset again.
+        """
+        scanner, datasets = self._scanner, self._scanner.list_datasets()
+        state = scanner.generation, datasets, time.monotonic() // _LISTING_SECONDS
         if state != self._listed_state:
-            self._listed_state = state
-            self._disk_cache.retain_blocks({file.block_id for file in self._scanner.list_files()})
+            scanned_ids = {file.block_id for file in scanner.list_files()}
+            block_ids = {
+                block_id
+                for dataset in datasets
+                for block_id in scanned_ids
+                for file in scanner.find_files(dataset, block_id)
+                if (scanner.data_directory / dataset / file.path).exists()
+            }
+            if scanner.generation == state[0]:  # otherwise a new block may already have entries
+                self._listed_state = state
+                self._disk_cache.retain_blocks(block_ids)

@@ -94,10 +94,11 @@ def save_layout(
     """Return None if the disk is full, or too slow for the layouts of `streamed_row_count` rows."""
     files, row_count = _PartFiles(loads, min(ranges)[0], len(layout.parts)), count_rows(ranges)
     needs_device_timing = exceeds_page_cache(layout.count_bytes() * streamed_row_count / row_count)
+    block_ids = {rows[0] for rows in ranges}
     for keys, part in zip(files.keys, layout.parts, strict=True):
         check_interrupt()
         seconds = _BYTE_SECONDS * part.count_bytes() * row_count / layout.count_rows()
-        if not loads.save_value(keys, _StoredPart(part, decoding_seconds=seconds)):
+        if not loads.save_value(keys, _StoredPart(part, decoding_seconds=seconds), block_ids):
             return None
         if (
             needs_device_timing

@@ -59,7 +59,8 @@ class StoredPart(NamedTuple):
         return value
 
     def save_value(self, name: str, value: object) -> None:
-        self.disk_cache.save_value(*get_entry_keys(self.ranges, name), value)
+        block_ids = (rows[0] for rows in self.ranges)
+        self.disk_cache.save_value(*get_entry_keys(self.ranges, name), value, block_ids=block_ids)
 
 
 def iterate_parts(rows: RowSource, disk_cache: DiskCache) -> Iterator[StoredPart]:
