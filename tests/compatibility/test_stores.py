@@ -9,7 +9,7 @@ import pytest
 
 from fewround import ClientError, Fit
 from fewround.client.errors import CommitRefusedError
-from fewround.store.fenced_store import decode_head
+from fewround.store.entries import decode_head
 from fewround.store.records import STORE_FORMAT_VERSION
 from fewround.store.revision_file import RevisionFile
 from tests.support.cluster import run_cluster, run_command

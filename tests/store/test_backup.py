@@ -2,7 +2,10 @@
 
 import asyncio
 import json
+import os
 import random
+import shutil
+from types import SimpleNamespace
 
 import pytest
 
@@ -17,6 +20,7 @@ from fewround.store.factory import open_store
 from fewround.store.interface import StoreFormatError, StoreFullError
 from fewround.store.sqlite import SqliteStore
 from tests.support.cluster import run_command
+from tests.support.etcd import run_etcd
 from tests.support.stores import (
     SUBMISSION,
     create_file,
@@ -163,3 +167,88 @@ async def test_coordinator_names_a_corrupt_record_without_a_traceback(tmp_path):
         await store.write(store.leadership_number, {"datasets/claims": b"\x81"})
     process = run_command("coordinator", "--config", site.path, exit_code=1)
     assert "entry datasets/claims is corrupt" in process.stderr
+
+
+@pytest.mark.parametrize("state", ["empty", "old", "restored", "damaged"])
+@run_in_event_loop
+async def test_backup_replaces_only_an_ancestor_of_an_intact_store(tmp_path, state, capsys):
+    site, backup, directory = (
+        Site(tmp_path / "site"),
+        tmp_path / "backup.zip",
+        tmp_path / "site/state",
+    )
+    await create_backup(site, backup)
+    early_backup = shutil.copy(backup, tmp_path / "early.zip")
+    shutil.copytree(directory, tmp_path / "image")
+    async with site.open_repository() as repository:
+        await repository.finish_job(create_status("latest"), b"{}")
+    assert await site.run_command("backup", backup) == 0
+    expected = backup.read_bytes()
+    if state in ("empty", "old"):
+        shutil.rmtree(directory)
+    if state == "old":
+        (tmp_path / "image").rename(directory)
+    if state == "restored":
+        assert await site.run_command("restore", early_backup, "--overwrite") == 0
+    async with open_repository(store := SqliteStore(directory)) as repository:
+        for number in range(20):  # the revision passes that of the backup
+            await repository.finish_job(create_status(str(number)), b"{}")
+        if state == "damaged":
+            await store.write(store.leadership_number, {"results/finished/000001": b"damaged"})
+    assert await site.run_command("backup", backup) == 1
+    assert ("corrupt" if state == "damaged" else "later state") in capsys.readouterr().err
+    assert backup.read_bytes() == expected
+    assert await site.run_command("restore", backup, "--overwrite") == 0
+    async with site.open_repository() as repository:
+        assert await repository.load_result("latest") == b"{}"
+        assert await site.run_command("backup", backup) == 0
+
+
+@pytest.mark.parametrize("changes", [({"head": b"\x99"},), ({"iead": b""}, ["head"])])
+@run_in_event_loop
+async def test_store_with_a_damaged_or_missing_head_is_replaced_only_with_overwrite(
+    tmp_path, changes
+):
+    site, backup = Site(tmp_path / "site"), tmp_path / "backup.zip"
+    await create_backup(site, backup)
+    async with open_repository(store := SqliteStore(tmp_path / "site/state")):
+        await store.write(store.leadership_number, *changes)
+    assert await site.run_command("restore", backup) == 1
+    assert await site.run_command("restore", backup, "--overwrite") == 0
+    assert await site.run_command("backup", backup) == 0
+
+
+@pytest.mark.parametrize("uses_etcd", [False, True])
+@run_in_event_loop
+async def test_backup_that_does_not_fit_leaves_the_store_unchanged(
+    tmp_path, uses_etcd, monkeypatch, capsys
+):
+    await create_backup(Site(tmp_path / "source"), backup := tmp_path / "backup.zip")
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=len(RESULT) // 2))
+    with run_etcd(tmp_path, quota_backend_bytes=len(RESULT)) as etcd:
+        site = Site(tmp_path / "target", etcd.endpoints if uses_etcd else [])
+        async with site.open_repository() as repository:
+            await repository.finish_job(create_status("kept"), b"{}")
+        assert await site.run_command("restore", backup, "--overwrite") == 1
+        assert "Nothing was written" in capsys.readouterr().err
+        async with site.open_repository() as repository:
+            assert await repository.load_result("kept") == b"{}"
+
+
+@run_in_event_loop
+async def test_restore_supersedes_only_the_writes_before_it(tmp_path):
+    real, rehearsal = Site(tmp_path / "real"), Site(tmp_path / "rehearsal")
+    earlier_revision = await create_backup(real, tmp_path / "backup.zip")
+    assert await rehearsal.run_command("restore", tmp_path / "backup.zip") == 0
+    async with real.open_repository() as current, rehearsal.open_repository() as restored:
+        await current.finish_job(create_status("latest"), b"{}")
+        assert not restored.is_behind(earlier_revision)
+        assert restored.is_behind(current.store_revision)
+
+
+@run_in_event_loop
+async def test_coordinator_names_a_truncated_database_without_a_traceback(tmp_path):
+    await create_backup(site := Site(tmp_path / "site"), tmp_path / "backup.zip")
+    os.truncate(tmp_path / "site/state/store.sqlite", len(RESULT) // 2)
+    process = run_command("coordinator", "--config", site.path, exit_code=1)
+    assert "is corrupt" in process.stderr and "Traceback" not in process.stderr

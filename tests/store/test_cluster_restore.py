@@ -1,6 +1,7 @@
 """An old store under a running cluster is detected, and a restore makes it serve again."""
 
 import json
+import shutil
 import urllib.error
 import urllib.request
 
@@ -8,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fewround.cli.main import main
 from tests.support.cluster import run_cluster, run_command, wait_until
 
 FIT = ("fit", "claims", "--formula", "claims ~ age", "--output")
@@ -27,13 +29,16 @@ def read_status_error(cluster):
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    directory = tmp_path / "data/worker/claims"
-    directory.mkdir(parents=True)
+def cluster(request, tmp_path):
     rows = {"claims": [n % 3 for n in range(300)], "age": [n % 7 for n in range(300)]}
-    pq.write_table(pa.table(rows), directory / "part.parquet")
-    with run_cluster(tmp_path / "data", tmp_path / "state") as running:
+    table = pa.table(rows | {"policy_id": range(300)})
+    for index in range(2):
+        (directory := tmp_path / f"data/w{index}/claims").mkdir(parents=True)
+        pq.write_table(table.slice(150 * index, 150), directory / f"part-{index}.parquet")
+    count = getattr(request, "param", 1)
+    with run_cluster(tmp_path / "data", tmp_path / "state", coordinator_count=count) as running:
         yield running
+    shutil.rmtree(tmp_path / "state")  # etcd preallocates large files
 
 
 def test_lost_store_is_detected_and_restored(cluster, tmp_path):
@@ -47,6 +52,9 @@ def test_lost_store_is_detected_and_restored(cluster, tmp_path):
         path.unlink()
     cluster.restart("coordinator-1")
     wait_until(lambda: read_status_error(cluster) == "store_behind")
+    assert "later state" in run_command("store", "backup", backup, *options, exit_code=1).stderr
+    wait_until(lambda: main(["store", "backup", *map(str, (tmp_path / "dated", *options))]) == 1)
+    assert (tmp_path / "dated").exists()
 
     cluster.kill("coordinator-1")
     run_command("store", "restore", backup, *options)
@@ -55,3 +63,23 @@ def test_lost_store_is_detected_and_restored(cluster, tmp_path):
     assert (tmp_path / "shown.json").read_bytes() == expected
     cluster.run_command(*FIT, tmp_path / "after.json")
     assert json.loads((tmp_path / "after.json").read_bytes())["row_count"] == 300
+
+
+def test_cold_start_waits_for_a_majority_of_the_workers(cluster):
+    cluster.kill("coordinator-1")
+    cluster.kill("w1")
+    cluster.restart("coordinator-1")
+    wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
+    assert "fewround store confirm" in cluster.run_command("status").stdout
+    assert read_status_error(cluster) == "starting"
+    cluster.restart("w1")
+    wait_until(lambda: read_status_error(cluster) is None)
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+def test_failover_needs_only_one_worker(cluster):
+    cluster.run_command(*FIT[:-1])
+    cluster.kill("w1")
+    for _ in range(2):
+        cluster.kill(cluster.get_leader())
+        wait_until(lambda: cluster.client.get_status()["is_store_confirmed"])

@@ -1,8 +1,11 @@
 """A full store gives a clear error, loses nothing, and accepts deletions."""
 
 import asyncio
+import errno
 import random
+import sqlite3
 from base64 import b64encode
+from functools import partial
 
 import pytest
 
@@ -10,8 +13,15 @@ from fewround.store import etcd_space
 from fewround.store.etcd import EtcdStore
 from fewround.store.interface import StoreFullError
 from fewround.store.sqlite import SqliteStore
+from fewround.store.sqlite_reserve import DiskReserve
 from tests.support.etcd import run_etcd
-from tests.support.stores import create_status, open_repository, read_entries, run_in_event_loop
+from tests.support.stores import (
+    SUBMISSION,
+    create_status,
+    open_repository,
+    read_entries,
+    run_in_event_loop,
+)
 
 QUOTA_BYTES = 32 * 2**20
 
@@ -97,3 +107,39 @@ async def test_leader_compacts_old_revisions(empty_etcd, monkeypatch):
                 await asyncio.to_thread(empty_etcd.call_method, "kv/range", request)
         assert b"compacted" in rejection.value.read()
         assert await repository.load_result("job") == b"{}"
+
+
+@run_in_event_loop
+async def test_full_store_cancels_and_deletes_an_unfinished_job(create_store, monkeypatch):
+    def raise_no_space(_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async def reject_write(*_):
+        raise StoreFullError("full")
+
+    async with open_repository(create_store()) as repository:
+        await repository.save_job(create_status("job", "running"), SUBMISSION)
+        monkeypatch.setattr(DiskReserve, "fill_file", raise_no_space)
+        monkeypatch.setattr(etcd_space.EtcdSpace, "admit_write", reject_write)
+        with pytest.raises(StoreFullError):
+            await repository.finish_job(create_status("job"), b"{}")
+        await repository.finish_job(create_status("job", "cancelled"), b"{}")
+        await repository.delete_job("job")
+        assert not repository.jobs
+
+
+def test_reserve_releases_only_the_space_that_an_operation_needs(tmp_path):
+    """Another program takes whatever is left after each operation."""
+    reserve = DiskReserve(path := tmp_path / "reserve")
+    reserve.fill_file()
+
+    def write_log(initial_size):
+        if initial_size - path.stat().st_size < 100_000:
+            error = sqlite3.OperationalError("database or disk is full")
+            error.sqlite_errorcode = sqlite3.SQLITE_FULL
+            raise error
+
+    for _ in range(32):
+        reserve.run_operation(partial(write_log, path.stat().st_size))
+    with pytest.raises(sqlite3.OperationalError):
+        reserve.run_operation(partial(write_log, path.stat().st_size))

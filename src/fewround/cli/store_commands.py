@@ -17,7 +17,7 @@ from fewround.client.text import format_count
 from fewround.store.backup import (
     StoreContent,
     accept_current_content,
-    open_backup,
+    read_backup,
     restore_backup,
     write_backup,
 )
@@ -72,9 +72,9 @@ def run_store_restore(arguments: Namespace) -> int:
         if arguments.accept_current:
             await _acquire_leadership(store)
             return await accept_current_content(store)
-        with open_backup(arguments.file) as archive:
-            await _acquire_leadership(store)
-            return await restore_backup(store, archive, arguments.overwrite)
+        entries = read_backup(arguments.file)
+        await _acquire_leadership(store)
+        return await restore_backup(store, entries, arguments.overwrite)
 
     return _run_operation(arguments, restore_store, "The store is ready for coordinators, with")
 

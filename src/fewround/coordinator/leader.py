@@ -66,7 +66,10 @@ class Access(IntEnum):
 
 
 class Leader:
-    """`listening_since` is the monotonic time from which workers could connect."""
+    """`listening_since` is the monotonic time from which workers could connect.
+
+    `live_terms` are the leaderships that this process has held or followed, by term id.
+    """
 
     def __init__(
         self,
@@ -76,6 +79,7 @@ class Leader:
         listening_since: float,
         revision_file: RevisionFile,
         caches: DatasetCaches,
+        live_terms: Mapping[str, StoreRevision] | None = None,
     ) -> None:
         self.repository = repository
         plans = caches.take_plans(repository)
@@ -102,6 +106,8 @@ class Leader:
         self._newer_node: str | None = None  # a node that has seen a later state of the store
         self._has_later_revision = False  # either the store is old or this leadership has ended
         self._access = Access.NONE
+        self._live_terms = live_terms or {}
+        self._is_failover = False  # one of `live_terms` has served, and this store continues it
         self._is_ended = False
         self._leader_state: LeaderState | None = None
         self._outdated_workers: set[str] = set()  # the admitted workers that lack `_leader_state`
@@ -137,9 +143,9 @@ class Leader:
         if self._has_later_revision:
             raise ApiError("not_leader", "a node has seen a later state of the store")
         if self._access < access:
-            message = "waiting for a worker to confirm that the store is current"
+            message = "waiting for a majority of the workers to confirm that the store is current"
             if self._access is Access.STATUS:
-                message += "; if none will connect, run `fewround store confirm`"
+                message += "; if no more will connect, run `fewround store confirm`"
             raise ApiError("starting", message)
 
     def confirm_store(self) -> None:
@@ -150,6 +156,7 @@ class Leader:
         if not self._is_confirmed:
             self._access = Access.CURRENT
             logger.info("serving", worker_count=len(self._admitted))
+            self._tasks.create_task(self.repository.save_newer_node(""))
             self.jobs.resume_jobs()
 
     def handle_message(
@@ -245,6 +252,10 @@ class Leader:
             self._admitted[connection.name] = connection
             self.admission_count += 1
             self.members.record_connection(connection.name)
+            # Workers get revisions only from a leader that serves.
+            seen = registration.store_revision
+            if seen and (followed := self._live_terms.get(seen.term_id)):
+                self._is_failover |= self.repository.has_revision(followed)
             self._outdated_workers.add(connection.name)
             self.driver.handle_event(
                 WorkerConnected(
@@ -277,17 +288,28 @@ class Leader:
         await self.repository.confirm_leadership()
         if not self._newer_node:
             logger.error("store_behind", newer_node=node)
-        self._newer_node = node
+            self._newer_node = node
         for job in self.jobs.active.values():
             job.task.cancel()
+        await self.repository.save_newer_node(self._newer_node)
 
     def _update_access(self) -> None:
         if self._has_later_revision or not self._has_messages_from_running_workers():
             self._access = Access.NONE
-        elif not self._admitted:
+        elif not (self._admitted and (self._is_failover or self._has_quorum())):
             self._access = Access.STATUS
         else:
             self.confirm_store()
+
+    def _has_quorum(self) -> bool:
+        """Return whether most of the members that had files at a commit are admitted."""
+        holders = {
+            worker
+            for dataset in self.repository.datasets.values()
+            for worker in dataset.members
+            if dataset.latest_snapshot and dataset.get_commit_time(worker) > 0
+        }
+        return not holders or 2 * len(holders & self._admitted.keys()) > len(holders)
 
     def _has_messages_from_running_workers(self) -> bool:
         members = self.list_members()

@@ -19,7 +19,13 @@ from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.service import Coordinator
 from fewround.coordinator.worker_socket import read_authorization
-from fewround.store.interface import ConflictError, StoreError, StoreFormatError, StoreFullError
+from fewround.store.interface import (
+    ConflictError,
+    StoreCorruptionError,
+    StoreError,
+    StoreFormatError,
+    StoreFullError,
+)
 
 COORDINATOR = web.AppKey("coordinator", Coordinator)
 _SUBMITTER = web.RequestKey("submitter", Submitter)
@@ -29,6 +35,7 @@ _STORE_ERROR_CODES: dict[type[Exception], str] = {
     ConflictError: "conflict",
     StoreFullError: "store_full",
     StoreFormatError: "internal_error",
+    StoreCorruptionError: "internal_error",
 }
 
 logger = structlog.get_logger()

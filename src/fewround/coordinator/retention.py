@@ -27,7 +27,8 @@ async def expire_jobs(leader: Leader, retention_days: float) -> NoReturn:
         await asyncio.sleep(interval)
         cutoff, jobs = time.time() - period, leader.repository.jobs.values()
         for job in [job for job in jobs if job.finished_at and job.finished_at < cutoff]:
-            with suppress(ApiError):  # the store is not confirmed, or a client deleted the job
+            # The store may be unconfirmed or without a reserve, or a client has deleted the job.
+            with suppress(ApiError, StoreFullError):
                 leader.check_serving()
                 await _expire_job(leader, job)
 

@@ -15,10 +15,12 @@ from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import RECONNECT_GRACE_SECONDS, Access, Leader
+from fewround.coordinator.live_terms import observe_terms
 from fewround.coordinator.replica_checks import check_replicas
 from fewround.coordinator.retention import expire_jobs, write_checkpoints
 from fewround.coordinator.standby import DatasetCaches
 from fewround.node import sleep_before_retry
+from fewround.protocol.datasets import StoreRevision
 from fewround.protocol.messages import (
     HeartbeatRequest,
     OwnRanges,
@@ -28,6 +30,7 @@ from fewround.protocol.messages import (
 from fewround.store.interface import (
     LeadershipLostError,
     Store,
+    StoreFormatError,
     StoreFullError,
     StoreUnavailableError,
 )
@@ -53,20 +56,22 @@ class Coordinator:
         self._revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
         self._connections: dict[str, WorkerConnection] = {}
         self._listening_since = time.monotonic()
+        self._live_terms: dict[str, StoreRevision] = {}
         self._caches = DatasetCaches(Path(configuration.state_directory), self._connections)
 
     async def run(self) -> NoReturn:
-        """Lead whenever the store allows it."""
-        while True:
-            try:
-                await self._wait_as_standby()
-                self._caches.repository = await Repository.open(
-                    self._store, self._caches.repository
-                )
-                await self._run_leadership(self._caches.repository)
-            except* (LeadershipLostError, StoreUnavailableError, StoreFullError) as errors:
-                logger.warning("leadership_ended", error=repr(errors.exceptions[0]))
-            await sleep_before_retry(_TERM_RETRY_SECONDS)
+        """Lead whenever the store allows it. Raise `StoreFormatError` if it is unusable."""
+        try:
+            while True:
+                await self._run_term()
+                await sleep_before_retry(_TERM_RETRY_SECONDS)
+        except ExceptionGroup as errors:
+            error: Exception | None = errors.subgroup(StoreFormatError)
+            if error is None:
+                raise
+            while isinstance(error, ExceptionGroup):
+                error = error.exceptions[0]
+            raise error from None
 
     def is_idle(self) -> bool:
         leader = self.leader
@@ -124,14 +129,26 @@ class Coordinator:
         if self.leader:
             self.leader.listening_since = self._listening_since
 
+    async def _run_term(self) -> None:
+        try:
+            await self._wait_as_standby()
+            self._caches.repository = await Repository.open(self._store, self._caches.repository)
+            await self._run_leadership(self._caches.repository)
+        except* (LeadershipLostError, StoreUnavailableError, StoreFullError) as errors:
+            logger.warning("leadership_ended", error=repr(errors.exceptions[0]))
+
     async def _wait_as_standby(self) -> None:
         """Only etcd has standbys that can keep an index of their own."""
         async with asyncio.TaskGroup() as tasks:
-            if is_following := bool(self.configuration.etcd_endpoints):
-                following = tasks.create_task(_log_failure(self._caches.follow_store(self._store)))
+            following = []
+            if self.configuration.etcd_endpoints:
+                following = [
+                    tasks.create_task(_log_failure(self._caches.follow_store(self._store))),
+                    tasks.create_task(observe_terms(self._store, self._live_terms)),
+                ]
             await self._store.acquire_leadership(self.configuration.name, self._accept_offer)
-            if is_following:
-                following.cancel()
+            for task in following:
+                task.cancel()
 
     async def _prepare_datasets(self, leader: Leader) -> None:
         """Do what the first commit and job would, unless one of them has come first."""
@@ -161,6 +178,7 @@ class Coordinator:
             self._listening_since,
             self._revision_file,
             self._caches,
+            self._live_terms,
         )
         logger.info("leadership_started", epoch=repository.epoch)
         try:
@@ -176,6 +194,7 @@ class Coordinator:
                 await leader.run()
         finally:
             self.leader = None
+            self._live_terms[repository.store_revision.term_id] = repository.store_revision
             leader.driver.abort_scans()
             self.close_connections()  # the workers then cancel this leadership's tasks
 
@@ -234,5 +253,7 @@ async def _log_failure(preparation: Awaitable[None]) -> None:
         await preparation
     except (ApiError, LeadershipLostError):
         pass
+    except StoreFormatError as error:
+        logger.error("store_corrupt", error=str(error))
     except Exception:
         logger.exception("preparation_failed")

@@ -148,3 +148,4 @@ class StoreRevision(Struct, frozen=True):
     created_at: float  # when the store was created or explicitly restored
     term_id: str  # random for each leadership
     revision: int  # increases with every write and every leadership
+    written_at: float = 0.0  # a restore supersedes only earlier writes; 0 before release 0.5.0

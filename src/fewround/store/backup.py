@@ -1,24 +1,56 @@
 """Backups: ZIP files with one member for each entry. Either store can restore them."""
 
-import io
 import zipfile
+from collections.abc import Iterable, Mapping
+from functools import partial
 from pathlib import Path
+from typing import BinaryIO
 
-import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fewround.files import write_atomically
+from fewround.files import stream_atomically
+from fewround.store.entries import (
+    decode_head,
+    decode_records,
+    encode_head,
+    encode_record,
+    is_overflow_key,
+    split_blobs,
+)
 from fewround.store.fenced_store import (
     BLOB_PAGE_SIZE,
     create_head,
-    decode_head,
+    get_revision,
     group_entries,
+    is_ancestor,
+    list_keys,
     read_head,
+    read_or_create_head,
 )
-from fewround.store.interface import ConflictError, Store, StoreFormatError, get_prefix_stop
-from fewround.store.records import ALL_PREFIXES, DATASET_PREFIX, HEAD_KEY, JOB_PREFIX, Head
+from fewround.store.interface import (
+    MAXIMUM_WRITE_BYTES,
+    ConflictError,
+    Store,
+    StoreCorruptionError,
+    StoreError,
+    StoreFormatError,
+    get_prefix_stop,
+)
+from fewround.store.records import (
+    ALL_PREFIXES,
+    DATASET_PREFIX,
+    HEAD_KEY,
+    JOB_PREFIX,
+    LEADERSHIP_PREFIX,
+    RESULT_PREFIX,
+    STORE_FORMAT_VERSION,
+    Head,
+)
+from fewround.store.verification import select_entries, verify_entries
 
+_LOCAL_HEADER_BYTES = 30  # of a ZIP member, without its name
+_ENTRY_OVERHEAD_BYTES = 256  # an estimate for indexes and partly used pages
 _MEMBER_SUFFIX = ".entry"  # a ZIP member whose name ends with a slash is a directory
 
 
@@ -28,99 +60,161 @@ class StoreContent(Struct, frozen=True):
 
 
 async def write_backup(store: Store, path: Path) -> StoreContent:
-    """Copy one point in the store's history to `path`. Coordinators can keep running."""
-    buffer = io.BytesIO()
-    with zipfile.ZipFile(buffer, "w") as archive:
-        async for page in store.iterate_range("", get_prefix_stop(""), BLOB_PAGE_SIZE):
-            for key, value in page:
-                archive.writestr(key + _MEMBER_SUFFIX, value)
-    with zipfile.ZipFile(buffer) as archive:
-        if not archive.namelist() or _read_archived_head(archive).is_restoring:
-            raise StoreFormatError("The store is empty or partly restored. No backup was written.")
-        content = _count_archived_content(archive)
-    write_atomically(path, buffer.getvalue(), 0o600)
-    return content
-
-
-def open_backup(path: Path) -> zipfile.ZipFile:
-    """Open a backup, after checking its format version and every checksum."""
+    """Copy one verified point in the store's history to `path`. Coordinators can keep running."""
+    pages = store.iterate_range("", get_prefix_stop(""), BLOB_PAGE_SIZE)
+    entries = {key: value async for page in pages for key, value in page}
+    if HEAD_KEY not in entries or (head := decode_head(entries[HEAD_KEY])).is_restoring:
+        raise StoreFormatError("The store is empty or partly restored. No backup was written.")
     try:
-        archive = zipfile.ZipFile(path)
-        if corrupt_name := archive.testzip():
-            raise zipfile.BadZipFile(f"wrong checksum of {corrupt_name}")
-        _read_archived_head(archive)
-    except (zipfile.BadZipFile, KeyError, ValueError, NotImplementedError, EOFError) as error:
+        verify_entries(entries)
+    except StoreCorruptionError as error:
+        remedy = ", or delete that job" if error.key.startswith(RESULT_PREFIX) else ""
         raise StoreFormatError(
-            f"{path} is not an intact file from `fewround store backup`: {error}."
+            f"The store's {error.description}. No backup was written. Restore a backup{remedy}."
         ) from error
-    return archive
+    _check_replacement(path, head, entries)
+    stream_atomically(path, partial(_write_archive, entries), 0o600)
+    if head.newer_node:
+        raise ConflictError(
+            f"{path} is written, but it may lack jobs and commits: the store is older than the "
+            f"state that {head.newer_node} has seen. Keep the earlier backups."
+        )
+    return _count_content(entries)
 
 
-async def restore_backup(store: Store, archive: zipfile.ZipFile, overwrite: bool) -> StoreContent:
-    """Replace the content of `store`, which this process leads.
+def read_backup(path: Path) -> dict[str, bytes]:
+    """Return the entries of a backup, after verifying it as a whole."""
+    try:
+        entries = _read_archive(path)
+        verify_entries(entries)
+    except (zipfile.BadZipFile, StoreCorruptionError) as error:
+        cause = error.description if isinstance(error, StoreCorruptionError) else error
+        raise StoreFormatError(
+            f"{path} is not an intact file from `fewround store backup`: {cause}."
+        ) from error
+    return entries
+
+
+async def restore_backup(
+    store: Store, entries: Mapping[str, bytes], overwrite: bool
+) -> StoreContent:
+    """Replace the content of `store`, which this process leads, with that of `read_backup`.
 
     No coordinator opens the store between the first write and the last.
     """
-    current = await read_head(store)
-    existing = await _count_content(store)
-    if current and not (overwrite or current.is_restoring or existing == StoreContent(0, 0)):
+    try:
+        current = await read_head(store)
+    except StoreCorruptionError:
+        current = None
+    keys = await list_keys(store)
+    existing = _count_content(keys)
+    if not (overwrite or (current and current.is_restoring) or existing == StoreContent(0, 0)):
         raise ConflictError(
             f"A restore would delete the store's datasets ({existing.dataset_count}) and jobs "
             f"({existing.job_count}). Back it up, then repeat the restore with --overwrite."
         )
-    head = _create_restored_head(_read_archived_head(archive), current)
-    await _write_head(store, replace(head, is_restoring=True), ALL_PREFIXES)
-    entries = (
-        (name.removesuffix(_MEMBER_SUFFIX), archive.read(name))
-        for name in archive.namelist()
-        if name != HEAD_KEY + _MEMBER_SUFFIX
-    )
-    for values in group_entries(entries):
-        await store.write(store.leadership_number, values)
-    await _write_head(store, head)
-    return _count_archived_content(archive)
+    values = dict(entries)
+    head = _create_restored_head(decode_head(values.pop(HEAD_KEY)), current)
+    if store.has_write_limit and (split_values := _split_large_records(values)):
+        # Otherwise the format stays, so that the release that wrote the backup can lead again.
+        values, head = values | split_values, replace(head, format_version=STORE_FORMAT_VERSION)
+    await store.check_capacity(sum(len(x) + _ENTRY_OVERHEAD_BYTES for x in values.values()))
+    damaged_keys = [x for x in keys if not (HEAD_KEY.startswith(x) or x.startswith(ALL_PREFIXES))]
+    await _write_head(store, replace(head, is_restoring=True), (*ALL_PREFIXES, *damaged_keys))
+    try:
+        for group in group_entries(values.items()):
+            await store.write(store.leadership_number, group)
+        await _write_head(store, head)
+    except StoreError as error:
+        raise StoreFormatError(
+            "The store is partly restored: its former content is deleted, and no coordinator "
+            f"serves it until the restore is repeated. The last write failed: {error}"
+        ) from error
+    return _count_content(entries)
 
 
 async def accept_current_content(store: Store) -> StoreContent:
     """Declare the content of `store`, even if it is old or empty, to be the current state."""
-    current = await read_head(store) or create_head()
+    current = await read_or_create_head(store)
     if current.is_restoring:
         raise StoreFormatError("A restore of this store was interrupted. Repeat it with the file.")
     await _write_head(store, _create_restored_head(current, current))
-    return await _count_content(store)
+    return _count_content(
+        await list_keys(store, DATASET_PREFIX) + await list_keys(store, JOB_PREFIX)
+    )
+
+
+def _check_replacement(path: Path, head: Head, entries: Mapping[str, bytes]) -> None:
+    """Raise `ConflictError` if `path` is a backup with writes that the store of `head` lacks."""
+    try:
+        previous = decode_head(_read_archive(path, HEAD_KEY)[HEAD_KEY])
+    except (FileNotFoundError, zipfile.BadZipFile, StoreCorruptionError):
+        return  # no restore could use it
+    terms = decode_records(select_entries(entries, LEADERSHIP_PREFIX), int)
+    last_revisions = {key.removeprefix(LEADERSHIP_PREFIX): terms[key] for key in terms}
+    if not is_ancestor(get_revision(previous), head, last_revisions):
+        raise ConflictError(
+            f"{path} is a backup of a later state or of another store, so it may have jobs and "
+            "commits that this store lacks. It is unchanged. Restore it, move it away, or "
+            "choose another file."
+        )
+
+
+def _write_archive(entries: Mapping[str, bytes], file: BinaryIO) -> None:
+    with zipfile.ZipFile(file, "w") as archive:
+        for key, value in entries.items():
+            archive.writestr(key + _MEMBER_SUFFIX, value)
+
+
+def _read_archive(path: Path, key: str | None = None) -> dict[str, bytes]:
+    """Return all entries, or that of `key`. Raise `BadZipFile` for any damage."""
+    with path.open("rb") as file:
+        try:
+            archive = zipfile.ZipFile(file)
+            if key is not None:
+                return {key: archive.read(key + _MEMBER_SUFFIX)}
+            members = archive.infolist()
+            sizes = (_LOCAL_HEADER_BYTES + len(x.filename) + x.compress_size for x in members)
+            if sum(sizes) != archive.start_dir:
+                raise zipfile.BadZipFile("its directory does not match its entries")
+            return {x.filename.removesuffix(_MEMBER_SUFFIX): archive.read(x) for x in members}
+        except MemoryError:
+            raise
+        except Exception as error:  # a damaged field selects any decompressor, with its own errors
+            raise zipfile.BadZipFile(str(error)) from error
+
+
+def _split_large_records(values: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return the entries that replace the records of formats 1 to 3 that exceed one write."""
+    entries = {}
+    for key, value in values.items():
+        if len(value) > MAXIMUM_WRITE_BYTES:
+            entries[key], blobs = encode_record(key, value)
+            entries.update(split_blobs(blobs))
+    return entries
 
 
 def _create_restored_head(source: Head, current: Head | None) -> Head:
     """Return `source` with a new store id, later than both heads whatever the clock says."""
     fresh, heads = create_head(), [source, current or source]
+    written_at = max(max(head.created_at, head.written_at) for head in heads)
     return replace(
         source,
         store_id=fresh.store_id,
-        created_at=max(fresh.created_at, *(head.created_at + 0.001 for head in heads)),
+        created_at=max(fresh.created_at, written_at + 0.001),
         is_restored=True,
         epoch=max(head.epoch for head in heads),
+        newer_node="",
     )
 
 
 async def _write_head(store: Store, head: Head, deleted_prefixes: tuple[str, ...] = ()) -> None:
-    values = {HEAD_KEY: msgspec.msgpack.encode(head)}
+    values = {HEAD_KEY: encode_head(head)}
     await store.write(store.leadership_number, values, deleted_prefixes, use_reserve=True)
 
 
-def _read_archived_head(archive: zipfile.ZipFile) -> Head:
-    return decode_head(archive.read(HEAD_KEY + _MEMBER_SUFFIX))
-
-
-def _count_archived_content(archive: zipfile.ZipFile) -> StoreContent:
-    names = archive.namelist()
+def _count_content(keys: Iterable[str]) -> StoreContent:
+    keys = [key for key in keys if not is_overflow_key(key)]
     return StoreContent(
-        *(sum(name.startswith(prefix) for name in names) for prefix in (DATASET_PREFIX, JOB_PREFIX))
+        *(sum(key.startswith(prefix) for key in keys) for prefix in (DATASET_PREFIX, JOB_PREFIX))
     )
-
-
-async def _count_content(store: Store) -> StoreContent:
-    counts = []
-    for prefix in (DATASET_PREFIX, JOB_PREFIX):
-        pages = store.iterate_range(prefix, get_prefix_stop(prefix), BLOB_PAGE_SIZE)
-        counts.append(sum([len(page) async for page in pages]))
-    return StoreContent(*counts)

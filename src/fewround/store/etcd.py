@@ -69,6 +69,8 @@ class _Leadership:
 class EtcdStore:
     """A `Store` in an etcd cluster of its own."""
 
+    has_write_limit = True
+
     def __init__(self, endpoints: Sequence[str], tls_files: TlsFiles | None = None) -> None:
         self.leadership_number = 0
         self._gateway = EtcdGateway(endpoints, tls_files)
@@ -136,6 +138,9 @@ class EtcdStore:
                 return
             request.setdefault("revision", response["header"]["revision"])
             request["key"] = _encode_key(page[-1][0] + "\0")
+
+    async def check_capacity(self, byte_count: int) -> None:
+        await self._space.check_capacity(byte_count)
 
     async def write(
         self,

@@ -44,6 +44,14 @@ class EtcdSpace:
             self._allowance = free_bytes // 4  # pages and keys add to the size of the values
         self._allowance -= byte_count
 
+    async def check_capacity(self, byte_count: int) -> None:
+        """Raise `StoreFullError` if `byte_count` bytes exceed the usable share of an empty etcd."""
+        if byte_count > _USABLE_SHARE * (quota := await self._read_quota()):
+            raise StoreFullError(
+                f"{byte_count:,} bytes exceed {_USABLE_SHARE:.0%} of etcd's quota of {quota:,} "
+                "bytes. Nothing was written. Raise quota-backend-bytes on every etcd member."
+            )
+
     async def clear_alarm(self) -> None:
         """Return all unused space, then clear the NOSPACE alarm. A full etcd raises it again."""
         await self._compact_history(await self._read_revision())

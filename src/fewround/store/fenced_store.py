@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import groupby
+from contextlib import suppress
 from typing import Self, TypeVar
 
 import msgspec
@@ -12,11 +12,22 @@ import zstandard
 from msgspec.structs import replace
 
 from fewround.protocol.datasets import StoreRevision
+from fewround.store.entries import (
+    decode_head,
+    decode_records,
+    decompress_blobs,
+    encode_head,
+    encode_record,
+    has_checksum,
+    index_overflow_prefixes,
+    split_blobs,
+)
 from fewround.store.interface import (
     MAXIMUM_WRITE_BYTES,
     MAXIMUM_WRITE_KEY_COUNT,
     LeadershipLostError,
     Store,
+    StoreCorruptionError,
     StoreFormatError,
     StoreFullError,
     StoreUnavailableError,
@@ -26,7 +37,6 @@ from fewround.store.records import HEAD_KEY, LEADERSHIP_PREFIX, STORE_FORMAT_VER
 
 BLOB_PAGE_SIZE = 64
 _RECORD_PAGE_SIZE = 4096
-_CHUNK_BYTES = 256 * 2**10
 _WINDOW_LOG = 27  # 128 MiB: a round's block lists match those of the round before
 
 _Record = TypeVar("_Record")
@@ -40,11 +50,13 @@ class FencedStore:
         self._store = store
         self._number = store.leadership_number
         self._last_revisions: dict[str, int] = {}
+        self._overflow_prefixes: dict[str, str] = {}  # of the records read or written, by key
+        self._unchecked_records: dict[str, bytes] = {}  # read in a format without checksums
 
     @classmethod
     async def begin(cls, store: Store) -> Self:
         """Record a new leadership, and delete the blobs of a write that a crash interrupted."""
-        previous = await read_head(store) or create_head()
+        previous = await read_or_create_head(store)
         if previous.is_restoring:
             raise StoreFormatError(
                 "A restore of this store was interrupted. Run `fewround store restore` again."
@@ -52,10 +64,14 @@ class FencedStore:
         head = replace(previous, term_id=secrets.token_hex(8), epoch=previous.epoch + 1)
         # From now on an earlier release refuses the store, whose new fields it would drop.
         fenced_store = cls(store, replace(head, format_version=STORE_FORMAT_VERSION))
-        ended = {LEADERSHIP_PREFIX + previous.term_id: msgspec.msgpack.encode(previous.revision)}
+        key = LEADERSHIP_PREFIX + previous.term_id
+        ended, _ = encode_record(key, msgspec.msgpack.encode(previous.revision))
         await fenced_store._write_transaction(
-            ended if previous.term_id else {}, previous.staged_prefixes, use_reserve=True
+            {key: ended} if previous.term_id else {},
+            staged_prefixes=previous.staged_prefixes,
+            use_reserve=True,
         )
+        await fenced_store._delete_staged_blobs()
         fenced_store._last_revisions = await fenced_store.read_records(LEADERSHIP_PREFIX, int)
         return fenced_store
 
@@ -70,16 +86,14 @@ class FencedStore:
 
     @property
     def store_revision(self) -> StoreRevision:
-        head = self.head
-        return StoreRevision(head.store_id, head.created_at, head.term_id, head.revision)
+        return get_revision(self.head)
 
     def is_behind(self, store_revision: StoreRevision) -> bool:
         head = self.head
         if store_revision.store_id != head.store_id:
-            return not (head.is_restored and head.created_at > store_revision.created_at)
-        if store_revision.term_id == head.term_id:
-            return store_revision.revision > head.revision
-        return store_revision.revision > self._last_revisions.get(store_revision.term_id, -1)
+            written_at = max(store_revision.created_at, store_revision.written_at)
+            return not (head.is_restored and head.created_at > written_at)
+        return not is_ancestor(store_revision, head, self._last_revisions)
 
     def has_revision(self, store_revision: StoreRevision) -> bool:
         """Return whether this store has developed from that state, without a restore."""
@@ -93,11 +107,25 @@ class FencedStore:
     async def read_records(self, prefix: str, record_type: type[_Record]) -> dict[str, _Record]:
         """Return the records under `prefix`, in key order, by the rest of their keys."""
         pages = self._store.iterate_range(prefix, get_prefix_stop(prefix), _RECORD_PAGE_SIZE)
-        return {
-            key[len(prefix) :]: _decode_record(key, value, record_type)
-            async for page in pages
-            for key, value in page
-        }
+        entries = {key: value async for page in pages for key, value in page}
+        records = decode_records(entries, record_type)
+        self._overflow_prefixes |= index_overflow_prefixes(entries)
+        self._unchecked_records |= {x: entries[x] for x in records if not has_checksum(entries[x])}
+        return {key[len(prefix) :]: record for key, record in records.items()}
+
+    async def add_checksums(self) -> None:
+        """Rewrite the records that were read without a checksum. No write may precede this."""
+        records, self._unchecked_records = self._unchecked_records, {}
+        with suppress(StoreFullError):  # a later leadership continues
+            for group in filter(None, group_entries(records.items())):
+                await self.write({key: msgspec.Raw(value) for key, value in group.items()}, {})
+
+    async def save_newer_node(self, node: str) -> None:
+        """Set `Head.newer_node`. The call must not overlap with `write`."""
+        if node != self.head.newer_node:
+            self.head = replace(self.head, newer_node=node)
+            with suppress(StoreFullError):  # the next write saves it
+                await self.write({}, {})
 
     async def read_blobs(self, first_prefix: str, last_prefix: str) -> list[bytes]:
         """Return the content of the blobs from `first_prefix` to `last_prefix`, inclusive."""
@@ -105,37 +133,52 @@ class FencedStore:
             first_prefix, get_prefix_stop(last_prefix), BLOB_PAGE_SIZE
         )
         chunks = [entry async for page in pages for entry in page]
-        try:
-            return await asyncio.to_thread(_decompress_blobs, chunks)
-        except zstandard.ZstdError as error:
-            raise _create_corruption_error(first_prefix, error) from error
+        return await asyncio.to_thread(lambda: [content for _, content in decompress_blobs(chunks)])
 
     async def write(
         self,
         records: Mapping[str, object],
         blobs: Mapping[str, bytes],
         deleted_prefixes: Sequence[str] = (),
+        *,
+        use_reserve: bool = False,
     ) -> None:
         """Write `records` and new `blobs` (compressed, by prefix). Calls must not overlap.
 
         Chunks that exceed one transaction are written first and listed in the head. The records
         that make them reachable are in the last transaction.
         """
-        entries = [chunk for prefix, blob in blobs.items() for chunk in _split_blob(prefix, blob)]
-        values = {key: msgspec.msgpack.encode(record) for key, record in records.items()}
-        *staged, last = list(group_entries(entries, sum(map(len, values.values()))))
+        values, overflow = dict[str, bytes](), dict[str, bytes]()
+        for key, record in records.items():
+            values[key], record_blobs = encode_record(key, msgspec.msgpack.encode(record))
+            overflow |= record_blobs
+        blobs, use_reserve = {**blobs, **overflow}, use_reserve or not values
+        replaced = {x: self._overflow_prefixes[x] for x in values if x in self._overflow_prefixes}
+        *staged, last = group_entries(split_blobs(blobs), sum(map(len, values.values())))
+        if last and len(last) + len(values) > MAXIMUM_WRITE_KEY_COUNT:
+            staged, last = [*staged, last], {}
         await self._delete_staged_blobs()
         try:
             for chunks in staged:
                 await self._write_transaction(chunks, staged_prefixes=tuple(blobs))
-            await self._write_transaction(last | values, deleted_prefixes, use_reserve=not values)
+            await self._write_transaction(
+                last | values, [*deleted_prefixes, *replaced.values()], use_reserve=use_reserve
+            )
         except StoreFullError:
             await self._delete_staged_blobs()
             raise
+        for key in replaced:
+            del self._overflow_prefixes[key]
+        self._overflow_prefixes |= index_overflow_prefixes(overflow)
 
     async def _delete_staged_blobs(self) -> None:
-        if self.head.staged_prefixes:
-            await self._write_transaction({}, self.head.staged_prefixes, use_reserve=True)
+        while prefixes := self.head.staged_prefixes:
+            await self._write_transaction(
+                {},
+                prefixes[:MAXIMUM_WRITE_KEY_COUNT],
+                staged_prefixes=prefixes[MAXIMUM_WRITE_KEY_COUNT:],
+                use_reserve=True,
+            )
 
     async def _write_transaction(
         self,
@@ -145,8 +188,13 @@ class FencedStore:
         staged_prefixes: tuple[str, ...] = (),
         use_reserve: bool = False,
     ) -> None:
-        head = replace(self.head, revision=self.head.revision + 1, staged_prefixes=staged_prefixes)
-        values = values | {HEAD_KEY: msgspec.msgpack.encode(head)}
+        head = replace(
+            self.head,
+            revision=self.head.revision + 1,
+            staged_prefixes=staged_prefixes,
+            written_at=time.time(),
+        )
+        values = values | {HEAD_KEY: encode_head(head)}
         await self._store.write(self._number, values, deleted_prefixes, use_reserve=use_reserve)
         self.head = head
 
@@ -161,25 +209,34 @@ async def read_head(store: Store) -> Head | None:
     return decode_head(pages[0][0][1]) if pages else None
 
 
-def decode_head(content: bytes) -> Head:
-    version = _decode_record(HEAD_KEY, content, dict[str, object]).get("format_version")
-    if version not in range(1, STORE_FORMAT_VERSION + 1):
-        raise StoreFormatError(
-            f"The store has format version {version}, and this release of fewround reads up to "
-            f"version {STORE_FORMAT_VERSION}. Use the release that wrote it, or a later one."
-        )
-    return _decode_record(HEAD_KEY, content, Head)
+async def read_or_create_head(store: Store) -> Head:
+    """Return a new head only if `store`, which this process leads, has no entry at all."""
+    if head := await read_head(store):
+        return head
+    if await list_keys(store):
+        raise StoreCorruptionError(HEAD_KEY, "it is missing")
+    return create_head()
 
 
-def _decode_record(key: str, content: bytes, record_type: type[_Record]) -> _Record:
-    try:
-        return msgspec.msgpack.decode(content, type=record_type)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise _create_corruption_error(key, error) from error
+async def list_keys(store: Store, prefix: str = "") -> list[str]:
+    pages = store.iterate_range(prefix, get_prefix_stop(prefix), BLOB_PAGE_SIZE)
+    return [key async for page in pages for key, _ in page]
 
 
-def _create_corruption_error(key: str, cause: Exception) -> StoreFormatError:
-    return StoreFormatError(f"The store's entry {key} is corrupt: {cause}. Restore a backup.")
+def get_revision(head: Head) -> StoreRevision:
+    return StoreRevision(
+        head.store_id, head.created_at, head.term_id, head.revision, head.written_at
+    )
+
+
+def is_ancestor(revision: StoreRevision, head: Head, last_revisions: Mapping[str, int]) -> bool:
+    """Return whether `head` has developed from `revision`, possibly through restores.
+
+    `last_revisions` are those of the ended leaderships in the store of `head`, by term id.
+    """
+    if revision.term_id == head.term_id:
+        return revision.revision <= head.revision
+    return revision.revision <= last_revisions.get(revision.term_id, 0)
 
 
 def group_entries(
@@ -208,14 +265,3 @@ async def compress_blob(content: bytes | bytearray, level: int = 3) -> bytes:
     )
     compressor = zstandard.ZstdCompressor(compression_params=parameters)
     return await asyncio.to_thread(compressor.compress, content)
-
-
-def _split_blob(prefix: str, blob: bytes) -> Iterator[tuple[str, bytes]]:
-    for index, offset in enumerate(range(0, len(blob), _CHUNK_BYTES)):
-        yield f"{prefix}{index:06d}", blob[offset : offset + _CHUNK_BYTES]
-
-
-def _decompress_blobs(chunks: list[tuple[str, bytes]]) -> list[bytes]:
-    decompress = zstandard.ZstdDecompressor().decompress
-    blobs = groupby(chunks, key=lambda chunk: chunk[0].rpartition("/")[0])
-    return [decompress(b"".join(value for _, value in blob)) for _, blob in blobs]

@@ -31,12 +31,23 @@ class StoreFormatError(StoreError):
     """The content cannot be used: another format version, corruption or a partial restore."""
 
 
+class StoreCorruptionError(StoreFormatError):
+    """The entry `key` is damaged or missing."""
+
+    def __init__(self, key: str, cause: object) -> None:
+        self.key = key
+        self.description = f"entry {key} is corrupt: {cause}"
+        super().__init__(f"The store's {self.description}. Restore a backup.")
+
+
 class ConflictError(StoreError):
     """A write contradicts what is stored. Nothing was written."""
 
 
 class Store(Protocol):
     """Ordered ASCII keys with binary values, and at most one writer at a time."""
+
+    has_write_limit: bool  # whether a write above `MAXIMUM_WRITE_BYTES` can be rejected
 
     @property
     def leadership_number(self) -> int:
@@ -64,6 +75,9 @@ class Store(Protocol):
 
         Leadership is not required.
         """
+
+    async def check_capacity(self, byte_count: int) -> None:
+        """Raise `StoreFullError` unless `byte_count` bytes fit once all entries are deleted."""
 
     async def write(
         self,

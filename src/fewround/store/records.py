@@ -6,12 +6,13 @@ from itertools import dropwhile
 import xxhash
 from msgspec import Struct
 
+from fewround.protocol.api import JobStatus
 from fewround.protocol.block_table import Block
 from fewround.protocol.commit import SnapshotSummary
 from fewround.protocol.datasets import TableVersion
 from fewround.protocol.schema import Schema
 
-STORE_FORMAT_VERSION = 4  # earlier versions lack only fields that have a default
+STORE_FORMAT_VERSION = 4  # earlier versions lack checksums, and fields that have a default
 
 HEAD_KEY = "head"
 LEADERSHIP_PREFIX = "terms/"  # + `Head.term_id`: the last revision of a leadership that has ended
@@ -19,6 +20,7 @@ JOB_PREFIX = "jobs/"  # + job id/: JobStatus
 DATASET_PREFIX = "datasets/"  # + name: DatasetRecord, without `snapshots`
 SNAPSHOT_PREFIX = "snapshots/"  # + name/sequence/: SnapshotRecord
 COMMIT_PREFIX = "commits/"  # + name/digest of the key/: KeyedCommit that made no snapshot
+FAILURE_PREFIX = "failures/"  # + name/cause: the time of the last such failure
 
 # Blobs: compressed, split into chunks under the prefix, and never overwritten.
 SUBMISSION_PREFIX = "submissions/"  # + job id/
@@ -27,12 +29,7 @@ ASSIGNMENT_PREFIX = "assignments/"  # + log id/index/: see `coordinator.manifest
 CHANGE_PREFIX = "changes/"  # + name/sequence/: BlockChanges
 IDENTITY_PREFIX = "identities/"  # + name/sequence/: the identities added, 16 bytes each
 
-ALL_PREFIXES = (
-    LEADERSHIP_PREFIX,
-    JOB_PREFIX,
-    DATASET_PREFIX,
-    SNAPSHOT_PREFIX,
-    COMMIT_PREFIX,
+BLOB_PREFIXES = (
     SUBMISSION_PREFIX,
     RESULT_PREFIX,
     ASSIGNMENT_PREFIX,
@@ -47,12 +44,14 @@ class Head(Struct, frozen=True, kw_only=True):
     format_version: int = STORE_FORMAT_VERSION
     store_id: str
     created_at: float
-    is_restored: bool = False  # an operator has declared that it supersedes all older stores
+    is_restored: bool = False  # an operator has declared that it supersedes all earlier writes
     is_restoring: bool = False  # a restore has begun and not finished
     term_id: str = ""
     epoch: int = 0
     revision: int = 0
     staged_prefixes: tuple[str, ...] = ()  # blobs of a write that has not finished
+    written_at: float = 0.0
+    newer_node: str = ""  # a node that has seen a later state, until the store is confirmed
 
 
 class HeldBlock(Block, frozen=True, array_like=True, gc=False):
@@ -129,6 +128,17 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
             lambda x: x.summary.id != snapshot_id, reversed(self.snapshots.values())
         )
         return next((record.schema for record in records if record.schema is not None), None)
+
+
+RECORD_TYPES: dict[str, type] = {
+    LEADERSHIP_PREFIX: int,
+    JOB_PREFIX: JobStatus,
+    DATASET_PREFIX: DatasetRecord,
+    SNAPSHOT_PREFIX: SnapshotRecord,
+    COMMIT_PREFIX: KeyedCommit,
+    FAILURE_PREFIX: float,
+}
+ALL_PREFIXES = (*RECORD_TYPES, *BLOB_PREFIXES)
 
 
 def format_commit_key(name: str, idempotency_key: str) -> str:

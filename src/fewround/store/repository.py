@@ -28,7 +28,13 @@ from fewround.store.changelog import (
 )
 from fewround.store.fenced_store import FencedStore, compress_blob
 from fewround.store.identities import IdentitySet
-from fewround.store.interface import ConflictError, Store, StoreFormatError, StoreUnavailableError
+from fewround.store.interface import (
+    ConflictError,
+    Store,
+    StoreCorruptionError,
+    StoreFormatError,
+    StoreUnavailableError,
+)
 from fewround.store.records import (
     ASSIGNMENT_PREFIX,
     CHANGE_PREFIX,
@@ -46,6 +52,7 @@ from fewround.store.records import (
     format_commit_key,
     format_sequence_key,
 )
+from fewround.store.verification import attach_snapshots
 
 _CACHED_ASSIGNMENT_BYTES = 2**20
 _CACHED_SNAPSHOT_COUNT = 8
@@ -126,6 +133,7 @@ class Repository:
             fenced_store.read_records(COMMIT_PREFIX, KeyedCommit),
         )
         await fenced_store.confirm_leadership()  # no other leader wrote between the reads
+        await fenced_store.add_checksums()
         jobs = {job.job_id: job for job in sorted(jobs.values(), key=lambda x: x.submitted_at)}
         commits = {COMMIT_PREFIX + key: commit for key, commit in commits.items()}
         return cls(fenced_store, datasets, jobs, commits, previous)
@@ -171,6 +179,11 @@ class Repository:
     async def confirm_leadership(self) -> None:
         """Return only if this object's state was current at some time during the call."""
         await self._store.confirm_leadership()
+
+    @_serialize_write
+    async def save_newer_node(self, node: str) -> None:
+        """Record for backups that `node` has seen a later state. An empty name clears that."""
+        await self._store.save_newer_node(node)
 
     @_serialize_write
     async def create_dataset(self, creation: DatasetCreation) -> None:
@@ -257,6 +270,7 @@ class Repository:
                 if earlier and first <= earlier[0] <= dataset.sequence:
                     first, blocks = earlier[0] + 1, earlier[1]
                 blocks = await self._replay_log(dataset.name, first, dataset.sequence, blocks)
+                _check_blocks(dataset, dataset.latest_snapshot, blocks)
                 self._blocks.setdefault(dataset.name, (dataset.sequence, blocks))
             return blocks
 
@@ -274,6 +288,7 @@ class Repository:
             if snapshot := self._replayed.get_value((name, snapshot_id)):
                 return snapshot
             blocks = await self._replay_log(name, record.checkpoint_sequence, record.sequence)
+            _check_blocks(dataset, snapshot_id, blocks)
             if name in self._blocks:
                 blocks = await asyncio.to_thread(blocks.share_memory, self._blocks[name][1])
             snapshot = _create_snapshot(dataset, snapshot_id, blocks)
@@ -446,7 +461,12 @@ class Repository:
         self, status: JobStatus, blobs: Mapping[str, bytes], *deleted_prefixes: str
     ) -> None:
         status = replace(status, progress=None)
-        await self._store.write({f"{JOB_PREFIX}{status.job_id}/": status}, blobs, deleted_prefixes)
+        # Only a finished job can be deleted, so a full store must accept a cancellation.
+        records, use_reserve = (
+            {f"{JOB_PREFIX}{status.job_id}/": status},
+            status.status == "cancelled",
+        )
+        await self._store.write(records, blobs, deleted_prefixes, use_reserve=use_reserve)
         self._jobs[status.job_id] = status
 
     async def _save_entry(
@@ -529,6 +549,17 @@ def _create_snapshot(
     return Snapshot(dataset.name, snapshot_id, OrderedBlocks(blocks), schema)
 
 
+def _check_blocks(
+    dataset: DatasetRecord, snapshot_id: str | None, blocks: PackedBlocks[HeldBlock]
+) -> None:
+    """Compare replayed `blocks` with the counts that the snapshot's commit recorded."""
+    record = dataset.snapshots.get(snapshot_id or "")
+    expected = (record.summary.block_count, record.summary.row_count) if record else (0, 0)
+    if (len(blocks), blocks.row_count) != expected:
+        cause = f"it does not give the blocks and rows of snapshot {snapshot_id}"
+        raise StoreCorruptionError(CHANGE_PREFIX + dataset.name, cause)
+
+
 def _compute_size(snapshot: Snapshot) -> int:
     minimum = _CACHED_BLOCK_COUNT // _CACHED_SNAPSHOT_COUNT
     return min(max(snapshot.block_count, minimum), _CACHED_BLOCK_COUNT)
@@ -537,10 +568,7 @@ def _compute_size(snapshot: Snapshot) -> int:
 async def _read_datasets(store: FencedStore) -> dict[str, DatasetRecord]:
     """Another leader may commit between the two reads."""
     datasets = await store.read_records(DATASET_PREFIX, DatasetRecord)
-    for key, snapshot in (await store.read_records(SNAPSHOT_PREFIX, SnapshotRecord)).items():
-        dataset = datasets.get(key.partition("/")[0])
-        if dataset and snapshot.sequence <= dataset.sequence:
-            dataset.snapshots[snapshot.summary.id] = snapshot
+    attach_snapshots(datasets, await store.read_records(SNAPSHOT_PREFIX, SnapshotRecord))
     return datasets
 
 

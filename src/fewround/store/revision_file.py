@@ -17,7 +17,10 @@ logger = structlog.get_logger()
 
 
 def _compute_checksum(store_revision: StoreRevision) -> str:
-    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(store_revision))
+    fields = msgspec.structs.asdict(store_revision)
+    if not store_revision.written_at:  # as in the files of releases before 0.5.0
+        del fields["written_at"]
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields))
 
 
 def _encode_revision(store_revision: StoreRevision) -> bytes:

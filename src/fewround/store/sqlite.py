@@ -1,16 +1,17 @@
 """The embedded store: one SQLite file, with a file lock as leadership."""
 
 import asyncio
-import errno
 import fcntl
-import os
+import shutil
 import sqlite3
 from collections.abc import AsyncIterator, Mapping, Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 
 import structlog
 
+from fewround.files import sync_directory
 from fewround.store.interface import (
     AcceptOffer,
     LeadershipLostError,
@@ -19,13 +20,13 @@ from fewround.store.interface import (
     StoreUnavailableError,
     get_prefix_stop,
 )
+from fewround.store.sqlite_reserve import DiskReserve, is_disk_full
 
 DATABASE_NAME = "store.sqlite"
-# More than a checkpoint can add to the database: 256 pages of log and one write, 2 MiB together.
-_RESERVE_BYTES = 4 * 2**20
+_RESTORE_MARGIN_BYTES = 8 * 2**20  # for the reserve and the write-ahead log
 _LOCK_POLL_SECONDS = 0.1
 # Returns up to 8 MiB of free pages to the disk, in steps whose log fits in the reserve's space.
-_VACUUM_STEP = "PRAGMA incremental_vacuum(128); PRAGMA wal_checkpoint(TRUNCATE);"
+_VACUUM_STEP = "PRAGMA incremental_vacuum(128);"
 _VACUUM_STEP_COUNT = 16
 _SCHEMA = """
 PRAGMA auto_vacuum = INCREMENTAL;
@@ -44,13 +45,17 @@ class SqliteStore:
     """A `Store` in `directory`.
 
     A deletion needs disk space for the write-ahead log. The file `store.reserve` holds that
-    space: it is removed when the disk is full, and ordinary writes fail until it fits again.
+    space: it shrinks when the disk is full, and ordinary writes fail until it fits again.
     """
+
+    has_write_limit = False
 
     def __init__(self, directory: Path) -> None:
         self.leadership_number = 0
         self._path = directory.absolute() / DATABASE_NAME
-        self._reserve_path = self._path.with_suffix(".reserve")
+        self._lock_path = self._path.with_suffix(".lock")
+        self._reserve = DiskReserve(self._path.with_suffix(".reserve"))
+        self._file_ids: list[tuple[int, int]] | None = None  # when the leadership began
         self._connection: sqlite3.Connection | None = None
         self._resources = ExitStack()
         self._connection_lock = asyncio.Lock()
@@ -60,7 +65,7 @@ class SqliteStore:
     async def acquire_leadership(self, name: str, accept_offer: AcceptOffer | None = None) -> None:
         await self.close()
         self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        lock_file = self._resources.enter_context(self._path.with_suffix(".lock").open("ab"))
+        lock_file = self._resources.enter_context(self._lock_path.open("ab"))
         while True:
             try:
                 fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -69,14 +74,17 @@ class SqliteStore:
                 await asyncio.sleep(_LOCK_POLL_SECONDS)
         while self._connection is None:
             try:
-                self._connection = await asyncio.to_thread(self._open_connection)
+                self._connection = await asyncio.to_thread(
+                    self._reserve.run_operation, self._open_connection
+                )
             except sqlite3.OperationalError as error:
                 _logger.warning("store_unavailable", path=str(self._path), error=str(error))
-                self._reserve_path.unlink(missing_ok=True)
                 await asyncio.sleep(1)
             except sqlite3.DatabaseError as error:
                 raise self._create_corruption_error(error) from error
+        self._resources.callback(self._reserve.reclaim_space)  # that of the log, once it is deleted
         self._resources.callback(self._connection.close)
+        self._file_ids = self._read_file_ids()
         self.leadership_number += 1
         self._leadership_ended = asyncio.Event()
 
@@ -89,6 +97,7 @@ class SqliteStore:
     async def confirm_leadership(self) -> None:
         if self._leadership_ended.is_set():
             raise LeadershipLostError(f"This process does not lead the store {self._path}.")
+        self._check_files()
 
     async def close(self) -> None:
         self._leadership_ended.set()
@@ -104,14 +113,28 @@ class SqliteStore:
         try:
             # The last reference closes the connection: after a cancellation, that of the thread.
             connection = sqlite3.connect(uri, uri=True, check_same_thread=False)
-            cursor = await asyncio.to_thread(connection.execute, query, (start, stop))
+            connection.text_factory = partial(bytes.decode, errors="replace")  # a damaged key
+            run_query = partial(connection.execute, query, (start, stop))
+            cursor = await asyncio.to_thread(self._reserve.run_operation, run_query)
             while page := await asyncio.to_thread(cursor.fetchmany, page_size):
+                if not all(type(key) is str and type(value) is bytes for key, value in page):
+                    raise sqlite3.DatabaseError("an entry has a wrong type")
                 yield page
             connection.close()
+            if self._connection is None:
+                await asyncio.to_thread(self._reserve.reclaim_space)
         except sqlite3.OperationalError as error:
             raise StoreUnavailableError(f"Cannot read the store {self._path}: {error}.") from error
         except sqlite3.DatabaseError as error:
             raise self._create_corruption_error(error) from error
+
+    async def check_capacity(self, byte_count: int) -> None:
+        available_bytes = shutil.disk_usage(self._path).free + self._path.stat().st_size
+        if (missing_bytes := byte_count + _RESTORE_MARGIN_BYTES - available_bytes) > 0:
+            raise StoreFullError(
+                f"The disk of the store {self._path} lacks {missing_bytes:,} bytes. Nothing was "
+                "written. Free disk space."
+            )
 
     async def write(
         self,
@@ -137,16 +160,34 @@ class SqliteStore:
                 raise LeadershipLostError(
                     f"Leadership {leadership_number} of the store {self._path} has ended."
                 )
+            self._check_files()
             try:
                 await asyncio.to_thread(self._write_with_reserve, values, prefixes, use_reserve)
             except (sqlite3.Error, OSError) as error:
-                if _is_disk_full(error):
+                if is_disk_full(error):
                     raise StoreFullError(
                         f"The disk of the store {self._path} is full. Nothing was written. "
                         "Free disk space, or remove old jobs with `fewround delete JOB`."
                     ) from error
                 self._leadership_ended.set()
+                if type(error) is sqlite3.DatabaseError:
+                    raise self._create_corruption_error(error) from error
                 raise LeadershipLostError(f"A write to {self._path} failed: {error}.") from error
+            self._check_files()
+
+    def _read_file_ids(self) -> list[tuple[int, int]] | None:
+        """Return the device and inode of the database, its log and the lock, if all exist."""
+        paths = (self._path, Path(f"{self._path.resolve()}-wal"), self._lock_path)
+        try:
+            return [(status.st_dev, status.st_ino) for status in map(Path.stat, paths)]
+        except OSError:
+            return None
+
+    def _check_files(self) -> None:
+        """End the leadership if the open files are no longer those that a restart would open."""
+        if self._file_ids is None or self._read_file_ids() != self._file_ids:
+            self._leadership_ended.set()
+            raise LeadershipLostError(f"The store {self._path} was moved, replaced or deleted.")
 
     def _write_with_reserve(
         self, values: Mapping[str, bytes], prefixes: Sequence[str], use_reserve: bool
@@ -154,14 +195,15 @@ class SqliteStore:
         if not use_reserve:
             self._create_reserve()
         try:
-            self._commit_changes(values, prefixes)
+            return self._commit_changes(values, prefixes)
         except sqlite3.Error as error:
-            if not _is_disk_full(error):
+            if not is_disk_full(error):
                 raise
-            self._reserve_path.unlink(missing_ok=True)  # lets a blocked checkpoint finish
-            if not use_reserve:
-                self._create_reserve()
-            self._commit_changes(values, prefixes)
+        self._reserve.run_operation(self._restart_log)
+        if use_reserve:
+            return self._reserve.run_operation(partial(self._commit_changes, values, prefixes))
+        self._create_reserve()
+        return self._commit_changes(values, prefixes)
 
     def _commit_changes(self, values: Mapping[str, bytes], prefixes: Sequence[str]) -> None:
         assert self._connection is not None
@@ -170,17 +212,27 @@ class SqliteStore:
             connection.executemany("DELETE FROM entries WHERE key >= ? AND key < ?", ranges)
             connection.executemany("REPLACE INTO entries VALUES (?, ?)", values.items())
 
+    def _restart_log(self) -> bool:
+        """Let the next write reuse the log's disk space. Return False if a reader prevents it."""
+        return not self._query_pragma("wal_checkpoint(RESTART)")
+
     def _create_reserve(self) -> None:
-        if self._reserve_path.exists() and self._reserve_path.stat().st_size == _RESERVE_BYTES:
-            return
         assert self._connection is not None
         for _ in range(_VACUUM_STEP_COUNT):
-            self._connection.executescript(_VACUUM_STEP)
-        try:
-            self._reserve_path.write_bytes(os.urandom(_RESERVE_BYTES))  # incompressible
-        except OSError:
-            self._reserve_path.unlink(missing_ok=True)
-            raise
+            with suppress(OSError):
+                return self._reserve.fill_file()
+            if not (
+                self._query_pragma("freelist_count")
+                and self._reserve.run_operation(self._restart_log)
+            ):
+                break
+            self._reserve.run_operation(partial(self._connection.executescript, _VACUUM_STEP))
+            self._reserve.run_operation(self._restart_log)  # shrinks the database file
+        return self._reserve.fill_file()
+
+    def _query_pragma(self, pragma: str) -> int:
+        assert self._connection is not None
+        return int(self._connection.execute(f"PRAGMA {pragma}").fetchall()[0][0])
 
     def _open_connection(self) -> sqlite3.Connection:
         with ExitStack() as stack:
@@ -189,9 +241,7 @@ class SqliteStore:
             connection.executescript(_SCHEMA)
             stack.pop_all()
         for directory in self._path.parents[:2]:  # a new state directory must survive power loss
-            descriptor = os.open(directory, os.O_RDONLY)
-            os.fsync(descriptor)
-            os.close(descriptor)
+            sync_directory(directory)
         return connection
 
     def _create_corruption_error(self, error: sqlite3.Error) -> StoreFormatError:
@@ -199,9 +249,3 @@ class SqliteStore:
             f"The store {self._path} is corrupt: {error}. Move it and its -wal file away, "
             "then run `fewround store restore` with a backup."
         )
-
-
-def _is_disk_full(error: sqlite3.Error | OSError) -> bool:
-    if isinstance(error, OSError):
-        return error.errno in (errno.ENOSPC, errno.EDQUOT)
-    return error.sqlite_errorcode == sqlite3.SQLITE_FULL

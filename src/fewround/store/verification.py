@@ -1,0 +1,87 @@
+"""Verification of a whole store: every checksum, and every reference between entries. No I/O."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from fewround.protocol.api import FINAL_STATES, JobStatus
+from fewround.store.entries import decode_head, decode_records, decompress_blobs
+from fewround.store.interface import StoreCorruptionError
+from fewround.store.records import (
+    ALL_PREFIXES,
+    ASSIGNMENT_PREFIX,
+    BLOB_PREFIXES,
+    CHANGE_PREFIX,
+    DATASET_PREFIX,
+    HEAD_KEY,
+    IDENTITY_PREFIX,
+    JOB_PREFIX,
+    RECORD_TYPES,
+    RESULT_PREFIX,
+    SNAPSHOT_PREFIX,
+    SUBMISSION_PREFIX,
+    DatasetRecord,
+    SnapshotRecord,
+    format_sequence_key,
+)
+
+
+def verify_entries(entries: Mapping[str, bytes]) -> None:
+    """Raise `StoreFormatError` unless `entries`, in key order, are a complete and intact store."""
+    if HEAD_KEY not in entries:
+        raise StoreCorruptionError(HEAD_KEY, "it is missing")
+    staged_prefixes = decode_head(entries[HEAD_KEY]).staged_prefixes
+    entries = {key: entries[key] for key in entries if not key.startswith(staged_prefixes)}
+    for key in entries:
+        if key != HEAD_KEY and not key.startswith(ALL_PREFIXES):
+            raise StoreCorruptionError(ascii(key), "no release writes this key")
+    records: dict[str, dict[str, Any]] = {
+        prefix: decode_records(select_entries(entries, prefix), record_type)
+        for prefix, record_type in RECORD_TYPES.items()
+    }
+    datasets = {dataset.name: dataset for dataset in records[DATASET_PREFIX].values()}
+    snapshots = records[SNAPSHOT_PREFIX].items()
+    attach_snapshots(datasets, {key.removeprefix(SNAPSHOT_PREFIX): x for key, x in snapshots})
+    chunks = select_entries(entries, *BLOB_PREFIXES).items()
+    found = {prefix for prefix, _ in decompress_blobs(chunks)}
+    expected = {x for dataset in datasets.values() for x in _list_dataset_blobs(dataset)}
+    expected |= {x for job in records[JOB_PREFIX].values() for x in _list_job_blobs(job)}
+    if missing := expected - found:
+        raise StoreCorruptionError(min(missing), "it is missing")
+    # An assignment log keeps the entries of deleted jobs while another job uses it.
+    if orphans := {x for x in found - expected if not x.startswith(ASSIGNMENT_PREFIX)}:
+        raise StoreCorruptionError(min(orphans), "the record that refers to it is missing")
+
+
+def select_entries(entries: Mapping[str, bytes], *prefixes: str) -> dict[str, bytes]:
+    return {key: value for key, value in entries.items() if key.startswith(prefixes)}
+
+
+def attach_snapshots(
+    datasets: Mapping[str, DatasetRecord], snapshots: Mapping[str, SnapshotRecord]
+) -> None:
+    """Fill each dataset's `snapshots`, without those committed after its record was read.
+
+    The keys of `snapshots` lack `SNAPSHOT_PREFIX`.
+    """
+    for key, snapshot in snapshots.items():
+        name = key.partition("/")[0]
+        if key != format_sequence_key("", name, snapshot.sequence):
+            raise StoreCorruptionError(SNAPSHOT_PREFIX + key, "it has another sequence")
+        if name in datasets and snapshot.sequence <= datasets[name].sequence:
+            datasets[name].snapshots[snapshot.summary.id] = snapshot
+    for name, dataset in datasets.items():
+        if dataset.latest_snapshot != next(reversed(dataset.snapshots), None):
+            cause = f"its snapshot {dataset.latest_snapshot} is not the last one stored"
+            raise StoreCorruptionError(DATASET_PREFIX + name, cause)
+
+
+def _list_dataset_blobs(dataset: DatasetRecord) -> Iterator[str]:
+    for sequence in range(1, dataset.sequence + 1):
+        yield format_sequence_key(CHANGE_PREFIX, dataset.name, sequence)
+        yield format_sequence_key(IDENTITY_PREFIX, dataset.name, sequence)
+
+
+def _list_job_blobs(job: JobStatus) -> Iterator[str]:
+    yield f"{RESULT_PREFIX if job.status in FINAL_STATES else SUBMISSION_PREFIX}{job.job_id}/"
+    for index in range(max(job.assignment_indices, default=-1) + 1):
+        yield format_sequence_key(ASSIGNMENT_PREFIX, job.assignment_log, index)

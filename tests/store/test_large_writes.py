@@ -1,0 +1,69 @@
+"""Records and writes that exceed one request to etcd."""
+
+import random
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from fewround.store.backup import read_backup, restore_backup
+from fewround.store.interface import LeadershipLostError
+from fewround.store.verification import verify_entries
+from tests.support.fixtures import FORMAT_3
+from tests.support.stores import (
+    SUBMISSION,
+    create_status,
+    open_repository,
+    read_entries,
+    run_in_event_loop,
+)
+
+LARGE_TEXT = random.Random(0).randbytes(2_000_000).hex()
+
+
+@run_in_event_loop
+async def test_large_record_is_saved_replaced_and_deleted(create_store):
+    store, status = create_store(), replace(create_status("job", "running"), formula=LARGE_TEXT)
+    async with open_repository(store) as repository:
+        await repository.save_job(status, SUBMISSION)
+        key_count = len(await read_entries(store, "jobs/"))
+        await repository.save_job(status, SUBMISSION)
+    async with open_repository(store) as repository:
+        assert repository.jobs == {"job": status}
+        await repository.finish_job(replace(status, status="failed"), b"{}")
+        assert len(await read_entries(store, "jobs/")) == key_count
+        verify_entries(await read_entries(store))
+        await repository.delete_job("job")
+        assert await read_entries(store, "jobs/") == {}
+
+
+@run_in_event_loop
+async def test_large_record_of_an_earlier_format_is_restored(create_store):
+    store, entries = create_store(), read_backup(FORMAT_3 / "backup.zip")
+    key = next(key for key in entries if key.startswith("jobs/"))
+    job = msgspec.msgpack.decode(entries[key]) | {"formula": LARGE_TEXT}
+    await store.acquire_leadership("restore")
+    await restore_backup(store, entries | {key: msgspec.msgpack.encode(job)}, overwrite=False)
+    async with open_repository(store) as repository:
+        assert repository.jobs[job["job_id"]].formula == LARGE_TEXT
+
+
+@run_in_event_loop
+async def test_next_leader_deletes_more_staged_blobs_than_one_transaction_holds(
+    create_store, monkeypatch
+):
+    store = create_store()
+    write = store.write
+
+    async def fail_last_transaction(number, values, *arguments, **keywords):
+        if "jobs/job/" in values:
+            raise LeadershipLostError("crashed")
+        await write(number, values, *arguments, **keywords)
+
+    monkeypatch.setattr(store, "write", fail_last_transaction)
+    async with open_repository(store) as repository:
+        status = replace(create_status("job"), assignment_log="job")
+        with pytest.raises(LeadershipLostError):
+            await repository.finish_job(status, b"{}", dict.fromkeys(range(300), b"entry"))
+    async with open_repository(store):
+        assert await read_entries(store, "assignments/") == {}
