@@ -79,12 +79,16 @@ def test_retired_worker_is_not_awaited_and_its_return_doubles_nothing(dataset):
 
 
 @pytest.mark.parametrize(
-    "options", [{"remove": ("[y]*",)}, {"expect_rows": 1}, {"files": ["x"]}], ids=str
+    "options",
+    [{"remove": ("[y]*",)}, {"remove": ("y",), "expect_rows": 1}, {"files": ["x"]}],
+    ids=str,
 )
 def test_empty_disk_needs_a_confirmation(dataset, options):
     dataset.create_and_commit({"a": [X], "b": [Y]})
     obstacle = dataset.expect_refusal("missing_blocks", {"a": [X], "b": []}, remove=("other",))
     assert (obstacle.paths, obstacle.workers) == (("y",), ("b",))
+    assert "--expect-rows" not in obstacle.message
+    dataset.expect_refusal("missing_blocks", {"a": [X], "b": []}, expect_rows=1)
     assert list_changes(dataset.commit({"a": [X], "b": []}, **options)) == [("removed", "y")]
 
 
@@ -129,7 +133,13 @@ def test_remove_keeps_and_reports_files_that_all_holders_have(dataset):
 
 @pytest.mark.parametrize(
     "options",
-    [{}, {"files": {"x": RESTATED_X.block_id}}, {"expect_rows": 1}, {"remove": ("x",)}],
+    [
+        {},
+        {"files": {"x": RESTATED_X.block_id}},
+        {"expect_rows": 2},
+        {"expect_rows": 1, "remove": ("x",)},
+        {"remove": ("x",)},
+    ],
     ids=str,
 )
 def test_path_with_different_bytes_on_two_workers(dataset, options):
@@ -137,6 +147,7 @@ def test_path_with_different_bytes_on_two_workers(dataset, options):
     disks = {"a": [RESTATED_X], "b": [X]}
     obstacle = dataset.expect_refusal("conflicting_versions", disks, **options)
     assert X.block_id in obstacle.message and obstacle.workers == ("a", "b")
+    assert dataset.commit(disks, "refused", expect_rows=1).obstacles[0] == obstacle
 
 
 def test_new_identity_with_two_paths(dataset):
@@ -313,10 +324,11 @@ def test_visible_temporary_name_refuses_until_its_hash_is_listed(dataset, path):
 
 @pytest.mark.parametrize(
     ("files", "options"),
-    [([], {"expect_rows": 0}), ([create_file("empty", row_count=0)], {"files": ["empty"]})],
+    [([create_file("empty", row_count=0)], x) for x in ({"expect_rows": 0}, {"files": ["empty"]})],
 )
 def test_snapshot_without_rows_needs_remove(dataset, files, options):
     dataset.create_and_commit({"a": [X, Y]})
+    dataset.expect_refusal("missing_blocks", {"a": []}, expect_rows=0)
     assert dataset.expect_refusal("no_rows", {"a": files}, **options).paths == ("x", "y")
     assert dataset.commit({"a": files}, remove=("*",), **options).row_count == 0
 
@@ -385,8 +397,9 @@ def test_exchanged_names_are_renames(dataset):
     ("options", "expected"),
     [
         ({"remove": ("*x",)}, [RESTATED_X, Y]),
-        ({"expect_rows": 11}, [RESTATED_X, Y]),
-        ({"files": ["x", "y"]}, [RESTATED_X, Y]),
+        ({"remove": ("*x",), "expect_rows": 11}, [RESTATED_X, Y]),
+        ({"remove": ("*x",), "files": ["x", "y"]}, [RESTATED_X, Y]),
+        ({"files": ["x", "y", "restored/x"]}, [RESTATED_X, Y, COPY_OF_X]),
         ({"expect_rows": 12}, [RESTATED_X, Y, COPY_OF_X]),
     ],
 )
@@ -397,6 +410,7 @@ def test_restated_file_with_a_restored_copy(dataset, options, expected, is_renam
         dataset.commit({"a": [], "b": [COPY_OF_X, Y]})
     disks = {"a": [RESTATED_X], "b": [COPY_OF_X, Y]}
     assert dataset.expect_refusal("superseded_copies", disks).paths == ("restored/x",)
+    assert dataset.commit(disks, "refused", expect_rows=11).obstacles[0].code == "superseded_copies"
     dataset.commit(disks, **options)
     dataset.commit(disks, "unchanged")
     dataset.expect_blocks(*expected)
@@ -471,7 +485,9 @@ def test_worker_local_path_is_replaced_only_on_its_own_worker(dataset):
 
 
 def test_worker_local_restatement_that_reached_one_copy(dataset):
-    dataset.create_and_commit({"a": [PART_A], "b": [PART_A]}, worker_local_paths=True)
+    dataset.create(2, worker_local_paths=True)
+    dataset.expect_refusal("ambiguous_replicas", {"a": [PART_A], "b": [PART_A]})
+    dataset.commit({"a": [PART_A], "b": [PART_A]}, expect_rows=1)
     dataset.expect_refusal("superseded_copies", {"a": [PART_B], "b": [PART_A]})
 
 

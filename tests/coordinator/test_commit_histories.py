@@ -108,7 +108,7 @@ def add_listed_hashes(generator, request, disks):
 )
 def test_random_histories_keep_the_invariants(worker_local_paths, globs, has_hashes, monkeypatch):
     generator, accepted_count = random.Random(6), 0
-    for index in range(250):
+    for index in range(400):
         monkeypatch.setattr(copies_module, "_BATCH_SIZE", 3 if index % 7 == 0 else 100)
         monkeypatch.setattr(changed_blocks, "_TEXT_SEARCH_SPEEDUP", -1 if index % 11 < 3 else 1)
         monkeypatch.setattr(key_sets, "_MAXIMUM_OBJECT_COUNT", (1, 2, 3, 100)[index // 2 % 4])
@@ -165,5 +165,9 @@ def test_random_histories_keep_the_invariants(worker_local_paths, globs, has_has
             committed_ids |= set(IdentitySet(entry.new_identities))
             retry = replace(request, reinstate=())
             repeated = plan_commit(record, blocks, committed_ids, retry, inventories, copies)
-            assert repeated.outcome.status == "unchanged", repeated.outcome
+            # Only hashes tell an unchanged dataset from a replica that lags behind a silent one.
+            is_ambiguous = repeated.outcome.silent_workers and not all(request.files.values())
+            codes = [obstacle.code for obstacle in repeated.outcome.obstacles]
+            assert codes == ["silent_members"] * bool(is_ambiguous), repeated.outcome
+            assert not repeated.outcome.changes
     assert accepted_count > 1000

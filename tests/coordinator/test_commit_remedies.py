@@ -81,14 +81,15 @@ def test_each_offered_option_is_new_and_overcomes_its_obstacle(worker_local_path
         for time in range(1, 16):
             inventories = draw_inventories(generator, disks, time)
             request = draw_request(generator, disks)
-            draft = plan_commit(record, blocks, committed_ids, request, inventories).outcome
+            counted = replace(request, expect_rows=0)  # any count removes all that --remove matches
+            draft = plan_commit(record, blocks, committed_ids, counted, inventories).outcome
             totals = [None, None, draft.row_count, draft.row_count + 1]
             request = replace(request, expect_rows=generator.choice(totals))
             plan = plan_commit(record, blocks, committed_ids, request, inventories)
             files = list_files(plan, inventories, worker_local_paths)
             for obstacle in plan.outcome.obstacles:
                 for option in (each for each in Option if each.value in obstacle.message):
-                    retry = pass_option(option, request, obstacle, plan.outcome.row_count, files)
+                    retry = pass_option(option, request, obstacle, draft.row_count, files)
                     if option in (Option.FILES, Option.HASHES) and not plan.blocks:
                         continue  # a producer has at least one file
                     assert retry != request, obstacle
@@ -110,7 +111,10 @@ def test_each_offered_option_is_new_and_overcomes_its_obstacle(worker_local_path
     expected = {
         (code, each) for code, (_, options) in remedies._REMEDIES.items() for each in options
     }
-    assert expected <= offers.keys()
+    if not worker_local_paths:
+        expected.remove(("ambiguous_replicas", Option.ROW_COUNT))
+    # Different contents never have equal row counts here. test_commit_evidence.py has this remedy.
+    assert expected - offers.keys() == {("damaged_files", Option.HASHES)}
 
 
 SHORT_Y = create_file("y", "short", row_count=5)

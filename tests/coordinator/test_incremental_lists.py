@@ -3,13 +3,14 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from fewround.protocol.api import CommitRequest
 from fewround.store.sqlite import SqliteStore
 from tests.support.commits import RESTATED_X, Dataset, X, Y, Z, list_changes
 from tests.support.stores import create_file
 
-W = create_file("w")
+W = replace(create_file("w"), changed_at=1.0, modified_at=1.0)  # of a later delivery
 
 
 @pytest.fixture(params=["", "a:"], ids=["shared paths", "worker-local paths"])
@@ -21,7 +22,8 @@ def prefix(request):
 def dataset(tmp_path, prefix):
     with asyncio.Runner() as runner:
         dataset = Dataset(runner, SqliteStore(tmp_path))
-        dataset.create_and_commit({"a": [X, Y], "b": [Y]}, worker_local_paths=bool(prefix))
+        dataset.create(2, worker_local_paths=bool(prefix))
+        dataset.commit({"a": [X, Y], "b": [Y]}, expect_rows=11)
         yield dataset
         runner.run(dataset.store.close())
 

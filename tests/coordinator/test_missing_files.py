@@ -23,7 +23,12 @@ def test_each_of_two_lost_workers_gets_its_own_files(dataset):
 def test_tombstones_and_uncommitted_files_are_neither_counted_nor_listed(dataset):
     dataset.create_and_commit({"a": [X, Y], "b": [X, Y], "c": [X]}, replica_count=2)
     disks = {"a": [RESTATED_X, Y], "b": [RESTATED_X, Y]}
-    assert dataset.commit(disks, expect_rows=11).under_replicated_count == 0
+    assert (
+        dataset.commit(
+            disks, files={"x": RESTATED_X.block_id, "y": Y.block_id}
+        ).under_replicated_count
+        == 0
+    )
     assert dataset.commit(disks | {"c": [X]}, "unchanged").under_replicated_count == 0
     assert list_missing(dataset, "b", disks | {"c": [X, Z]}) == []
 

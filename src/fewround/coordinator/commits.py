@@ -60,7 +60,7 @@ async def run_commit(
     submitter: str | None,
     on_candidate: OnCandidate = lambda _: None,
 ) -> CommitOutcome:
-    """Wait for briefly silent workers only if the commit would be refused without them.
+    """Wait for briefly silent members, unless the commit lists all hashes and passes without them.
 
     `on_candidate` gets the snapshot that the commit would make, whenever new files are being read,
     unless the commit changes many committed blocks.
@@ -75,6 +75,10 @@ async def run_commit(
         if request_key and (refusal := leader.refused_commits.get_value(request_key)):
             return refusal  # a delayed duplicate must not commit after its client saw a refusal
         inventories = await leader.driver.scan_dataset(name)
+        absent = _list_absent(leader, name, inventories)
+        has_hashes = request.files is not None and all(request.files.values())
+        if not (has_hashes or absent.isdisjoint(leader.repository.datasets[name].members)):
+            inventories = await leader.driver.scan_dataset(name, absent.union(inventories))
         outcome = await commit_inventories(inventories)
         if outcome.status == "refused" and (absent := _list_absent(leader, name, inventories)):
             inventories = await leader.driver.scan_dataset(name, absent.union(inventories))

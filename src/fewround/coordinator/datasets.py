@@ -1,6 +1,7 @@
 """The commit of a dataset, from the repository and the workers' inventories."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
@@ -25,6 +26,7 @@ from fewround.datasets.replication import (
     count_under_replicated,
 )
 from fewround.datasets.rules import (
+    check_declaration_order,
     check_list_omissions,
     check_rollback,
     find_obstacles,
@@ -147,6 +149,7 @@ async def commit_dataset(
         return await asyncio.to_thread(_check_reused_key, difference, earlier)
     comparison = RowComparison(
         obstacles
+        or check_declaration_order(difference, change.list_changed_types().keys())
         or await _find_rollback(repository, difference)
         or await asyncio.to_thread(list, change.find_obstacles())
     )
@@ -164,7 +167,7 @@ async def commit_dataset(
         dataset,
         difference.blocks,
         list_next_members(difference),
-        change_times=compute_change_times(difference),
+        change_times=compute_change_times(difference, time.time()),
         idempotency_key=request.idempotency_key,
         request_digest=_compute_request_digest(request),
         schema=change.schema if change.is_changed and outcome.status == "committed" else None,

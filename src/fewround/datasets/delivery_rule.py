@@ -9,6 +9,7 @@ from fewround.datasets.difference import (
     Difference,
     find_conflicts,
 )
+from fewround.datasets.evidence import is_change_stated
 from fewround.datasets.key_sets import subtract_keys
 from fewround.datasets.obstacles import (
     create_block_obstacle,
@@ -30,11 +31,12 @@ def check_finished_delivery(difference: Difference) -> Iterator[Obstacle]:
     """Yield obstacles for unfinished files, unanswered scans and missing replicas."""
     replicas = difference.replicas
     # Temporary files are accepted only if --files lists every file with its hash.
-    files = difference.request.files
-    if not (files is not None and difference.is_list_exact and all(files.values())) and (
+    if not difference.has_all_hashes and (
         temporary_files := [(*file, "") for file in _list_temporary_files(difference)]
     ):
         yield create_file_obstacle("temporary_files", temporary_files)
+    if (replicas.silent_workers or replicas.stalled) and not is_change_stated(difference):
+        yield from _check_silent_workers(difference)
     if not difference.is_result_stated:
         yield from _check_workers(difference)
         previous = difference.previous
@@ -66,7 +68,7 @@ def _list_temporary_files(difference: Difference) -> Iterator[tuple[str, str]]:
                 yield from ((path, worker) for worker in block.holders)
 
 
-def _check_workers(difference: Difference) -> Iterator[Obstacle]:
+def _check_silent_workers(difference: Difference) -> Iterator[Obstacle]:
     dataset, replicas = difference.dataset, difference.replicas
     if silent := set(replicas.silent_workers) - replicas.inventories.keys():
         yield create_obstacle("silent_members", workers=silent)
@@ -76,6 +78,10 @@ def _check_workers(difference: Difference) -> Iterator[Obstacle]:
         if scan.worker in dataset.members or dataset.latest_snapshot is None
     ]:
         yield create_obstacle("stalled_scans", workers=stalled)
+
+
+def _check_workers(difference: Difference) -> Iterator[Obstacle]:
+    dataset, replicas = difference.dataset, difference.replicas
     if dataset.latest_snapshot is None and len(replicas.workers_with_files) < dataset.worker_count:
         yield create_obstacle(
             "too_few_workers",

@@ -1,7 +1,7 @@
 """The difference between a dataset's latest snapshot and the one that a commit would make."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 from itertools import chain
@@ -9,7 +9,7 @@ from itertools import chain
 import msgspec
 
 from fewround.datasets.changed_blocks import find_changed_identities
-from fewround.datasets.globs import list_committed_names, match_globs
+from fewround.datasets.globs import match_globs
 from fewround.datasets.key_sets import select_entries, subtract_keys
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.settled import SettledBlocks
@@ -82,7 +82,7 @@ class Difference:
         """By added block, the dropped one that it replaces: of several, the lowest identity."""
         keys: dict[str, str] = {}
         for key in self.dropped:
-            if successor := self.find_successor(self.previous[key].get_locations()):
+            if successor := self.find_successor(key):
                 keys[successor] = min(key, keys.get(successor, key))
         return keys
 
@@ -115,7 +115,24 @@ class Difference:
     @property
     def is_result_stated(self) -> bool:
         """Whether --expect-rows or --files describes the next snapshot."""
-        return self.row_count == self.request.expect_rows or self.is_list_exact
+        return self.is_count_stated or self.is_list_exact
+
+    @property
+    def is_count_stated(self) -> bool:
+        return self.row_count == self.request.expect_rows
+
+    @cached_property
+    def has_all_hashes(self) -> bool:
+        """Whether --files states the content of every file of the next snapshot."""
+        return self.is_list_exact and all((self.request.files or {}).values())
+
+    @property
+    def has_stale_parent(self) -> bool:
+        return self.request.parent not in (None, self.dataset.latest_snapshot or "none")
+
+    @cached_property
+    def renamed(self) -> Set[str]:
+        return {key for key in self.kept if self.blocks[key].path != self.previous[key].path}
 
     @cached_property
     def superseded(self) -> Set[str]:
@@ -124,7 +141,9 @@ class Difference:
             key
             for key, block in self.previous.items()
             if key in self.selected
-            and self.find_successor((*block.get_locations(), *block.former_locations))
+            and any(
+                map(self.added_by_location.get, (*block.get_locations(), *block.former_locations))
+            )
         }
 
     def was_committed(self, key: str) -> bool:
@@ -135,8 +154,19 @@ class Difference:
         """Return the locations of the block's whole copies."""
         return block.get_locations() if (block := self.replicas.whole.get(key)) else ()
 
-    def find_successor(self, locations: Iterable[str]) -> str | None:
-        return next(filter(None, map(self.added_by_location.get, locations)), None)
+    def list_committed_locations(self, key: str) -> list[str]:
+        """Return the locations of a committed block at its own path, without its spare copies."""
+        block, get_path = self.previous[key], self.replicas.get_path
+        return [x for x in block.locations if get_path(x) == block.path] or [block.path]
+
+    def find_successor(self, key: str) -> str | None:
+        """Return the added block at the location of a committed one."""
+        successors = map(self.added_by_location.get, self.list_committed_locations(key))
+        return next(filter(None, successors), None)
+
+    def is_replaced(self, key: str) -> bool:
+        """Return whether a dropped block has a successor. One block succeeds at most one other."""
+        return self.predecessors.get(self.find_successor(key) or "") == key
 
     def list_lost_holders(self, key: str) -> set[str]:
         """Return the last holders of a committed block whose complete scans lack it."""
@@ -152,7 +182,7 @@ class Difference:
             for path in self.replicas.list_paths(block)
             if files is None
             or path in files
-            or any(f"{worker}:{path}" in files for worker in block.holders)
+            or any(x in files and self.replicas.get_path(x) == path for x in block.locations)
         ]
 
     def is_hash_listed(self, key: str) -> bool:
@@ -160,7 +190,16 @@ class Difference:
         return any(map(files.get, self.replicas.list_names(key)))
 
     def matches_remove(self, key: str) -> bool:
-        return match_globs(self.request.remove, list_committed_names(self.previous[key]))
+        if not (globs := self.request.remove):
+            return False
+        return match_globs(globs, [self.previous[key].path, *self.list_committed_locations(key)])
+
+    def matches_remove_everywhere(self, key: str) -> bool:
+        """Unlike `matches_remove`, ignore a glob that matches the copy of only some holders."""
+        globs = self.request.remove
+        return match_globs(globs, [self.previous[key].path]) or all(
+            match_globs(globs, [location]) for location in self.list_committed_locations(key)
+        )
 
     def _list_overrides(self) -> Iterator[tuple[str, HeldBlock | None]]:
         """Yield the entries in which the next snapshot differs from `settled.entries`."""
@@ -276,24 +315,34 @@ def _compare_blocks(
 
 def _apply_incremental_list(difference: Difference, files: Mapping[str, str | None]) -> Difference:
     """Complete `files` with the committed blocks that it does not replace and --remove spares."""
-    replicas, selected, globs = difference.replicas, difference.selected, difference.request.remove
+    replicas, selected = difference.replicas, difference.selected
     kept, implied = set(), {}
     # Of two blocks with one name, the last one's entry stays, so a missing one is never hidden.
     for key in sorted(difference.previous, key=lambda key: (key not in selected, key)):
-        block, held_names = difference.previous[key], replicas.list_names(key)
-        locations = block.locations if replicas.has_local_paths else ()
-        is_replaced = any(x in files and x not in held_names for x in (block.path, *locations))
-        # A glob that matches only a further copy does not remove the block.
-        is_removed = match_globs(globs, [block.path]) or all(
-            match_globs(globs, [name]) for name in locations or [block.path]
+        successor = difference.find_successor(key)
+        is_replaced = (
+            successor
+            and not files.keys().isdisjoint(replicas.list_names(successor))
+            and (key not in replicas.whole or difference.matches_remove(key))
         )
-        if not (is_replaced or is_removed):
+        if not (is_replaced or difference.matches_remove_everywhere(key)):
             kept.add(key)
-            names = held_names.intersection(locations) or locations or [block.path]
-            # The name with the committed path comes first, so that the block is not renamed.
-            implied[min((replicas.get_path(x) != block.path, x) for x in names)[1]] = block.id
+            implied[_choose_implied_name(difference, key)] = difference.previous[key].id
     listed = _select_listed_blocks(difference, {**implied, **files})
     return replace(listed, selected=listed.selected | (kept & selected))
+
+
+def _choose_implied_name(difference: Difference, key: str) -> str:
+    """Prefer the committed path, so that a further copy does not rename the block."""
+    request, get_path = difference.request, difference.replicas.get_path
+    listed_names = (request.files or {}).keys()
+    candidates = [
+        (path != difference.previous[key].path, listed_names.isdisjoint((location, path)), location)
+        for location in difference.get_locations(key)
+        # Otherwise a repetition of the request would remove the block.
+        if not match_globs(request.remove, [path := get_path(location), location])
+    ]
+    return min(candidates)[-1] if candidates else difference.list_committed_locations(key)[0]
 
 
 def _select_listed_blocks(difference: Difference, files: Mapping[str, str | None]) -> Difference:
@@ -301,29 +350,31 @@ def _select_listed_blocks(difference: Difference, files: Mapping[str, str | None
     for key in difference.selected:
         for name in difference.replicas.list_names(key) & files.keys():
             listed[name].add(key)
-    # A listed path without a file selects the block committed at it, if that has another path.
-    absent = {name for name, keys in listed.items() if not keys} - difference.tombstoned_names
-    for key in subtract_keys(difference.kept, set().union(*listed.values())):
-        for name in absent.intersection(list_committed_names(difference.previous[key])):
-            listed[name].add(key)
+    # A listed path selects the block committed at it, if no other file has taken its location.
+    if unlisted := subtract_keys(difference.kept, set().union(*listed.values())):
+        others = chain(*listed.values(), difference.tombstones)
+        occupied = set().union(*map(difference.get_locations, others))
+        for key in unlisted:
+            if occupied.isdisjoint(locations := difference.list_committed_locations(key)):
+                for name in files.keys() & {difference.previous[key].path, *locations}:
+                    listed[name].add(key)
     return replace(difference, files=files, listed=listed, selected=set().union(*listed.values()))
 
 
 def _drop_removed_blocks(difference: Difference) -> Difference:
-    """Leave out the committed blocks that are still held, and that the request replaces."""
-    matched = set(filter(difference.matches_remove, difference.kept))
-    replaced = {
+    """Leave out the committed blocks that are still held, and that the request removes or replaces.
+
+    The value of --expect-rows has no influence: two results can have the same row count.
+    """
+    dropped = {
         key
         for key in difference.superseded
-        if key in matched or key not in difference.replicas.whole
+        if difference.matches_remove(key)
+        or (key not in difference.replicas.whole and difference.find_successor(key))
     }
     if difference.request.expect_rows is not None:
-        partly_deleted = set(filter(difference.list_lost_holders, matched))
-        for dropped in (partly_deleted, matched):
-            candidate = _drop_blocks(difference, difference.superseded | dropped)
-            if candidate.is_result_stated:
-                return candidate
-    return _drop_blocks(difference, replaced)
+        dropped.update(filter(difference.matches_remove_everywhere, difference.kept))
+    return _drop_blocks(difference, dropped)
 
 
 def _drop_blocks(difference: Difference, keys: Set[str]) -> Difference:

@@ -2,9 +2,11 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from posixpath import dirname
 
 from fewround.datasets.difference import Difference
-from fewround.datasets.globs import list_committed_names, match_globs
+from fewround.datasets.evidence import has_deletion_evidence, has_replacement_evidence, is_unlisted
+from fewround.datasets.globs import match_globs
 from fewround.datasets.key_sets import subtract_keys
 from fewround.datasets.obstacles import (
     create_block_obstacle,
@@ -19,11 +21,11 @@ from fewround.store.records import HeldBlock
 
 def check_stated_loss(difference: Difference) -> Iterator[Obstacle]:
     """Yield obstacles for lost or omitted rows, unless --expect-rows or --files allows them."""
-    yield from _check_dropped_blocks(difference)
-    yield from _check_replacements(difference)
+    losses = [*_check_dropped_blocks(difference), *_check_replacements(difference)]
+    yield from losses
     if not difference.is_result_stated:
         yield from _check_omitted_files(difference)
-    elif not difference.row_count:  # a failed export would also pass --expect-rows 0
+    if not (losses or difference.row_count):  # a failed export would also pass --expect-rows 0
         lost = (key for key in difference.dropped if not difference.matches_remove(key))
         blocks = (difference.previous[key] for key in lost)
         yield from report_blocks("no_rows", (block for block in blocks if block.row_count))
@@ -39,46 +41,83 @@ def _check_dropped_blocks(difference: Difference) -> Iterator[Obstacle]:
     for key in difference.tombstones:
         for location in difference.get_locations(key):
             tombstones[location].append(difference.replicas.blocks[key])
-    missing, outdated, files = [], [], difference.files
+    missing, outdated, unconfirmed = [], [], []
+    is_count_sufficient = difference.is_count_stated and not difference.request.incremental
     for key in difference.dropped:
         block = difference.previous[key]
+        # `check_order` examines the blocks that are held or unlisted.
         if (
             difference.replicas.count_replicas(key)
-            or difference.find_successor(block.get_locations())
             or difference.matches_remove(key)
-            or (files is not None and files.keys().isdisjoint(list_committed_names(block)))
+            or is_unlisted(difference, key)
         ):
             continue
-        versions = [version for name in block.get_locations() for version in tombstones[name]]
-        outdated += versions
-        if not (
-            versions or difference.is_result_stated or difference.replicas.has_empty_file(block)
+        if difference.is_replaced(key):
+            if not has_replacement_evidence(difference, key):
+                unconfirmed.append(block)
+        elif versions := [version for x in block.get_locations() for version in tombstones[x]]:
+            outdated += versions
+        elif not (
+            difference.replicas.has_empty_file(block)
+            or (is_count_sufficient and has_deletion_evidence(difference, key))
         ):
             missing.append(block)
     if missing:
         yield create_block_obstacle("missing_blocks", missing, "last on")
+    if unconfirmed:
+        yield create_block_obstacle("unconfirmed_versions", unconfirmed, "last on")
     yield from report_blocks("tombstoned_versions", outdated)
+
+
+def _list_older_rewrites(difference: Difference) -> Iterator[HeldBlock]:
+    """Yield the new files that take the place of later ones with as many rows in their directory.
+
+    A row count does not tell these two versions apart, whereas a list of paths does.
+    """
+    if difference.files is not None or not difference.is_count_stated:
+        return
+    dropped: defaultdict[str, list[HeldBlock]] = defaultdict(list)
+    for key in difference.dropped:
+        if not (difference.is_replaced(key) or difference.matches_remove(key)):
+            dropped[dirname(difference.previous[key].path)].append(difference.previous[key])
+    added: defaultdict[str, list[HeldBlock]] = defaultdict(list)
+    for key in difference.added if dropped else ():
+        block = difference.replicas.blocks[key]
+        if dirname(block.path) in dropped and not (
+            key in difference.predecessors or _matches_reinstate(difference, key)
+        ):
+            added[dirname(block.path)].append(block)
+    for directory, blocks in added.items():
+        latest_time = max(block.modified_at for block in dropped[directory])
+        older = [block for block in blocks if 0 < block.modified_at < latest_time]
+        if _count_rows(dropped[directory]) in (_count_rows(blocks), _count_rows(older)):
+            yield from older
+
+
+def _count_rows(blocks: list[HeldBlock]) -> int:
+    return sum(block.row_count for block in blocks)
+
+
+def _matches_reinstate(difference: Difference, key: str) -> bool:
+    return match_globs(difference.request.reinstate, difference.replicas.list_names(key))
 
 
 def _check_replacements(difference: Difference) -> Iterator[Obstacle]:
     """A list of paths does not state which version of a file is meant."""
-    request, smaller, older = difference.request, [], []
-    is_total_stated = difference.row_count == request.expect_rows
-    for key in difference.dropped:
-        old = difference.previous[key]
-        successor = difference.find_successor(old.get_locations())
-        if successor is None or difference.is_hash_listed(successor):
+    smaller, damaged, older = [], [], list(_list_older_rewrites(difference))
+    for successor, key in difference.predecessors.items():
+        if difference.is_hash_listed(successor) or successor in difference.reinstated:
             continue
-        new = difference.replicas.blocks[successor]
-        if match_globs(request.reinstate, difference.replicas.list_names(successor)):
-            continue
+        old, new = difference.previous[key], difference.replicas.blocks[successor]
         if new.modified_at < old.modified_at:
-            if not (is_total_stated and new.row_count != old.row_count):
+            is_stated = difference.is_count_stated and new.row_count != old.row_count
+            if not (is_stated or _matches_reinstate(difference, successor)):
                 older.append(new)
-        elif new.row_count < old.row_count and not (
-            is_total_stated or difference.matches_remove(key)
-        ):
-            smaller.append((new, f"{new.path} ({new.row_count:,} rows, not {old.row_count:,})"))
+        elif new.row_count < old.row_count:
+            if not (difference.is_count_stated or difference.matches_remove(key)):
+                smaller.append((new, f"{new.path} ({new.row_count:,} rows, not {old.row_count:,})"))
+        elif 0 < new.modified_at == old.modified_at and new.row_count == old.row_count:
+            damaged.append(new)
     if smaller:
         yield create_obstacle(
             "fewer_rows",
@@ -87,6 +126,7 @@ def _check_replacements(difference: Difference) -> Iterator[Obstacle]:
             examples=(example for _, example in smaller),
         )
     yield from report_blocks("older_versions", older)
+    yield from report_blocks("damaged_files", damaged)
 
 
 def _check_omitted_files(difference: Difference) -> Iterator[Obstacle]:
@@ -96,7 +136,7 @@ def _check_omitted_files(difference: Difference) -> Iterator[Obstacle]:
     displaced = {
         location
         for key in difference.dropped
-        if not difference.find_successor(difference.previous[key].get_locations())
+        if not difference.find_successor(key)
         for location in difference.previous[key].get_locations()
     }
     omitted = {

@@ -49,7 +49,27 @@ _MESSAGES: dict[ObstacleCode, str] = {
     ),
     "superseded_copies": (
         "These committed files have new bytes at a path that they had before, and the old bytes "
-        "still exist: {examples}. Taking both could count rows twice. Delete the old copies."
+        "still exist: {examples}. Taking both could count rows twice. Delete the old copies. "
+        "To keep both, count both in --expect-rows, or list both in --files."
+    ),
+    "ambiguous_replicas": (
+        "These small new files have equal bytes on more workers than --replicas, and would count "
+        "once: {examples}. If they are distinct records, write them again with a column or "
+        "Parquet metadata that differs between the workers."
+    ),
+    "unconfirmed_versions": (
+        "These paths have other bytes, which may be an earlier or a damaged version, while a "
+        "holder of the committed version is silent or has no files: {examples}. Start that holder "
+        "with its volume."
+    ),
+    "damaged_files": (
+        "These files have other bytes than their committed versions, but the same modification "
+        "time and row count, as after a disk error: {examples}. Restore the committed versions."
+    ),
+    "skipped_files": (
+        "The incremental list omits these new files, which are not later than its own, so an "
+        "earlier delivery may be uncommitted: {examples}. Commit that delivery first, add them to "
+        "the list, or delete them."
     ),
     "incomplete_removal": (
         "These files match --remove and are gone from some of their workers, but not from all: "
@@ -79,7 +99,7 @@ _MESSAGES: dict[ObstacleCode, str] = {
     "unknown_column": "--column-type names {column!r}, which no file has with a usable type.{hint}",
     "stale_parent": (
         "The commit's parent is snapshot {expected}, but the latest is {found}, and it would "
-        "change these files: {examples}. If the commit is delayed or repeated, discard it. "
+        "change {examples}. If the commit is delayed or repeated, discard it. "
         "Otherwise check the changes with --dry-run, and commit with --parent {found}."
     ),
     "reused_key": (

@@ -81,14 +81,19 @@ def list_next_members(difference: Difference) -> set[str]:
     }
 
 
-def compute_change_times(difference: Difference) -> Mapping[str, float]:
+def compute_change_times(difference: Difference, committed_at: float = 0.0) -> Mapping[str, float]:
     """Return `DatasetRecord.change_times` for the next snapshot.
 
     No time decreases when files are deleted, since a resumed job compares an earlier scan with it.
     """
     files, times = difference.replicas.copies.files, dict(difference.dataset.change_times)
+    if difference.has_stale_parent:  # its statement does not concern the present files
+        return times
     for worker in sorted(difference.replicas.workers):
         times[worker] = max(times.get(worker, 0.0), files[worker].latest_change_time)
+    # A copy that reached a silent member before the block's removal was not delivered again.
+    for worker in difference.replicas.silent_workers if difference.dropped else ():
+        times[worker] = max(times.get(worker, 0.0), committed_at)
     return times
 
 
@@ -107,7 +112,7 @@ def _list_changes(difference: Difference) -> Iterator[Change]:
     predecessors = difference.predecessors
     for key in difference.dropped:
         block = difference.previous[key]
-        if predecessors.get(difference.find_successor(block.get_locations()) or "") != key:
+        if not difference.is_replaced(key):
             yield Change("removed", block.path, block.id, block.row_count)
     for key, block in difference.blocks.entries.select_items(difference.selected):
         if key not in difference.previous:

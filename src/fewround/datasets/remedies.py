@@ -5,7 +5,7 @@ from enum import Enum
 from msgspec.structs import replace
 
 from fewround.datasets.difference import Difference
-from fewround.datasets.globs import list_committed_names
+from fewround.datasets.evidence import has_deletion_evidence
 from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle, ObstacleCode
 
@@ -22,8 +22,8 @@ _STATEMENTS = (Option.ROW_COUNT, Option.FILES)
 _WITHOUT_WORKERS = "To commit without them", _STATEMENTS
 # By code, the intent that the options confirm, and the options. Each is enough by itself.
 _REMEDIES: dict[ObstacleCode, tuple[str, tuple[Option, ...]]] = {
-    "silent_members": _WITHOUT_WORKERS,
-    "stalled_scans": _WITHOUT_WORKERS,
+    "silent_members": ("To commit without them", (Option.HASHES,)),
+    "stalled_scans": ("To commit without them", (Option.HASHES,)),
     "too_few_workers": _WITHOUT_WORKERS,
     "unreadable_files": _WITHOUT_WORKERS,
     "incomplete_pieces": _WITHOUT_WORKERS,
@@ -31,8 +31,14 @@ _REMEDIES: dict[ObstacleCode, tuple[str, tuple[Option, ...]]] = {
     "under_replicated": ("To accept fewer copies", (Option.FILES,)),
     "incomplete_removal": ("To decide whether they stay", _STATEMENTS),
     "incomplete_rewrite": ("To decide whether they stay", _STATEMENTS),
-    "superseded_copies": ("To decide whether they stay", (Option.REMOVE, *_STATEMENTS)),
-    "missing_blocks": ("To confirm their removal", (Option.REMOVE, *_STATEMENTS)),
+    "superseded_copies": ("To remove them", (Option.REMOVE,)),
+    "ambiguous_replicas": ("If they are replicas", (Option.ROW_COUNT,)),
+    "unconfirmed_versions": ("If they are corrections", (Option.REMOVE, Option.HASHES)),
+    "damaged_files": ("If they are corrections", (Option.HASHES,)),
+    "missing_blocks": (
+        "To confirm their removal",
+        (Option.REMOVE, Option.ROW_COUNT, Option.HASHES),
+    ),
     "unlisted_files": ("To confirm their removal", (Option.REMOVE,)),
     "no_rows": ("To confirm their removal", (Option.REMOVE,)),
     "fewer_rows": ("To confirm the loss", (Option.ROW_COUNT, Option.HASHES)),
@@ -46,8 +52,12 @@ def add_options(obstacle: Obstacle, difference: Difference) -> Obstacle:
     """Append to the message the options with which the same files can be committed."""
     intent, options = _REMEDIES.get(obstacle.code, ("", ()))
     request = difference.request
-    if request.expect_rows not in (None, difference.row_count) or difference.unmatched_entries:
-        # --expect-rows or --files does not match the files, so do not suggest other values.
+    # Suggest no other statement if --expect-rows or --files does not match the files.
+    if (
+        request.expect_rows not in (None, difference.row_count)
+        or difference.unmatched_entries
+        or (obstacle.code == "missing_blocks" and _requires_remove(difference))
+    ):
         options = tuple(each for each in options if each in (Option.REMOVE, Option.REINSTATE))
     if not options:
         return obstacle
@@ -58,6 +68,14 @@ def add_options(obstacle: Obstacle, difference: Difference) -> Obstacle:
     return replace(obstacle, message=message)
 
 
+def _requires_remove(difference: Difference) -> bool:
+    return difference.is_result_stated or not all(
+        difference.matches_remove(key) or has_deletion_evidence(difference, key)
+        for key in difference.dropped
+        if not difference.is_replaced(key)
+    )
+
+
 def _list_former_paths(obstacle: Obstacle, difference: Difference) -> list[str]:
     """Return the committed paths of the obstacle's files that have moved."""
     paths = set(obstacle.paths)
@@ -66,7 +84,7 @@ def _list_former_paths(obstacle: Obstacle, difference: Difference) -> list[str]:
         for key, block in difference.previous.items()
         if key in difference.held
         and not paths.isdisjoint(locations := difference.replicas.blocks[key].get_locations())
-        and set(locations).isdisjoint(list_committed_names(block))
+        and set(locations).isdisjoint(difference.list_committed_locations(key))
     )
 
 

@@ -5,13 +5,16 @@ Each is a function of the difference, and yields its obstacles.
 of files. journal/commit-rules.md has the alternatives.
 """
 
-from collections.abc import Iterator
+import math
+from collections.abc import Iterator, Sequence, Set
 from itertools import islice
+from operator import le
 
 from msgspec.structs import replace
 
 from fewround.datasets.delivery_rule import check_finished_delivery
 from fewround.datasets.difference import Difference, find_conflicts
+from fewround.datasets.evidence import has_silent_copy, is_unlisted
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.loss_rule import check_stated_loss
 from fewround.datasets.obstacles import create_block_obstacle, create_obstacle, report_blocks
@@ -24,6 +27,8 @@ from fewround.protocol.datasets import Snapshot
 from fewround.store.records import HeldBlock
 
 _MAXIMUM_UNLISTED_COUNT = MAXIMUM_LISTED_FILE_COUNT
+# Independent writers can produce equal bytes for so few rows. A larger equal file is a replica.
+_MAXIMUM_COINCIDENT_ROW_COUNT = 1000
 
 
 def find_obstacles(difference: Difference) -> list[Obstacle]:
@@ -32,30 +37,34 @@ def find_obstacles(difference: Difference) -> list[Obstacle]:
 
 
 def check_order(difference: Difference) -> Iterator[Obstacle]:
-    """Yield obstacles if a delayed or repeated request would undo a later commit."""
-    parent, latest = difference.request.parent, difference.dataset.latest_snapshot
-    if parent not in (None, latest or "none") and (
-        changes := {*difference.added, *difference.dropped, *_list_renamed(difference)}
+    """Yield obstacles if the request would undo a later commit, or skip an earlier delivery."""
+    if difference.has_stale_parent and (
+        changes := {*difference.added, *difference.dropped, *difference.renamed}
     ):
         paths = [(difference.blocks.get(key) or difference.previous[key]).path for key in changes]
-        yield create_obstacle(
-            "stale_parent", paths=paths, examples=paths, expected=parent, found=latest or "none"
-        )
-    if (files := difference.files) is None:
+        yield _create_parent_obstacle(difference, paths=paths)
+    if difference.files is None:
         return
-    silent_workers = set(difference.replicas.silent_workers)
-    unlisted = []
+    replicas, unlisted = difference.replicas, []
     for key in difference.dropped:
         block = difference.previous[key]
-        is_held = key in difference.held and key not in difference.partial
-        if (
-            (is_held or not silent_workers.isdisjoint(block.holders))
-            and files.keys().isdisjoint(list_committed_names(block))
-            and not difference.find_successor(block.former_locations)
-            and not difference.matches_remove(key)
-        ):
-            unlisted.append(difference.replicas.blocks[key] if is_held else block)
+        if difference.matches_remove(key) or difference.is_replaced(key):
+            continue
+        if replicas.count_replicas(key):
+            unlisted.append(replicas.blocks[key])
+        elif is_unlisted(difference, key) and has_silent_copy(difference, key):
+            unlisted.append(block)
     yield from report_blocks("unlisted_files", unlisted)
+    if difference.request.incremental:
+        yield from report_blocks("skipped_files", _list_skipped_blocks(difference))
+
+
+def check_declaration_order(difference: Difference, changed_columns: Set[str]) -> list[Obstacle]:
+    """Return an obstacle if a delayed --column-type would undo a later one."""
+    columns = sorted(changed_columns & difference.request.column_types.keys())
+    if not (columns and difference.has_stale_parent):
+        return []
+    return [_create_parent_obstacle(difference, columns=columns)]
 
 
 def check_list_omissions(
@@ -101,26 +110,75 @@ def list_unconfirmed_removals(difference: Difference) -> list[HeldBlock]:
 
 def check_repeated_files(difference: Difference) -> Iterator[Obstacle]:
     """Yield obstacles for files that copy another, or that stay beside their replacement."""
-    blocks = difference.replicas.blocks
-    copies = difference.replicas.copies
-    keys = difference.added if copies.has_local_paths else copies.duplicated & difference.added
-    new_blocks = (blocks[key] for key in keys)
+    blocks, copies = difference.replicas.blocks, difference.replicas.copies
+    # Each listed path must select a block of its own.
+    keys = difference.added if difference.files is None else difference.selected
+    candidates = map(
+        blocks.__getitem__, keys if copies.has_local_paths else copies.duplicated & keys
+    )
     yield from report_blocks(
         "duplicate_files",
-        (block for block in new_blocks if len(difference.list_selected_paths(block)) > 1),
+        (block for block in candidates if len(difference.list_selected_paths(block)) > 1),
     )
-    if not difference.is_result_stated and difference.files is None:
-        conflicts = find_conflicts(difference).keys() if difference.superseded else set()
+    if difference.is_count_stated:
+        return
+    if copies.has_local_paths:
+        yield from report_blocks(
+            "ambiguous_replicas",
+            (
+                block
+                for block in filter(None, map(copies.whole.get, difference.added))
+                if len(block.holders) > difference.dataset.replica_count
+                and 0 < block.row_count <= _MAXIMUM_COINCIDENT_ROW_COUNT
+            ),
+        )
+    if undecided := [key for key in difference.superseded if not _is_kept_by_list(difference, key)]:
+        conflicts = find_conflicts(difference).keys()
         yield from report_blocks(
             "superseded_copies",
-            (
-                blocks[key]
-                for key in difference.superseded
-                if conflicts.isdisjoint(difference.get_locations(key))
-            ),
+            (blocks[x] for x in undecided if conflicts.isdisjoint(difference.get_locations(x))),
         )
 
 
-def _list_renamed(difference: Difference) -> list[str]:
-    blocks, previous = difference.blocks, difference.previous
-    return [key for key in difference.kept if blocks[key].path != previous[key].path]
+def _is_kept_by_list(difference: Difference, key: str) -> bool:
+    """An incremental list says nothing of a block that has moved from a path that it replaces."""
+    files = difference.request.files
+    return files is not None and not (
+        difference.request.incremental
+        and difference.find_successor(key)
+        and files.keys().isdisjoint(
+            difference.replicas.list_names(key) - {difference.previous[key].path}
+        )
+    )
+
+
+def _list_skipped_blocks(difference: Difference) -> list[HeldBlock]:
+    """Return the unlisted new blocks that are not known to be later than all listed files."""
+    replicas = difference.replicas
+    unlisted = [key for key in difference.left_out if not difference.was_committed(key)]
+    if not unlisted or difference.unmatched_entries:
+        return []
+
+    def find_first_times(key: str) -> tuple[float, float]:
+        files = [file for _, file in replicas.iterate_files(key)]
+        return min(file.modified_at for file in files), min(file.changed_at for file in files)
+
+    listed = [key for name in difference.request.files or () for key in difference.listed[name]]
+    # A rename or a restore changes the times of a committed file.
+    listed = [key for key in listed if key in difference.added] or listed
+    times = list(map(find_first_times, listed)) or [(math.inf, math.inf)]
+    latest_times = list(map(max, zip(*times, strict=True)))
+    return [replicas.blocks[x] for x in unlisted if any(map(le, find_first_times(x), latest_times))]
+
+
+def _create_parent_obstacle(
+    difference: Difference, paths: Sequence[str] = (), columns: Sequence[str] = ()
+) -> Obstacle:
+    return create_obstacle(
+        "stale_parent",
+        paths=paths,
+        columns=columns,
+        examples=[*paths, *(f"the type of column {name!r}" for name in columns)],
+        expected=difference.request.parent or "",
+        found=difference.dataset.latest_snapshot or "none",
+    )

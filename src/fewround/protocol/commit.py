@@ -12,16 +12,20 @@ ObstacleCode = Literal[
     "stale_parent",
     "reused_key",
     "unlisted_files",
+    "skipped_files",
     # No repeated rows
     "repeated_rows",
     "duplicate_files",
     "superseded_copies",
+    "ambiguous_replicas",
     "comparison_failed",
     # One type for each column
     "column_type",
     "unknown_column",
     # No unstated loss
     "missing_blocks",
+    "unconfirmed_versions",
+    "damaged_files",
     "fewer_rows",
     "no_rows",
     "older_versions",

@@ -1,0 +1,193 @@
+"""Committed rows leave only on evidence, and a dataset never returns to older files."""
+
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from fewround.protocol.datasets import FileProblem
+from tests.support.commits import list_changes
+from tests.support.stores import create_file, create_piece
+
+# All have 100 rows.
+M1, M2, M3, M4 = (replace(create_file(f"m{x}/part"), modified_at=10.0 * x) for x in range(1, 5))
+CURRENT, JANUARY = create_file("current", "january"), create_file("january")
+NEXT = create_file("current", "february")
+PIECES = [create_piece("piece-0", JANUARY, 0, 50), create_piece("piece-1", JANUARY, 50, 100)]
+
+
+def create_version(file, modified_at, path=None):
+    return replace(create_file(path or file.path, (file, modified_at)), modified_at=modified_at)
+
+
+def list_codes(dataset, disks, **options):
+    return {obstacle.code for obstacle in dataset.commit(disks, "refused", **options).obstacles}
+
+
+def test_row_count_never_keeps_a_file_that_remove_matches(dataset):
+    second_part, next_part = create_file("m1/other"), create_file("m4/other")
+    dataset.create_and_commit({"a": [M1, M2], "b": [second_part, M3]})
+    night = {"remove": ("m1/*",), "expect_rows": 400}
+    for files in ([M1, M2], [M2, M4]):  # the delivery has not started, or has reached one worker
+        dataset.expect_refusal(
+            "unexpected_row_count", {"a": files, "b": [second_part, M3]}, **night
+        )
+    dataset.commit({"a": [M2, M4], "b": [second_part, M3, next_part]}, **night)
+    dataset.expect_blocks(M2, M3, M4, next_part)
+
+
+@pytest.mark.parametrize(
+    "disk",
+    [{}, {"b": []}, {"b": [FileProblem("m2", "Permission denied."), M3]}],
+    ids=["silent", "empty", "unreadable"],
+)
+@pytest.mark.parametrize("remove", [(), ("m1/*",)])
+def test_row_count_drops_no_file_of_a_failed_holder(dataset, disk, remove):
+    dataset.create_and_commit({"a": [M1, M3], "b": [M2]})
+    options = {"remove": remove, "expect_rows": 300}
+    assert "missing_blocks" in list_codes(dataset, {"a": [M1, M3, M4]} | disk, **options)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"expect_rows": 200},
+        {"files": [M1.path, M2.path]},
+        {"files": [M1.path], "incremental": True},
+    ],
+    ids=str,
+)
+def test_statement_that_the_parent_satisfies_waives_no_silent_member(dataset, options):
+    dataset.create_and_commit({"a": [M1, M2], "b": [M1, M2]}, replica_count=2)
+    dataset.expect_refusal("silent_members", {"a": [M1, M2]}, **options)
+    dataset.commit({"a": [M1, M2]}, "unchanged", files={x.path: x.block_id for x in (M1, M2)})
+    dataset.commit({"a": [M2, M3]}, remove=("m1/*",), expect_rows=200)
+
+
+def test_former_path_removes_no_block(dataset):
+    dataset.create_and_commit({"a": [CURRENT]})
+    dataset.commit({"a": [JANUARY]})
+    dataset.expect_refusal("unlisted_files", {"a": [NEXT, JANUARY]}, files=["current"])
+    dataset.expect_refusal("superseded_copies", {"a": [NEXT, *PIECES]})
+    dataset.commit({"a": [NEXT, *PIECES]}, expect_rows=200)
+    dataset.expect_blocks(NEXT, JANUARY)
+
+
+def test_rotation_removes_only_the_named_file(dataset):
+    dataset.create_and_commit({"a": [CURRENT, M1]})
+    dataset.commit({"a": [NEXT, JANUARY, M1]}, remove=("m1/*",), expect_rows=200)
+    dataset.expect_blocks(NEXT, JANUARY)
+
+
+def test_incremental_list_must_name_a_rotated_file(dataset):
+    dataset.create_and_commit({"a": [CURRENT]})
+    disks = {"a": [NEXT, JANUARY]}
+    dataset.expect_refusal("superseded_copies", disks, files=["current"], incremental=True)
+    dataset.commit(disks, files=["current", "january"], incremental=True)
+    dataset.expect_blocks(NEXT, JANUARY)
+
+
+@pytest.mark.parametrize("files", [[], ["january"]])
+def test_incremental_list_records_a_rename(dataset, files):
+    dataset.create_and_commit({"a": [CURRENT], "b": [CURRENT]})
+    lagging = {"a": [JANUARY], "b": [CURRENT]}
+    dataset.expect_refusal("duplicate_files", lagging, files=["january"], incremental=True)
+    outcome = dataset.commit({"a": [JANUARY], "b": [JANUARY]}, files=files, incremental=True)
+    assert list_changes(outcome) == [("renamed", "january")]
+
+
+def test_incremental_list_skips_no_earlier_delivery(dataset):
+    dataset.create_and_commit({"a": [M1]})
+    disks = {"a": [replace(x, changed_at=x.modified_at) for x in (M1, M2, M3)]}
+    assert dataset.expect_refusal(
+        "skipped_files", disks, files=[M3.path], incremental=True
+    ).paths == (M2.path,)
+    dataset.expect_refusal("skipped_files", disks, files=[], incremental=True)
+    for file in (M2, M3):
+        dataset.commit(disks, files=[file.path], incremental=True)
+
+
+def test_bare_path_keeps_the_block_of_another_worker(dataset):
+    dataset.create_and_commit({"a": [NEXT], "b": [CURRENT]}, worker_local_paths=True)
+    dataset.commit({"a": [NEXT], "b": PIECES}, "unchanged", files=["current"])
+    corrected = create_version(NEXT, 1.0)
+    dataset.commit({"a": [corrected], "b": [JANUARY]}, files=["current"], incremental=True)
+    dataset.expect_blocks(corrected, JANUARY)
+
+
+@pytest.mark.parametrize("prefix", ["", "a:"])
+def test_spare_copy_does_not_stand_for_its_original(dataset, prefix):
+    dataset.create_and_commit({"a": [JANUARY]}, worker_local_paths=bool(prefix))
+    dataset.commit({"a": [CURRENT, JANUARY]}, "unchanged", expect_rows=100)
+    dataset.expect_refusal("missing_blocks", {"a": [NEXT]})
+    dataset.expect_refusal("superseded_copies", {"a": [NEXT, JANUARY]}, remove=("*current",))
+    dataset.commit({"a": [NEXT, JANUARY]}, files=[f"{prefix}current"], incremental=True)
+    dataset.expect_blocks(NEXT, JANUARY)
+
+
+def test_one_file_replaces_at_most_one_block(dataset):
+    dataset.create_and_commit({"a": [CURRENT], "b": [NEXT]}, worker_local_paths=True)
+    corrected = create_file("current", "corrected", 5000)
+    for options in ({}, {"files": ["a:current", "b:current"]}):
+        dataset.expect_refusal("missing_blocks", {"a": [corrected], "b": [corrected]}, **options)
+
+
+@pytest.mark.parametrize(
+    "options", [{"files": [M1.path, M2.path]}, {"files": [M2.path], "incremental": True}], ids=str
+)
+def test_each_listed_path_needs_its_own_block(dataset, options):
+    dataset.create_and_commit({"a": [M1, M2]})
+    disks = {"a": [M1, replace(M1, path=M2.path)]}
+    assert list_codes(dataset, disks, **options) == {"duplicate_files", "missing_blocks"}
+
+
+def test_reinstate_accepts_no_new_shorter_version(dataset):
+    dataset.create_and_commit({"a": [M1, M2]})
+    emptied = replace(create_version(M2, 50.0), row_count=0)
+    dataset.expect_refusal("fewer_rows", {"a": [M1, emptied]}, reinstate=("*",))
+
+
+@pytest.mark.parametrize(
+    ("path", "code"), [(M2.path, "unconfirmed_versions"), ("m2/draft", "missing_blocks")]
+)
+def test_lagging_replica_replaces_no_block_of_a_silent_holder(dataset, path, code):
+    dataset.create_and_commit({"a": [M1], "b": [M1]}, replica_count=2)
+    dataset.commit({"a": [M1, M2]}, expect_rows=200)
+    dataset.expect_refusal(code, {"b": [M1, create_version(M2, 25.0, path), M3]}, expect_rows=300)
+    dataset.commit({"a": [M1, create_version(M2, 25.0), M3]}, expect_rows=300)
+
+
+@pytest.mark.parametrize("options", [{"reinstate": ("m2/*",)}, {"remove": ("m2/*",)}], ids=str)
+def test_older_export_under_another_name_needs_a_confirmation(dataset, options):
+    dataset.create_and_commit({"a": [M2]})
+    restored = {"a": [create_version(M2, 15.0, "m2/draft")]}
+    dataset.expect_refusal("older_versions", restored, expect_rows=100)
+    backfill = {"a": [M1, create_version(M2, 25.0, "m2/final")]}
+    dataset.commit(backfill, "dry_run", dry_run=True, expect_rows=200)
+    dataset.commit(restored, expect_rows=100, **options)
+
+
+def test_other_bytes_with_an_unchanged_time_are_damage(dataset):
+    later_copy = replace(M1, modified_at=11.0, changed_at=11.0)
+    dataset.create_and_commit({"a": [M1], "b": [later_copy]})
+    damaged = create_version(M1, M1.modified_at)
+    disks = {"a": [damaged, M2], "b": []}
+    dataset.expect_refusal("damaged_files", disks, expect_rows=200)
+    damaged_copy = replace(later_copy, block_id=damaged.block_id)
+    dataset.expect_refusal("unconfirmed_versions", {"b": [damaged_copy, M2]}, expect_rows=200)
+    dataset.commit(disks, files={file.path: file.block_id for file in disks["a"]})
+
+
+def test_tombstone_that_arrived_before_its_removal_is_left_out(dataset):
+    dataset.create_and_commit({"a": [M1], "b": [M1]}, replica_count=2)
+    dataset.commit({"a": [M1, M2]}, expect_rows=200)
+    dataset.commit({"a": [M1]}, expect_rows=100)
+    dataset.commit({"a": [M1], "b": [M1, replace(M2, changed_at=20.0)]}, "unchanged")
+    delivered_again = replace(M2, changed_at=time.time() + 1)
+    dataset.expect_refusal("omitted_files", {"a": [M1], "b": [M1, delivered_again]})
+
+
+@pytest.mark.xfail(strict=True, reason="A correction of only one file leaves the same files.")
+def test_half_of_a_correction_does_not_pass_its_row_count(dataset):
+    dataset.create_and_commit({"a": [M1], "b": [M2]})
+    dataset.commit({"a": [create_version(M1, 30.0)], "b": [M2]}, "refused", expect_rows=200)
