@@ -85,12 +85,7 @@ def describe_lookalike(labels: Iterable[object], levels: Iterable[object]) -> st
     by_appearance = {_fold_text(level): level for level in levels if isinstance(level, str)}
     for label in labels:
         if isinstance(label, str) and (level := by_appearance.get(_fold_text(label))) is not None:
-            is_equivalent = len({unicodedata.normalize("NFC", x) for x in (label, level)}) == 1
-            cause = (
-                "Unicode normalization: one has composed accents (NFC), and one decomposed (NFD)"
-                if is_equivalent
-                else "spaces or invisible characters, such as a no-break space"
-            )
+            cause = "spaces or invisible characters, such as a no-break space"
             return f" The label {label!a} differs from the level {level!a} only in {cause}."
     return ""
 

@@ -10,7 +10,7 @@ import pytest
 from fewround.client.fit import Fit
 from fewround.columns.construction import convert_column, slice_column
 from fewround.columns.definitions import extend_definition
-from fewround.columns.hashing import digest_decimals, hash_rows
+from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
 from fewround.model.design.column_types import ConversionError, convert_to_type
 from fewround.model.design.saved import load_model
@@ -119,7 +119,7 @@ def test_long_decimals_have_distinct_hashes_and_short_ones_that_of_their_number(
     integers = [7, -(10**17), 10**17 + 1, 10**17 + 2]
     others = ["0.1", f"{10**22}", f"{10**22 + 1}", f"{10**22}.5", None]
     decimals = pa.array([x and Decimal(x) for x in (*integers, *others)], pa.decimal128(38, 10))
-    hashes = hash_column(digest_decimals(decimals, convert_column(decimals)))
+    hashes = hash_column(convert_column(decimals))
     assert len(set(hashes)) == len(hashes)
     assert hashes[:4] == hash_column(convert_column(pa.array(integers)))
     assert hashes[4::4] == hash_column(convert_column(pa.array([0.1, None])))

@@ -200,9 +200,9 @@ def test_fallback_does_not_absorb_another_type():
 
 def test_new_label_that_prints_like_a_level_is_refused_with_the_cause():
     design = bind_tables("y ~ x", create_table(x=["Jura", "Rh\xf4ne"])).design
-    refusal = get_refusal("y ~ x", create_table(x=["Jura", "Rho\u0302ne"]), frozen=design)
+    refusal = get_refusal("y ~ x", create_table(x=["Jura", "Rh\xf4ne\xa0"]), frozen=design)
     assert "Affected files: block-0" in str(refusal)
-    assert "only in Unicode normalization" in str(refusal)
+    assert "only in spaces or invisible characters" in str(refusal)
 
 
 def test_scoring_names_an_unknown_level_and_needs_no_response():

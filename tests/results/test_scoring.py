@@ -118,8 +118,6 @@ def test_predict_names_the_problem(policies, frequency, change, text):
 @pytest.mark.parametrize(
     ("level", "label", "cause"),
     [
-        ("C\xf4te d'Or", "Co\u0302te d'Or", "Unicode normalization"),
-        ("Co\u0302te d'Or", "C\xf4te d'Or", "Unicode normalization"),
         ("C\xf4te d'Or", "C\xf4te\xa0d'Or", "spaces or invisible characters"),
         ("Jura", "\ufeffJura ", "spaces or invisible characters"),
     ],

@@ -124,7 +124,7 @@ VARIANTS = [
         (pa.array([number, None, -2], decimal), {}, "integer", [number, None, -2])
         for number, decimal in ((7, pa.decimal32(9)), (10**18 + 1, pa.decimal128(38)))
     ),
-    (pa.array([10**30, 1], pa.decimal128(38)), {}, "float", [1e30, 1]),
+    (pa.array([10**30, 1], pa.decimal128(38)), {}, "string", [str(10**30), "1"]),
     (pa.array([Decimal("0.07"), None], pa.decimal256(50, 3)), {}, "float", [0.07, None]),
     (pa.array([datetime.date(1969, 12, 31), None]), {}, "date", [-1, None]),
     (pa.array([datetime.date(1970, 1, 3)], pa.date64()), {}, "date", [2]),

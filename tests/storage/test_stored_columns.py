@@ -214,7 +214,7 @@ def test_a_commit_keeps_its_decoded_columns_apart_from_digests(worker, options):
     worker.restart(2**30)
     worker.hash_files()
     assert worker.count_decoded_columns() == (2 if "compression" in options else 0)
-    assert worker.count_decoded_columns(names=[*NAMES, "other"]) == 2
+    assert worker.count_decoded_columns(names=[*NAMES, "other"]) == 0
 
 
 def test_a_first_commit_keeps_no_identifier(worker):

@@ -97,6 +97,7 @@ def test_file_without_dictionary_pages_gets_no_order(tmp_path, derive_file):
     FRAME.to_parquet(path := tmp_path / "a.parquet", use_dictionary=False)
     definitions = read_definitions(derive_file(path), ["risk", "cover"])
     assert [item.categories for item in definitions.values()] == [(), ()]
+    assert [item.has_unstored_order for item in definitions.values()] == [True, False]
 
 
 @pytest.mark.parametrize("content", ["{", "[" * 100_000, '{"columns": 1}'], ids=len)

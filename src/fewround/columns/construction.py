@@ -10,6 +10,8 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from fewround.columns.decimals import EXACT_DIGIT_COUNT, MINIMUM_LONG_DECIMAL
+from fewround.columns.infinite_times import INFINITE_TIME, convert_to_microseconds
 from fewround.columns.logical_types import (
     convert_extension,
     get_column_kind,
@@ -24,7 +26,6 @@ from fewround.protocol.rows import Column, ColumnKind
 Nulls = NDArray[np.bool_] | None
 
 _MICROSECONDS_PER_UNIT = {"s": 1_000_000, "ms": 1_000, "us": 1}
-_EXACT_DECIMAL_PRECISION = 15  # every integer with this many digits is a float64
 
 
 def select_index_dtype(entry_count: int) -> np.dtype[Any]:
@@ -64,10 +65,8 @@ def _convert_array(array: pa.Array | pa.ChunkedArray) -> Column:
         return _convert_array(array.dictionary_decode())
     if _is_text(array.type):
         return _convert_text(array.dictionary_encode())
-    if pa.types.is_decimal(array.type) and array.type.scale == 0:
-        # Databases export codes and identifiers in this type, and float64 would merge long ones.
-        with suppress(pa.ArrowInvalid):
-            array = array.cast(pa.decimal128(38)).cast(pa.int64())  # decimal32 has no direct cast
+    if pa.types.is_decimal(array.type):
+        return _convert_decimal_column(array)
     kind = get_column_kind(array.type)
     if kind == "unsupported":
         return create_unsupported_column(len(array))
@@ -150,7 +149,13 @@ def concatenate_columns(parts: Sequence[Column]) -> Column | None:
         column = create_dictionary_column("string", values, np.array(list(labels), object), nulls)
     else:
         column = create_numeric_column(parts[0].kind, values, nulls)
-    return replace(column, is_partition=parts[0].is_partition, time_zone=parts[0].time_zone)
+    first = parts[0]
+    return replace(
+        column,
+        is_partition=first.is_partition,
+        time_zone=first.time_zone,
+        is_decimal_text=first.is_decimal_text,
+    )
 
 
 def _get_storage_type(column: Column) -> tuple[object, ...] | None:
@@ -159,7 +164,8 @@ def _get_storage_type(column: Column) -> tuple[object, ...] | None:
         return None
     dtype = get_entries(column).dtype
     can_widen = dtype.kind in "iu" and dtype != np.uint64
-    return column.kind, column.is_partition, column.time_zone, None if can_widen else dtype.str
+    meaning = column.kind, column.is_partition, column.time_zone, column.is_decimal_text
+    return *meaning, None if can_widen else dtype.str
 
 
 def count_column_bytes(column: Column) -> int:
@@ -202,13 +208,11 @@ def _convert_text(array: pa.DictionaryArray) -> Column:
 
 def _convert_numbers(array: pa.Array) -> NDArray[Any]:
     arrow_type = array.type
-    if pa.types.is_decimal(arrow_type):
-        return _convert_decimals(array)
     if pa.types.is_timestamp(arrow_type):
         ticks = _view_numbers(array.view(pa.int64()))
         if arrow_type.unit == "ns":
-            return np.asarray(ticks // 1000)
-        return np.asarray(ticks * _MICROSECONDS_PER_UNIT[arrow_type.unit])
+            return np.where(np.abs(ticks) == INFINITE_TIME, ticks, ticks // 1000)
+        return convert_to_microseconds(ticks, _MICROSECONDS_PER_UNIT[arrow_type.unit])
     if pa.types.is_date(arrow_type):
         array = array.cast(pa.date32(), safe=False).view(pa.int32())
     elif pa.types.is_boolean(arrow_type):
@@ -219,10 +223,31 @@ def _convert_numbers(array: pa.Array) -> NDArray[Any]:
     return copy_array(view, view.dtype)  # `view` may retain a much larger buffer
 
 
+def _convert_decimal_column(array: pa.Array) -> Column:
+    """Databases export codes and identifiers as decimals, and float64 would merge long ones."""
+    nulls = get_nulls(array)
+    filled, kind = _fill_nulls(array, nulls), get_column_kind(array.type)
+    if array.type.scale:
+        numbers = _convert_decimals(filled)
+        if np.abs(numbers).max() < MINIMUM_LONG_DECIMAL:
+            return create_numeric_column(kind, numbers, nulls)
+    with suppress(pa.ArrowInvalid):  # for a fraction, or a value beyond int64
+        integers = filled.cast(pa.decimal256(76)).cast(pa.int64())  # decimal32 has no direct cast
+        return create_numeric_column(
+            kind if array.type.scale else "integer", _convert_numbers(integers), nulls
+        )
+    import pyarrow.compute as pc
+
+    texts = pc.replace_substring_regex(
+        array.cast(pa.string()), r"^(0)E.*|\.0*$|(\.\d*?)0+$", r"\1\2"
+    )
+    return replace(_convert_text(texts.dictionary_encode()), is_decimal_text=True)
+
+
 def _convert_decimals(array: pa.Array) -> NDArray[np.float64]:
     """Round each decimal to the nearest float64, which Arrow's own cast does not guarantee."""
     precision, scale = array.type.precision, array.type.scale
-    if not 0 <= scale <= precision <= _EXACT_DECIMAL_PRECISION:
+    if not 0 <= scale <= precision <= EXACT_DIGIT_COUNT:
         return _convert_numbers(array.cast(pa.string()).cast(pa.float64()))
     unscaled: NDArray[np.int64] = _view_numbers(
         array.cast(pa.decimal64(precision, scale)).view(pa.int64())

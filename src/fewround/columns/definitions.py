@@ -112,6 +112,7 @@ def extend_definition(
         all(item.is_partition for item in items),
         is_unordered and bool(categories or orders),
         all(item.has_only_nulls for item in items),
+        any(item.has_unstored_order for item in items),
     )
 
 

@@ -1,6 +1,8 @@
 """Row hashes that depend on the values and the columns' names, but not on types or encodings."""
 
-from collections.abc import Mapping
+import unicodedata
+from collections.abc import Iterable, Mapping
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -9,7 +11,8 @@ import xxhash
 from numpy.typing import NDArray
 
 from fewround.columns.construction import get_nulls
-from fewround.columns.operations import get_values
+from fewround.columns.decimals import mark_long_entries, parse_decimals
+from fewround.columns.operations import get_entries
 from fewround.columns.row_loops import (
     add_entries,
     add_float_hashes,
@@ -17,11 +20,11 @@ from fewround.columns.row_loops import (
     mix_words,
     narrow_short_decimals,
 )
+from fewround.columns.text import compose_accents, compose_column
 from fewround.protocol.hash_samples import Hashes
 from fewround.protocol.rows import Column
 
 _TILE_ROW_COUNT = 2**16  # keeps the temporary arrays in the CPU cache
-_MINIMUM_INEXACT_DECIMAL = 1e13  # below it, float64 keeps every digit down to hundredths
 _EXAMINED_ROW_COUNT = 4096
 _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
 
@@ -32,8 +35,7 @@ def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashe
     entries: dict[str, Hashes] = {}
     for name, column in columns.items():
         if column.dictionary is not None:
-            entries[name] = np.zeros(len(column.dictionary), np.uint64)
-            _add_hashes(column.dictionary, seeds[name], entries[name])
+            entries[name] = _hash_entries(compose_column(parse_decimals(column)), seeds[name])
     hashes = np.zeros(row_count, np.uint64)
     for start in range(0, row_count, _TILE_ROW_COUNT):
         tile = slice(start, start + _TILE_ROW_COUNT)
@@ -72,26 +74,35 @@ def is_model_input(column: Column) -> bool:
 def create_digest_column(texts: pa.Array) -> Column:
     """Return integers that `hash_rows` treats like `texts`, without creating Python strings."""
     texts = texts.cast(pa.large_string())
-    _, offsets, content = texts.buffers()
-    digests = digest_texts(
-        np.frombuffer(offsets, np.int64, len(texts) + 1, 8 * texts.offset),
-        np.frombuffer(content or b"", np.uint8),
-    )
+    _, offset_buffer, content_buffer = texts.buffers()
+    offsets = np.frombuffer(offset_buffer, np.int64, len(texts) + 1, 8 * texts.offset)
+    content = np.frombuffer(content_buffer or b"", np.uint8)
+    # Every part of text in NFC is in NFC too.
+    if content.max(initial=0) < 128 or unicodedata.is_normalized("NFC", _decode_text(content)):
+        digests = digest_texts(offsets, content)
+    else:
+        labels = (_decode_text(content[start:stop]) for start, stop in pairwise(offsets.tolist()))
+        digests = _digest_labels(map(compose_accents, labels))
     return Column("integer", digests, nulls=get_nulls(texts), is_digest=True)
 
 
-def digest_decimals(decimals: pa.Array, column: Column) -> Column:
-    """Return `column`, which has their nearest floats, or digests if those lack some digits."""
-    values = get_values(column)
-    if column.kind != "float" or not (is_long := np.abs(values) >= _MINIMUM_INEXACT_DECIMAL).any():
-        return column
-    import pyarrow.compute as pc
+def _decode_text(content: NDArray[np.uint8]) -> str:
+    return str(content.data, "utf-8", "surrogateescape")
 
-    texts = pc.replace_substring_regex(decimals.cast(pa.string()), r"\.0*$|(\.\d*?)0+$", r"\1")
-    shortest = narrow_short_decimals(np.where(is_long, 0.0, values))
-    words = np.where(shortest % 1 == 0, shortest.astype(np.int64), shortest.view(np.int64))
-    words = np.where(is_long, create_digest_column(texts).values.view(np.int64), words)
-    return Column("integer", words, nulls=column.nulls, is_digest=True)
+
+def _digest_labels(labels: Iterable[str]) -> Hashes:
+    texts = [x.encode("utf-8", "surrogateescape") for x in labels]  # `pa.array` would import pandas
+    offsets = np.cumsum([0, *map(len, texts)], dtype=np.int64)
+    return digest_texts(offsets, np.frombuffer(b"".join(texts), np.uint8))
+
+
+def _hash_entries(column: Column, seed: int) -> Hashes:
+    hashes = np.zeros(len(get_entries(column)), np.uint64)
+    _add_hashes(get_entries(column), seed, hashes)
+    if column.exact_texts is not None:
+        is_long = mark_long_entries(column)
+        hashes[is_long] = mix_words(_digest_labels(column.exact_texts[is_long]), seed)
+    return hashes
 
 
 def _add_hashes(values: NDArray[Any], seed: int, totals: Hashes) -> None:
@@ -100,8 +111,6 @@ def _add_hashes(values: NDArray[Any], seed: int, totals: Hashes) -> None:
         # As in a factor's labels, 0.1 equals its nearest float32.
         add_float_hashes(narrow_short_decimals(values), seed, totals)
     elif values.dtype == object:
-        texts = [text.encode() for text in values.tolist()]  # `pa.array` would import pandas
-        offsets = np.cumsum([0, *map(len, texts)], dtype=np.int64)
-        totals += mix_words(digest_texts(offsets, np.frombuffer(b"".join(texts), np.uint8)), seed)
+        totals += mix_words(_digest_labels(values.tolist()), seed)
     else:
         totals += mix_words(values.astype(np.int64, copy=False).view(np.uint64), seed)

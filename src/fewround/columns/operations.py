@@ -161,10 +161,16 @@ def convert_to_labels(kind: str, entries: NDArray[Any]) -> list[Label]:
     return list(entries.tolist())
 
 
-def find_float32_alias(constant: float) -> float | None:
-    """Return the other value whose label is `constant`, such as 0.10000000149 for 0.1."""
-    alias = float(np.float32(constant)) if abs(constant) < 2**63 else constant
-    return alias if alias != constant and _convert_float(alias) == constant else None
+def find_float32_alias(constant: float, dtype: np.dtype[Any]) -> float | None:
+    """Return the other value of `dtype` that stands for `constant`, such as 0.10000000149 for 0.1.
+
+    A float64 may be a widened float32, but beyond six digits also a value of its own.
+    """
+    if not abs(constant) < 2**63:
+        return None
+    alias = float(np.float32(constant))
+    decimal = float(str(np.float32(alias))) if dtype == np.float32 else _convert_float(alias)
+    return alias if alias != constant and decimal == constant else None
 
 
 def _convert_float(value: float) -> int | float:

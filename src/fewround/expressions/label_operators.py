@@ -1,13 +1,13 @@
 """Operators that map each distinct value of one operand to a label, a number or a flag."""
 
-import unicodedata
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from functools import partial
 
 import numpy as np
 import xxhash
 
+from fewround.columns.decimals import mark_long_entries
 from fewround.columns.operations import (
     NUMERIC_KINDS,
     TIME_KINDS,
@@ -18,6 +18,7 @@ from fewround.columns.operations import (
     index_column,
 )
 from fewround.columns.row_loops import compute_hashes, find_band_indices
+from fewround.columns.text import compose_accents
 from fewround.expressions.nodes import Expression
 from fewround.expressions.operands import (
     KIND_NAMES,
@@ -25,6 +26,7 @@ from fewround.expressions.operands import (
     EvaluationError,
     apply_function,
     index_narrow_integers,
+    require_exact_values,
     require_kinds,
 )
 from fewround.expressions.times import convert_to_local_times, convert_to_timestamps
@@ -32,9 +34,16 @@ from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column
 
 
-def compose_accents(label: Label) -> Label:
-    """Return the form in which text is matched: macOS, for one, stores accents separately."""
-    return unicodedata.normalize("NFC", label) if isinstance(label, str) else label
+def _list_labels(expression: Expression, column: Column, keys: Iterable[Label]) -> list[Label]:
+    """Return the label of each entry, or the one of `keys` that it stores as float32."""
+    require_exact_values(expression, column)
+    entries = get_entries(column)
+    aliases: dict[Label, Label] = {}
+    if entries.dtype == np.float32:
+        numbers = [key for key in keys if isinstance(key, int | float)]
+        aliases = {find_float32_alias(key, entries.dtype): key for key in numbers}
+        aliases |= {key: key for key in numbers}
+    return [aliases.get(x, compose_accents(x)) for x in convert_to_labels(column.kind, entries)]
 
 
 def _convert_keys(expression: Expression, column: Column, keys: Sequence[Label]) -> list[Label]:
@@ -62,12 +71,8 @@ def check_membership(expression: Expression, operands: list[Column]) -> Column:
             return apply_function("boolean", partial(np.isin, test_elements=keys), [column])
     members = set(_convert_keys(expression, column, expression.constants))
     column = index_column(convert_to_local_times(expression, column))
-    labels = convert_to_labels(column.kind, get_entries(column))
-    return apply_function(
-        "boolean",
-        lambda _: np.array([compose_accents(label) in members for label in labels]),
-        [column],
-    )
+    labels = _list_labels(expression, column, members)
+    return apply_function("boolean", lambda _: np.array([x in members for x in labels]), [column])
 
 
 def map_labels(expression: Expression, operands: list[Column]) -> Column:
@@ -76,13 +81,11 @@ def map_labels(expression: Expression, operands: list[Column]) -> Column:
     default, *pairs = expression.constants
     mapping = dict(zip(_convert_keys(expression, column, pairs[::2]), pairs[1::2], strict=True))
     column = index_column(convert_to_local_times(expression, column))
-    labels = convert_to_labels(column.kind, get_entries(column))
+    labels = _list_labels(expression, column, mapping)
     if expression.operator == "group":
-        groups = [
-            mapping.get(compose_accents(x), x if default is None else default) for x in labels
-        ]
+        groups = [mapping.get(x, x if default is None else default) for x in labels]
         return apply_function("string", lambda _: np.array(groups, object), [column])
-    numbers = np.array([mapping.get(compose_accents(x), default) for x in labels], np.float64)
+    numbers = np.array([mapping.get(x, default) for x in labels], np.float64)
     if row_count := count_rows(column, np.isnan(numbers)):
         problem = "a value is not a key of lookup(); add it, or pass default="
         raise EvaluationError(problem, expression, row_count)
@@ -100,7 +103,8 @@ def assign_bands(expression: Expression, operands: list[Column]) -> Column:
     thresholds = edges.copy()
     thresholds[lowered] = np.nextafter(edges[lowered], -np.inf)
     # A row that stores an edge such as 0.1 as float32 belongs to the band of that edge.
-    aliases = np.array([find_float32_alias(edge) or np.nan for edge in edges.tolist()])
+    dtype = get_entries(column).dtype
+    aliases = np.array([find_float32_alias(edge, dtype) or np.nan for edge in edges.tolist()])
     aliases[(aliases > thresholds) == (edges > thresholds)] = np.nan
     column = index_narrow_integers(column)
     indices = find_band_indices(get_entries(column), thresholds, aliases)
@@ -128,6 +132,11 @@ def compute_hash(expression: Expression, operands: list[Column]) -> Column:
             numbers = entries.astype(np.float64)
             integers = numbers.astype(np.int64)
             bits = np.where(integers == numbers, integers, numbers.view(np.int64)).view(np.uint64)
+            if column.exact_texts is not None:
+                is_long = mark_long_entries(column)
+                bits[is_long] = np.fromiter(
+                    map(_digest_decimal, column.exact_texts[is_long]), np.uint64
+                )
         else:
             bits = entries.view(np.uint64) if entries.itemsize == 8 else entries.astype(np.uint64)
         return compute_hashes(bits, int(str(expression.constants[0])))
@@ -135,3 +144,10 @@ def compute_hash(expression: Expression, operands: list[Column]) -> Column:
     if column.kind in TIME_KINDS:
         column = convert_to_timestamps(expression, column)
     return apply_function("integer", compute, [column])
+
+
+def _digest_decimal(text: str) -> int:
+    """Return the bits of the 64-bit integer that equals `text`, or else a digest of its digits."""
+    if "." not in text and -(2**63) <= int(text) < 2**64:
+        return int(text) % 2**64
+    return xxhash.xxh3_64_intdigest(text.encode())

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.columns.decimals import LONG_DECIMAL_PROBLEM, count_long_decimals
 from fewround.columns.operations import (
     get_entries,
     get_values,
@@ -63,6 +64,11 @@ def require_kinds(
         if operand.kind not in kinds:
             problem = f"{expression.operator!r} needs {expected}, not {KIND_NAMES[operand.kind]}"
             raise EvaluationError(problem, argument)
+
+
+def require_exact_values(expression: Expression, column: Column) -> None:
+    if row_count := count_long_decimals(column):
+        raise EvaluationError(LONG_DECIMAL_PROBLEM, expression, row_count)
 
 
 def index_narrow_integers(column: Column) -> Column:

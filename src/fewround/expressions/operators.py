@@ -5,14 +5,16 @@ Arithmetic is float64. A null operand gives a null result, unless the operator `
 
 import ast
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.columns.decimals import convert_to_exact_numbers, format_decimals, parse_decimals
+from fewround.columns.infinite_times import convert_to_days, propagate_infinity, subtract_times
 from fewround.columns.operations import (
-    MICROSECONDS_PER_DAY,
     NUMERIC_KINDS,
     TIME_KINDS,
     find_float32_alias,
@@ -22,6 +24,7 @@ from fewround.columns.operations import (
     is_entirely_null,
     mark_nan_as_null,
 )
+from fewround.columns.text import compose_accents
 from fewround.expressions import label_operators
 from fewround.expressions.nodes import Expression
 from fewround.expressions.operands import (
@@ -29,8 +32,10 @@ from fewround.expressions.operands import (
     EvaluationError,
     apply_function,
     index_narrow_integers,
+    require_exact_values,
     require_kinds,
 )
+from fewround.expressions.orders import ORDERING_OPERATORS, convert_to_ranks, get_common_order
 from fewround.expressions.splines import compute_spline
 from fewround.expressions.times import (
     align_times,
@@ -80,12 +85,10 @@ def _compute_arithmetic(
     operator = expression.operator
     if operator == "subtract" and not any(operand.kind in NUMERIC_KINDS for operand in operands):
         kind: ColumnKind = "integer" if operands[0].kind == operands[1].kind == "date" else "float"
-        times = align_times(expression, operands)
-        return apply_function(
-            kind, lambda left, right: (left - right) / MICROSECONDS_PER_DAY, times
-        )
+        return apply_function(kind, subtract_times, align_times(expression, operands))
     require_kinds(expression, operands, NUMERIC_KINDS, "a number")
     if operator in ("floor_divide", "remainder") and not operands[1].values.ndim:
+        require_exact_values(expression, operands[0])
         has_integers = all(get_entries(operand).dtype.kind in "iu" for operand in operands)
         if has_integers and 0 < operands[1].values < 2**63:
             return apply_function("integer", partial(_divide_exactly, operator), operands)
@@ -114,11 +117,13 @@ def _compute_polynomial(expression: Expression, operands: list[Column]) -> Colum
 
 def _extract_date_part(expression: Expression, operands: list[Column]) -> Column:
     def extract(microseconds: Array) -> Any:
-        days = microseconds // MICROSECONDS_PER_DAY
+        days = convert_to_days(microseconds)
         if expression.operator == "date":
             return days
         months = np.asarray(days).astype("M8[D]").astype("M8[M]").astype(np.int64)
-        return months // 12 + 1970 if expression.operator == "year" else months % 12 + 1
+        if expression.operator == "year":
+            return propagate_infinity(microseconds, months // 12 + 1970, np.inf)
+        return propagate_infinity(microseconds, months % 12 + 1, np.nan)
 
     kind: ColumnKind = "date" if expression.operator == "date" else "integer"
     times = convert_to_timestamps(expression, operands[0])
@@ -128,7 +133,12 @@ def _extract_date_part(expression: Expression, operands: list[Column]) -> Column
 def _compare_operands(
     function: Callable[..., Array], expression: Expression, operands: list[Column]
 ) -> Column:
-    if any(operand.kind in TIME_KINDS for operand in operands) or _orders_dates(
+    orders_text = expression.operator in ORDERING_OPERATORS and {x.kind for x in operands} == {
+        "string"
+    }
+    if orders_text and (order := get_common_order(expression, operands)):
+        operands = [convert_to_ranks(expression, operand, order) for operand in operands]
+    elif any(operand.kind in TIME_KINDS for operand in operands) or _orders_dates(
         expression, operands
     ):
         operands = align_times(expression, operands)
@@ -140,17 +150,19 @@ def _compare_operands(
 
     def compare(*arrays: Array) -> Array:
         if any(array.dtype.kind == "f" for array in arrays):
+            arrays = tuple(x.astype(np.float64) if x.dtype == object else x for x in arrays)
             return _compare_floats(function, *arrays)
         return function(*(array if array.ndim else array.item() for array in arrays))
 
-    return apply_function("boolean", compare, [mark_nan_as_null(operand) for operand in operands])
+    operands = [convert_to_exact_numbers(mark_nan_as_null(operand)) for operand in operands]
+    return apply_function("boolean", compare, operands)
 
 
 def _compare_texts(function: Callable[..., Array], *arrays: Array) -> Array:
-    """An accent is the same whether it is composed with its letter or not."""
+    """Only a fit of release 0.4.0 or earlier has operands that are not in NFC."""
     texts = [array.astype(str) for array in arrays]
     if all(array.reshape(-1).view(np.uint32).max(initial=0) > _LAST_ASCII_CODE for array in texts):
-        texts = [np.vectorize(label_operators.compose_accents, [str])(array) for array in texts]
+        texts = [np.vectorize(compose_accents, [str])(array) for array in texts]
     return function(*texts)
 
 
@@ -167,7 +179,11 @@ def _compare_floats(function: Callable[..., Array], left: Array, right: Array) -
     """A row that stores a constant such as 0.1 as float32 equals that constant."""
     result = function(left, right, signature=(np.float64, np.float64, np.bool_))
     rows, constant = (left, right) if left.ndim else (right, left)
-    if rows.ndim and not constant.ndim and (alias := find_float32_alias(float(constant))):
+    if (
+        rows.ndim
+        and not constant.ndim
+        and (alias := find_float32_alias(float(constant), rows.dtype))
+    ):
         result[rows == np.float64(alias)] = function(constant, constant)
     return result
 
@@ -214,17 +230,46 @@ def _select_branch(expression: Expression, operands: list[Column]) -> Column:
         raise EvaluationError("its alternatives have different types", expression)
     widest_first: list[ColumnKind] = ["float", "integer", *kinds, "boolean"]
     kind = next(kind for kind in widest_first if kind in kinds or kind == "boolean")
+    if left.exact_texts is not None or right.exact_texts is not None:
+        texts = _select_branch(expression, [condition, *map(format_decimals, (left, right))])
+        return (
+            texts
+            if is_entirely_null(texts)
+            else parse_decimals(replace(texts, is_decimal_text=True))
+        )
     if kind == "string":
         left, right = index_column(left), index_column(right)
         dictionary = np.concatenate([get_entries(left), get_entries(right)], dtype=object)
         right_indices = right.values.astype(np.uint32) + len(get_entries(left))
         values = np.where(is_left, left.values, right_indices)
-        return Column(kind, values, dictionary, nulls if nulls.any() else None)
+        order = get_common_order(expression, [left, right])
+        return Column(kind, values, dictionary, nulls if nulls.any() else None, order=order)
     time_zone = left.time_zone or right.time_zone
     if time_zone and left.kind == right.kind:
         left, right = align_times(expression, [left, right])
-    values = np.where(is_left, get_values(left), get_values(right))
+    values = _merge_values(expression, is_left, ~nulls, get_values(left), get_values(right))
     return Column(kind, values, None, nulls if nulls.any() else None, time_zone=time_zone)
+
+
+def _merge_values(
+    expression: Expression, is_left: Array, is_valid: Array, left: Array, right: Array
+) -> Array:
+    """NumPy's common type, float64, would round a uint64 and hide that a value is a float32."""
+    values = np.where(is_left, left, right)
+    if values.dtype != np.float64:
+        return values
+    if np.float32 in (left.dtype, right.dtype):
+        narrowed = values.astype(np.float32)
+        return narrowed if np.all(narrowed == values, where=is_valid) else values
+    if "f" in (left.dtype.kind, right.dtype.kind):
+        return values
+    bits = np.where(is_left, left.astype(np.uint64), right.astype(np.uint64))
+    if not np.any(values < 0, where=is_valid):
+        return bits
+    if row_count := np.count_nonzero((bits >= 2**63) & (values > 0) & is_valid):
+        problem = "no integer type has both a negative value and one of 2**63 or more"
+        raise EvaluationError(problem, expression, int(row_count))
+    return bits.view(np.int64)
 
 
 def _fill_nulls(expression: Expression, operands: list[Column]) -> Column:

@@ -8,9 +8,11 @@ import unicodedata
 import warnings
 from collections.abc import Callable, Sequence
 
+from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError, suggest_match
 from fewround.expressions.nodes import Expression, create_column, create_constant
 from fewround.expressions.operators import OPERATORS
+from fewround.expressions.orders import ORDERING_OPERATORS
 from fewround.limits import MAXIMUM_LABEL_LENGTH
 from fewround.protocol.aggregate import Label
 
@@ -138,7 +140,7 @@ def read_literal(node: ast.expr) -> Label:
                 raise UnsupportedSyntaxError(
                     f"text must be Unicode of at most {MAXIMUM_LABEL_LENGTH} characters"
                 )
-            return value
+            return compose_accents(value)
         case ast.Constant(int(value) | float(value)):
             if abs(value) >= (2**64 if isinstance(value, int) else math.inf):
                 raise UnsupportedSyntaxError("a number is too large")
@@ -147,6 +149,12 @@ def read_literal(node: ast.expr) -> Label:
             number = -read_number(operand)
             return number if number >= -(2**63) else float(number)
     raise UnsupportedSyntaxError(f"expected a number or quoted text, not {ast.unparse(node)}")
+
+
+def read_unnormalized_text(node: ast.expr) -> str:
+    """Unlike a label, the name of a column or a coefficient keeps its Unicode form."""
+    label = read_literal(node)
+    return str(node.value if isinstance(node, ast.Constant) else label)
 
 
 def read_number(node: ast.expr) -> float:
@@ -228,9 +236,27 @@ def _translate_comparison(left: ast.expr, operator: ast.cmpop, right: ast.expr) 
     ):
         raise UnsupportedSyntaxError("hash() is an integer; write, for example, hash(id) % 10 < 2")
     else:
-        return _translate_operation(operator, [left, right])
+        return _order_bands(_translate_operation(operator, [left, right]))
     is_negated = isinstance(operator, ast.IsNot | ast.NotEq | ast.NotIn)
     return Expression("not", (test,)) if is_negated else test
+
+
+def _order_bands(comparison: Expression) -> Expression:
+    """Translate `cut(...) < label` and its like to the list of the bands that it selects."""
+    bands, label = sorted(comparison.arguments, key=lambda item: item.operator != "cut")
+    if comparison.operator not in ORDERING_OPERATORS or bands.operator != "cut":
+        return comparison
+    labels = bands.constants[3::2]
+    if not any(isinstance(item, str) for item in labels):
+        return comparison
+    if label.operator != "constant" or label.constants[0] not in labels:
+        raise UnsupportedSyntaxError("order the bands of cut() only against one of their labels")
+    selects_lower = comparison.operator.startswith("less") == (bands is comparison.arguments[0])
+    count = labels.index(label.constants[0]) + (
+        comparison.operator.endswith("equal") == selects_lower
+    )
+    test = Expression("in", (bands,), labels[:count] or labels)
+    return test if selects_lower == bool(count) else Expression("not", (test,))
 
 
 def _translate_call(call: ast.Call) -> Expression:
@@ -255,7 +281,7 @@ def _translate_argument(call: ast.Call) -> Expression:
 
 
 def _translate_quoted_name(call: ast.Call) -> Expression:
-    return create_column(str(read_literal(bind_arguments(call, ["name"])["name"])))
+    return create_column(read_unnormalized_text(bind_arguments(call, ["name"])["name"]))
 
 
 def _translate_clip(call: ast.Call) -> Expression:

@@ -11,12 +11,17 @@ from datetime import datetime
 from functools import partial
 
 import numpy as np
-import pyarrow as pa
 
+from fewround.columns.infinite_times import (
+    INFINITE_TIME,
+    convert_to_microseconds,
+    propagate_infinity,
+)
 from fewround.columns.logical_types import TIME_OFFSET
 from fewround.columns.operations import MICROSECONDS_PER_DAY, TIME_KINDS, count_rows, get_entries
 from fewround.expressions.nodes import Expression
 from fewround.expressions.operands import KIND_NAMES, Array, EvaluationError, apply_function
+from fewround.expressions.time_zones import compute_instants, compute_local_times, load_time_zone
 from fewround.protocol.rows import UTC_ZONE, Column
 
 _OFFSET_SUFFIX = re.compile(rf".*\d:\d\d(\.\d+)?{TIME_OFFSET}$")
@@ -53,7 +58,7 @@ def convert_to_timestamps(
     unit = MICROSECONDS_PER_DAY if column.kind == "date" else 1
 
     def convert(array: Array) -> Array:
-        times = array.astype(np.int64) * unit
+        times = convert_to_microseconds(array, unit)
         return times if column.time_zone else _shift_times(expression, time_zone, True, times)
 
     return replace(apply_function("timestamp", convert, [column]), time_zone=time_zone)
@@ -79,23 +84,14 @@ def _shift_times(
     expression: Expression, time_zone: str | None, is_local: bool, times: Array
 ) -> Array:
     """Convert local times to instants if `is_local`, otherwise instants to local times."""
-    if time_zone in (None, UTC_ZONE):
+    if time_zone is None or time_zone == UTC_ZONE:
         return times
-    import pyarrow.compute as pc
-
-    # Arrow's buffers are used directly because its conversions import pandas.
-    buffers = [None, pa.py_buffer(np.ascontiguousarray(times, np.int64))]
-    arrow_type = pa.timestamp("us", None if is_local else time_zone)
-    array = pa.Array.from_buffers(arrow_type, times.size, buffers)
-    try:
-        if is_local:
-            array = pc.assume_timezone(array, time_zone, ambiguous="earliest", nonexistent="latest")
-        else:
-            array = pc.local_timestamp(array)
-    except pa.ArrowInvalid as error:
+    if (zone := load_time_zone(time_zone)) is None:
         problem = f"the time zone {time_zone!r} is unknown; correct it, or install tzdata"
-        raise EvaluationError(problem, expression) from error
-    return np.frombuffer(array.buffers()[1], np.int64, times.size).reshape(times.shape).copy()
+        raise EvaluationError(problem, expression)
+    shift_times = compute_instants if is_local else compute_local_times
+    times = times.astype(np.int64, copy=False)
+    return propagate_infinity(times, shift_times(times, zone), INFINITE_TIME)
 
 
 def _parse_text(expression: Expression, column: Column, time_zone: str | None) -> Column:

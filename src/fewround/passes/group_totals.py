@@ -3,11 +3,13 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from functools import lru_cache
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
 
-from fewround.columns.operations import get_entries, get_float_values
+from fewround.columns.operations import find_float32_alias, get_entries, get_float_values
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.sums import compute_sums
@@ -129,14 +131,30 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
             yield levels.astype(np.uint32)
         banded = batch.variables[len(batch.variables) - len(self.edges) :]
         for edges, column in zip(self.edges, banded, strict=True):
+            dtype = get_entries(column).dtype
             if column.dictionary is not None and len(column.dictionary) < CHUNK_ROW_COUNT:
-                bands = find_bands(edges, get_entries(column).astype(np.float64))
+                bands = _assign_bands(edges, get_entries(column).astype(np.float64), dtype)
                 bands = bands.take(column.values[rows])
             else:
-                bands = find_bands(edges, _read_rows(column, rows).copy())  # a writable array
+                bands = _assign_bands(edges, _read_rows(column, rows).copy(), dtype)  # writable
             if column.nulls is not None:
                 bands[column.nulls[rows]] = len(edges) + 1
             yield bands
+
+
+def _assign_bands(edges: FloatArray, values: FloatArray, stored_dtype: np.dtype[Any]) -> Indices:
+    """As in `cut`, a value that stores an edge such as 0.41 as float32 counts as that edge."""
+    bands = find_bands(edges, values)
+    if stored_dtype.kind == "f":
+        bands += values == _list_aliases(edges.tobytes(), stored_dtype).take(bands)
+    return bands
+
+
+@lru_cache(256)
+def _list_aliases(edges: bytes, stored_dtype: np.dtype[Any]) -> FloatArray:
+    """Return the alias of each group's upper edge, or NaN."""
+    aliases = [find_float32_alias(edge, stored_dtype) for edge in np.frombuffer(edges).tolist()]
+    return np.array([*aliases, None, None], np.float64)
 
 
 def _read_rows(column: Column, rows: slice) -> FloatArray:

@@ -21,7 +21,7 @@ class Column:
 
     Without `dictionary`, `values` has each row's value in any integer or float dtype. With it,
     `values` has uint8, uint16 or uint32 indices into `dictionary`. Strings always have a
-    dictionary, of dtype object. Booleans are uint8, decimals are floats, dates are days and
+    dictionary, of dtype object. Booleans are uint8, dates are days and
     timestamps are microseconds since 1970. A null row holds an arbitrary valid value or index,
     and the kind of a column whose rows are all null is arbitrary too.
     """
@@ -40,7 +40,11 @@ class Column:
     # Of timestamps that are instants. Text has one only in a model of release 0.2.0.
     time_zone: str | None = None
     extension_name: str | None = None  # an unknown Arrow extension type, whose storage this is
-    is_digest: bool = False  # the integers stand for text or long decimals, in row hashes only
+    is_digest: bool = False  # the integers stand for text, in row hashes only
+    is_decimal_text: bool = False  # the text stands for decimals, of which float64 would round some
+    # Only `convert_to_type` and `interpret_column` set these.
+    exact_texts: NDArray[Any] | None = None  # the decimal that each entry of `dictionary` rounds
+    order: tuple[str, ...] = ()  # see `ColumnType.order`
 
 
 @dataclass(frozen=True, slots=True)

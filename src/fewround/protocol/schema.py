@@ -24,6 +24,8 @@ class ColumnType(Struct, frozen=True, omit_defaults=True):
     # True allows the ambiguous conversions: any value to text, and a local time to `time_zone`.
     is_declared: bool = False
     is_factor: bool = False  # a categorical whose labels are not text
+    # Only in a model that applies `<` or `>` to the text: its labels, or () for code points.
+    order: tuple[str, ...] | None = None
 
     def has_same_values(self, other: "ColumnType") -> bool:
         return (self.kind, self.time_zone) == (other.kind, other.time_zone)
@@ -40,6 +42,7 @@ class ColumnDefinition(Struct, frozen=True, omit_defaults=True):
     is_partition: bool = False  # no file stores the column
     is_unordered: bool = False  # of a pandas categorical: `categories` only arranges its levels
     has_only_nulls: bool = False  # unless it is declared, `type` is then arbitrary
+    has_unstored_order: bool = False  # a file marks the text as ordered, but lacks its categories
 
 
 ColumnTypes = dict[str, ColumnType]

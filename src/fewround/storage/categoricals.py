@@ -3,14 +3,16 @@
 Arrow's reader restores only dictionaries of text, so the marks come from the footer's metadata.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fewround.storage.writer_metadata import read_pandas_columns, read_written_fields
 
-CATEGORICAL_KEY = b"fewround.categorical"  # in the metadata of a field that is not text
+# Keys in the metadata of a field that is not a dictionary.
+CATEGORICAL_KEY = b"fewround.categorical"
+UNSTORED_ORDER_KEY = b"fewround.unstored_order"
 
 
 def list_categoricals(metadata: pq.FileMetaData) -> dict[str, bool]:
@@ -52,3 +54,21 @@ def read_dictionaries(reader: pq.ParquetReader, names: Iterable[str]) -> dict[st
             name: x.dictionary for name, x in zip(batch.schema.names, batch.columns, strict=True)
         }
     raise ValueError("a column has fewer rows than its Parquet footer states")
+
+
+def list_unstored_orders(
+    reader: pq.ParquetReader, dictionaries: Mapping[str, pa.Array]
+) -> list[str]:
+    """Return the ordered columns with several labels, of which `dictionaries` orders none."""
+    is_ordered = list_categoricals(reader.metadata) if dictionaries else {}
+    names = [name for name, labels in dictionaries.items() if is_ordered[name] and len(labels) <= 1]
+    return [name for name in names if _has_several_labels(reader, name)]
+
+
+def _has_several_labels(reader: pq.ParquetReader, name: str) -> bool:
+    indices, labels = [reader.column_paths.index([name])], set()
+    for batch in reader.iter_batches(2**12, range(reader.num_row_groups), indices, False):
+        labels.update(batch.column(0).dictionary[:2].to_pylist())
+        if len(labels) > 1:
+            return True
+    return False

@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column, create_unsupported_column
-from fewround.columns.hashing import create_digest_column, digest_decimals
+from fewround.columns.hashing import create_digest_column
 from fewround.columns.logical_types import get_unknown_extension
 from fewround.parquet.footer import ChunkLocation, list_row_groups, locate_chunks
 from fewround.parquet.page_formats import UnsupportedChunkError, ValueFormat, find_value_format
@@ -61,7 +61,7 @@ class FileDecoder:
     """Decodes columns of one file for one thread. A column's ranges must be read in order."""
 
     def __init__(self, file: VerifiedFile, digested_names: Container[str] = ()) -> None:
-        """In the columns `digested_names`, long decimals and plain text are decoded as digests."""
+        """In the columns `digested_names`, plain text is decoded as digests."""
         self._file = file
         self._digested_names = digested_names
         self._schema = FileSchema(file)
@@ -135,10 +135,7 @@ class FileDecoder:
             self._arrow_cursors.pop(name, None)
             table = self._get_cursor(name, group_index).read_rows(start, stop)
         field, is_julian = self._schema.get_field(name), name in self._schema.julian_names
-        column = convert_column(restore_times(table.column(0), field, is_julian), field)
-        if name in self._digested_names and pa.types.is_decimal(table.field(0).type):
-            return digest_decimals(table.column(0).combine_chunks(), column)
-        return column
+        return convert_column(restore_times(table.column(0), field, is_julian), field)
 
     def _has_plain_fallback(self, name: str, group_index: int, stop: int) -> bool:
         """Arrow adds PLAIN text to its dictionary, in which a damaged index may then be valid."""

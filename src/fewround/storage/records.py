@@ -18,8 +18,10 @@ from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.protocol.datasets import Piece
 from fewround.protocol.schema import ColumnDefinition, encode_schema
 from fewround.storage.categoricals import (
+    UNSTORED_ORDER_KEY,
     list_categorical_indices,
     list_categoricals,
+    list_unstored_orders,
     read_dictionaries,
 )
 from fewround.storage.checksums import (
@@ -196,7 +198,11 @@ def _encode_file_schema(
             schema[name] = replace(definition, type=replace(definition.type, is_factor=True))
         elif name in stored:
             text_names.append(name)
-    for name, labels in _read_categories(file, metadata, text_names).items():
+    categories, unstored_names = _read_categories(file, metadata, text_names)
+    unstored_names += [x.name for x in arrow_schema if UNSTORED_ORDER_KEY in (x.metadata or {})]
+    for name in stored.keys() & unstored_names:
+        schema[name] = replace(schema[name], has_unstored_order=True)
+    for name, labels in categories.items():
         is_ordered, is_short = categoricals[name], len(labels) <= _MAXIMUM_UNORDERED_CATEGORY_COUNT
         if is_ordered or (is_short and list(labels) != sorted(labels)):
             schema[name] = replace(schema[name], categories=labels, is_unordered=not is_ordered)
@@ -224,21 +230,23 @@ def _intern_bytes(content: bytes) -> bytes:
 
 def _read_categories(
     file: VerifiedFile, metadata: pq.FileMetaData, names: list[str]
-) -> dict[str, tuple[str, ...]]:
+) -> tuple[dict[str, tuple[str, ...]], list[str]]:
+    """Return the categories of the categoricals `names`, and those whose order is not stored."""
     if not names:
-        return {}
+        return {}, []
     reader = open_arrow_reader(file, metadata, list_categorical_indices(metadata))
     try:
         dictionaries = read_dictionaries(reader, names)
-        return {
+        categories = {
             name: tuple(labels.cast(pa.large_string()).to_pylist())
             for name, labels in dictionaries.items()
             if 1 < len(labels) <= MAXIMUM_LEVEL_COUNT
         }
+        return categories, list_unstored_orders(reader, dictionaries)
     except (pa.ArrowException, OSError) as error:
         if getattr(error, "errno", None):
             raise
-        return {}  # whatever reads the columns reports invalid content
+        return {}, []  # whatever reads the columns reports invalid content
 
 
 def _compute_segment_boundaries(metadata: pq.FileMetaData) -> list[int]:

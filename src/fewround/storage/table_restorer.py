@@ -4,7 +4,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fewround.columns.construction import check_dictionary_indices
-from fewround.storage.categoricals import CATEGORICAL_KEY, list_categoricals, read_dictionaries
+from fewround.storage.categoricals import (
+    CATEGORICAL_KEY,
+    UNSTORED_ORDER_KEY,
+    list_categoricals,
+    list_unstored_orders,
+    read_dictionaries,
+)
 from fewround.storage.pieces import LABEL_KEY
 from fewround.storage.stored_times import (
     SPARK_KEY_PREFIX,
@@ -28,6 +34,10 @@ class TableRestorer:
             else x
             for x in schema
         ]
+        unstored_names = list_unstored_orders(reader, dictionaries)
+        fields = [
+            _add_key(x, UNSTORED_ORDER_KEY) if x.name in unstored_names else x for x in fields
+        ]
         metadata = {
             key: value
             for key, value in (schema.metadata or {}).items()
@@ -47,8 +57,12 @@ class TableRestorer:
 
 def _mark_categorical(field: pa.Field, is_ordered: bool, categories: pa.Array | None) -> pa.Field:
     if not pa.types.is_dictionary(field.type):
-        return field.with_metadata({**(field.metadata or {}), CATEGORICAL_KEY: b""})
+        return _add_key(field, CATEGORICAL_KEY)
     if categories is not None and len(categories) <= 1:
         # Without a dictionary page, Arrow orders the labels by their first rows.
         return field.with_type(field.type.value_type)
     return field.with_type(pa.dictionary(field.type.index_type, field.type.value_type, is_ordered))
+
+
+def _add_key(field: pa.Field, key: bytes) -> pa.Field:
+    return field.with_metadata({**(field.metadata or {}), key: b""})

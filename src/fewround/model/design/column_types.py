@@ -13,12 +13,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.columns.construction import create_null_column
+from fewround.columns.decimals import format_decimals, parse_decimals
 from fewround.columns.definitions import (
     LOGICAL_KINDS,
     PARTITION_NULLS,
     describe_partition,
     infer_definition,
 )
+from fewround.columns.infinite_times import convert_to_days, mark_infinite_times
 from fewround.columns.operations import (
     MICROSECONDS_PER_DAY,
     NUMERIC_KINDS,
@@ -31,10 +33,12 @@ from fewround.columns.operations import (
     is_entirely_null,
     mark_nan_as_null,
 )
+from fewround.columns.text import compose_column
 from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import KIND_NAMES, Array, EvaluationError, apply_function
 from fewround.expressions.times import convert_to_local_times, convert_to_timestamps
 from fewround.model.design.design import Roles
+from fewround.model.design.legacy_columns import round_decimals
 from fewround.protocol.rows import UTC_ZONE, Column
 from fewround.protocol.schema import ColumnType, format_type
 
@@ -42,8 +46,9 @@ _COLUMN = create_column("")
 _INTEGER = re.compile(r"[-+]?0*[0-9]{1,19}(\.0*)?")
 # A float64 tells apart no more than 17 significant digits.
 _FLOAT = re.compile(
-    r"[-+]?(?=\.?[0-9])[0.]*(\.?[0-9]){0,17}\.?0*([eE][-+]?[0-9]{1,3})?|NaN|nan|-?(inf|Infinity)"
+    r"[-+]?(?=\.?[0-9])[0.]*+(\.?[0-9]){0,17}\.?0*([eE][-+]?[0-9]{1,3})?|NaN|nan|-?(inf|Infinity)"
 )
+_MAXIMUM_NUMBER_LENGTH = 400  # the longest float64 without an exponent has 327 characters
 _BOOLEANS = {"false": 0, "true": 1, "0": 0, "1": 1}
 
 
@@ -53,6 +58,7 @@ class ConversionError(Exception):
 
 def convert_to_type(column: Column, column_type: ColumnType) -> Column:
     """Return `column` with `column_type`, or raise `ConversionError`."""
+    column = parse_decimals(column)
     kind = LOGICAL_KINDS.get(column.kind)
     if kind is None or (kind, column.time_zone) == (column_type.kind, column_type.time_zone):
         return column
@@ -85,6 +91,15 @@ def interpret_column(name: str, column: Column, roles: Roles) -> Column:
     expressions treat their own type alike.
     """
     column_type = next((item for key, item in roles.column_types if key == name), None)
+    if name in roles.legacy_columns:
+        return _apply_type(name, round_decimals(column), column_type, roles)
+    column = compose_column(_apply_type(name, parse_decimals(column), column_type, roles))
+    if column_type and column_type.order:
+        return dataclasses.replace(column, order=column_type.order)
+    return column
+
+
+def _apply_type(name: str, column: Column, column_type: ColumnType | None, roles: Roles) -> Column:
     if roles.ignores_logical_types:
         if column_type and column_type.kind in ("number", "text"):
             column = _convert_related(name, column, column_type)
@@ -124,7 +139,12 @@ def _convert_related(name: str, column: Column, column_type: ColumnType) -> Colu
 def copy_column_types(roles: Roles, source: Roles, names: Container[str] | None = None) -> Roles:
     """Return `roles` with the column types of `source`, or with those of `names` among them."""
     types = tuple(item for item in source.column_types if names is None or item[0] in names)
-    return replace(roles, column_types=types, ignores_logical_types=source.ignores_logical_types)
+    return replace(
+        roles,
+        column_types=types,
+        ignores_logical_types=source.ignores_logical_types,
+        legacy_columns=source.legacy_columns,
+    )
 
 
 def list_column_types(roles: Roles, expression: Expression) -> list[ColumnType]:
@@ -134,8 +154,15 @@ def list_column_types(roles: Roles, expression: Expression) -> list[ColumnType]:
 
 
 def add_column_types(roles: Roles, types: Mapping[str, ColumnType]) -> Roles:
-    """A column that has a type in `roles` keeps it."""
-    return replace(roles, column_types=tuple(sorted({**types, **dict(roles.column_types)}.items())))
+    """A column that has a type in `roles` keeps it. Only its order may gain labels."""
+    kept = {name: _extend_order(item, types.get(name, item)) for name, item in roles.column_types}
+    return replace(roles, column_types=tuple(sorted({**types, **kept}.items())))
+
+
+def _extend_order(kept: ColumnType, other: ColumnType) -> ColumnType:
+    labels = set(kept.order or ())
+    is_extension = labels and tuple(x for x in other.order or () if x in labels) == kept.order
+    return replace(kept, order=other.order) if kept.order is None or is_extension else kept
 
 
 def _convert_to_number(column: Column, _: ColumnType) -> Column:
@@ -151,7 +178,7 @@ def _convert_to_number(column: Column, _: ColumnType) -> Column:
 
 
 def _parse_integer(label: str) -> int | None:
-    if _INTEGER.fullmatch(label) is None:
+    if len(label) > _MAXIMUM_NUMBER_LENGTH or _INTEGER.fullmatch(label) is None:
         return None
     value = int(label.partition(".")[0])
     return value if -(2**63) <= value < 2**63 else None
@@ -160,7 +187,8 @@ def _parse_integer(label: str) -> int | None:
 def _parse_float(label: str, integer: int | None) -> float | None:
     if integer is not None:
         return float(integer) if float(integer) == integer else None
-    return float(label) if _FLOAT.fullmatch(label) and label.count(".") <= 1 else None
+    is_number = len(label) <= _MAXIMUM_NUMBER_LENGTH and _FLOAT.fullmatch(label)
+    return float(label) if is_number and label.count(".") <= 1 else None
 
 
 def _convert_to_boolean(column: Column, _: ColumnType) -> Column:
@@ -177,6 +205,8 @@ def _convert_to_text(column: Column, column_type: ColumnType) -> Column:
     """The number 1 may stand for '1', '01' or '1.0'. Only a directory's name tells which."""
     if not (column.is_partition or column_type.is_declared):
         raise ConversionError
+    if column.exact_texts is not None:
+        return format_decimals(column)
     column = index_column(convert_to_local_times(_COLUMN, column))
     labels: list[Any] = convert_to_labels(column.kind, get_entries(column))
     if column.kind == "boolean":
@@ -186,8 +216,9 @@ def _convert_to_text(column: Column, column_type: ColumnType) -> Column:
 
 def _convert_to_date(column: Column, _: ColumnType) -> Column:
     column = convert_to_local_times(_COLUMN, convert_to_timestamps(_COLUMN, column))
-    _check_entries(column, get_entries(column) % MICROSECONDS_PER_DAY != 0)
-    return apply_function("date", lambda times: times // MICROSECONDS_PER_DAY, [column])
+    times = get_entries(column)
+    _check_entries(column, (times % MICROSECONDS_PER_DAY != 0) & ~mark_infinite_times(times))
+    return apply_function("date", convert_to_days, [column])
 
 
 def _convert_to_timestamp(column: Column, column_type: ColumnType) -> Column:

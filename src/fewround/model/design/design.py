@@ -41,6 +41,7 @@ class Roles(Struct, frozen=True, kw_only=True):
     # A fit of release 0.2.0 reads times in UTC, an extension type as its storage, and a partition
     # value as an integer or text. It orders all text by code point.
     ignores_logical_types: bool = False
+    legacy_columns: tuple[str, ...] = ()  # see `legacy_columns.py`
 
 
 class Factor(Struct, frozen=True, kw_only=True):

@@ -16,6 +16,7 @@ from fewround.columns.operations import (
     index_column,
     is_entirely_null,
 )
+from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike
 from fewround.model.design.deferred_columns import DeferredColumns
 from fewround.model.design.design import Design, EncodedBatch, Factor, Input
@@ -145,8 +146,12 @@ class _FactorEncoder:
         column = selection.evaluate_input(self._input, allows_nulls=missing_label is not None)
         if column is None:
             return None
+        if selection.checks_values:
+            selection.check_labels(self._input, column)
         column = index_column(column)
         labels = convert_to_labels(column.kind, get_entries(column))
+        if column.kind == "string" and not self._indices.keys() >= set(labels):
+            labels = match_unicode_forms(labels, self._factor.levels)
         if selection.checks_values and not is_entirely_null(column):
             self._check_kind(selection, column)
         values = column.values

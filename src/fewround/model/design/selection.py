@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fewround.columns.decimals import LONG_DECIMAL_PROBLEM, count_long_decimals
 from fewround.columns.operations import (
     NUMERIC_KINDS,
     RowIndices,
@@ -25,6 +26,7 @@ from fewround.errors import ReasonCode, describe_missing_column, suggest_match
 from fewround.expressions.interpreter import evaluate_expression
 from fewround.expressions.nodes import Expression, get_column_note, list_columns
 from fewround.expressions.operands import KIND_NAMES, EvaluationError
+from fewround.expressions.orders import find_ordered_columns
 from fewround.expressions.times import convert_to_local_times
 from fewround.model.design.column_types import ConversionError, copy_column_types, interpret_column
 from fewround.model.design.design import Input, Roles
@@ -73,6 +75,11 @@ class ColumnPlan:
         self.value_names = list_columns(*self.expressions)
         self.condition_names = list_columns(roles.where.expression) if roles.where else []
         self.names = list(dict.fromkeys(self.value_names + self.condition_names))
+
+    def find_ordered_names(self) -> set[str]:
+        """Return the columns to which the inputs apply `<` or `>`."""
+        conditions = [self.roles.where.expression] if self.roles.where else []
+        return set[str]().union(*map(find_ordered_columns, [*self.expressions, *conditions]))
 
 
 def restrict_column_types(roles: Roles) -> Roles:
@@ -258,6 +265,12 @@ class Selection:
         if column.nulls is not None and not allows_nulls:
             self._report_nulls(item, column.nulls, _NULL_HINT)
         return column
+
+    def check_labels(self, item: Input, column: Column) -> None:
+        """Record an error if distinct values of a factor would get one label."""
+        if row_count := count_long_decimals(column):
+            problem = f"In {item.name}, {LONG_DECIMAL_PROBLEM}."
+            self.add_error("invalid_value", _name_columns(item), problem, row_count)
 
     def evaluate_number(self, item: Input) -> Column | None:
         column = self.evaluate_input(item)

@@ -20,7 +20,7 @@ from fewround.expressions.syntax import (
     STRING_OR_QUOTED_NAME,
     UnsupportedSyntaxError,
     parse_syntax,
-    read_literal,
+    read_unnormalized_text,
     refuse_text,
 )
 from fewround.limits import MAXIMUM_PARAMETER_COUNT
@@ -138,7 +138,9 @@ def _substitute_operands(formula: str, operands: dict[str, Operand]) -> str:
     def hide_quotation(match: re.Match[str]) -> str:
         key = f"{prefix}{len(quotations)}_"
         quotations[key] = (
-            match[0] if match[1] is not None else repr(read_literal(parse_syntax(match[0])))
+            match[0]
+            if match[1] is not None
+            else repr(read_unnormalized_text(parse_syntax(match[0])))
         )
         return f" {key} "
 

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import msgspec
 from msgspec.structs import replace
 
+from fewround.columns.decimals import parse_decimals
 from fewround.columns.definitions import LOGICAL_KINDS, describe_partition
 from fewround.columns.operations import get_used_entries, is_entirely_null, mark_nan_as_null
 from fewround.passes.contract import ColumnRequest
@@ -27,7 +28,8 @@ class ColumnTypesRequest(ColumnRequest[EncodedDefinitions], frozen=True):
         return self.names
 
     def add_batch(self, result: EncodedDefinitions, batch: Batch) -> None:
-        for name, column in batch.columns.items():
+        for name, stored_column in batch.columns.items():
+            column = parse_decimals(stored_column)
             for definition in _describe_column(column):
                 if categories := batch.categories.get(name):
                     column_type = replace(definition.type, is_factor=column.kind != "string")

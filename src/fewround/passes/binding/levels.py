@@ -206,6 +206,7 @@ class _Profiler:
     def _add_levels(self, selection: Selection, index: int, item: Input, column: Column) -> None:
         if index in self._oversized:
             return
+        selection.check_labels(item, column)
         column = index_column(column)
         entries = get_used_entries(column)
         if len(entries) > MAXIMUM_LEVEL_COUNT:  # entries may repeat, so count the distinct ones

@@ -35,6 +35,7 @@ from fewround.programs.binding.levels import (
     check_label_types,
     choose_levels,
     create_observed_factor,
+    match_saved_forms,
 )
 from fewround.programs.binding.monotonic_levels import order_monotonic_levels
 from fewround.programs.binding.variables import (
@@ -206,6 +207,7 @@ def rebind_design(
             name=factor.name, expression=factor.expression, missing_label=factor.missing_label
         )
         observed = create_observed_factor(component, statistics.factors[factor.name])
+        observed = match_saved_forms(observed, factor)
         check_label_types(observed, factor.levels)
         if scores_rows:
             design = add_later_periods(design, index, observed.levels)

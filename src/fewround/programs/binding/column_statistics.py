@@ -54,6 +54,7 @@ class LabelSummary:
     kinds: set[Label]
     category_order: Sequence[Label] = ()
     is_unordered: bool = False  # see `ColumnDefinition`
+    has_unstored_order: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,8 +71,8 @@ def create_levels_request(
     specification: ModelSpecification, roles: Roles, queries: Sequence[InputQuery]
 ) -> Steps[tuple[LevelsRequest, Schema]]:
     """Return the request with the types of its columns, and the definitions of those columns."""
-    names = ColumnPlan(roles, [query.input.expression for query in queries]).names
-    roles, schema = yield from bind_column_types(roles, names)
+    plan = ColumnPlan(roles, [query.input.expression for query in queries])
+    roles, schema = yield from bind_column_types(roles, plan.names, plan.find_ordered_names())
     return create_typed_request(specification, roles, queries), schema
 
 
@@ -116,7 +117,10 @@ def summarize_inputs(
         )
         raise RefusalError("invalid_value", message)
     column_names = set(map(str, result.present_columns))
-    orders = {create_column(key): (x.categories, x.is_unordered) for key, x in schema.items()}
+    orders = {
+        create_column(key): (x.categories, x.is_unordered, x.has_unstored_order)
+        for key, x in schema.items()
+    }
     counts = selected_row_count, excluded_row_count, result.totals
     statistics = ColumnStatistics(resolve_roles(roles, column_names), *counts, {}, {})
     for query, summary in zip(queries, result.summaries, strict=True):
@@ -126,15 +130,18 @@ def summarize_inputs(
             _check_spread(query.input, statistics.numbers[expression])
         else:
             statistics.factors[query.input.name] = LabelSummary(
-                expression, summary.levels, summary.kinds, *orders.get(expression, ((), False))
+                expression,
+                summary.levels,
+                summary.kinds,
+                *orders.get(expression, ((), False, False)),
             )
     return statistics
 
 
 def profile_inputs(roles: Roles, inputs: Sequence[Input]) -> Steps[LevelsResult]:
     """Return the kinds and finite extremes of `inputs` in the selected rows, without validation."""
-    names = ColumnPlan(roles, [item.expression for item in inputs]).names
-    roles, _ = yield from bind_column_types(roles, names)
+    plan = ColumnPlan(roles, [item.expression for item in inputs])
+    roles, _ = yield from bind_column_types(roles, plan.names, plan.find_ordered_names())
     queries = tuple(InputQuery(item, "inferred", allows_nulls=True) for item in inputs)
     return (yield from run_exchange("columns", LevelsRequest(None, roles, queries)))
 

@@ -1,10 +1,13 @@
 """The step that gives the columns of a model their types."""
 
+import re
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from fewround.columns.definitions import infer_definition
+from fewround.columns.text import compose_accents
+from fewround.errors import RefusalError
 from fewround.model.design.column_types import add_column_types, copy_column_types
 from fewround.model.design.design import Design, Roles
 from fewround.model.formula.parser import parse_model
@@ -12,18 +15,28 @@ from fewround.passes.binding.column_types import ColumnTypesRequest, decode_defi
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema
 
+_PERIOD = re.compile(r"(19|20|21)\d\d([-/ ]?[QHWM]?\d\d?(\D|$)|$)")
 
-def bind_column_types(roles: Roles, names: Iterable[str]) -> Steps[tuple[Roles, Schema]]:
+
+def bind_column_types(
+    roles: Roles, names: Iterable[str], ordered_names: Iterable[str] = ()
+) -> Steps[tuple[Roles, Schema]]:
     """Return `roles` with a type for each of `names` that the rows have, and their definitions.
 
+    The type of each of `ordered_names` includes its order.
     `resume_program` answers the exchange from the snapshot's schema, if it has one.
     """
     found = yield from run_exchange("types", ColumnTypesRequest(tuple(names)))
     schema = {}
     for name, texts in found.items():
         definitions = decode_definitions(texts)
-        schema[name] = definitions[0] if len(definitions) == 1 else infer_definition(definitions)
+        definition = definitions[0] if len(definitions) == 1 else infer_definition(definitions)
+        categories = tuple(dict.fromkeys(map(compose_accents, definition.categories)))
+        schema[name] = replace(definition, categories=categories)
     types = {name: _choose_model_type(item, roles) for name, item in schema.items()}
+    for name in ordered_names:
+        if name in types and types[name].kind == "text" and name not in roles.legacy_columns:
+            types[name] = replace(types[name], order=_choose_order(name, schema[name], roles))
     return add_column_types(roles, types), schema
 
 
@@ -44,6 +57,20 @@ def copy_frozen_types(roles: Roles, frozen: Design) -> Roles:
         and item.name not in factor_names
     }
     return add_column_types(roles, types)
+
+
+def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tuple[str, ...]:
+    """Ascending periods such as `2024-01` need no order, and so compare with any other period."""
+    labels = [] if definition.is_unordered else list(map(str, definition.categories))
+    has_saved_order = any(key == name and x.order is not None for key, x in roles.column_types)
+    if definition.has_unstored_order and not (labels or has_saved_order):
+        message = (
+            f"Column {name!r} is an ordered categorical, but its files do not store the order that"
+            f" < and > need. Declare it, as in --column-type '{name}=low<medium<high'."
+        )
+        raise RefusalError("invalid_model", message, [name])
+    has_periods = labels == sorted(labels) and all(map(_PERIOD.match, labels))
+    return () if has_periods else tuple(labels)
 
 
 def _choose_model_type(definition: ColumnDefinition, roles: Roles) -> ColumnType:

@@ -1,10 +1,12 @@
 """The choice of each factor's levels, reference and fallback."""
 
+import dataclasses
 from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
+from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike, suggest_match
 from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import Design, Factor, Input
@@ -60,6 +62,10 @@ def choose_levels(
     run: ExchangeRunner = run_exchange,
 ) -> Steps[tuple[tuple[Factor, ...], list[MergedLevel]]]:
     """Return the final factors of `observed`, and a record of each level merged into a fallback."""
+    saved = {factor.name: _find_frozen_factor(factor, frozen) for factor in observed.factors}
+    observed = replace(
+        observed, factors=tuple(match_saved_forms(x, saved[x.name]) for x in observed.factors)
+    )
     counted = tuple(
         factor
         for factor in observed.factors
@@ -73,7 +79,7 @@ def choose_levels(
     merges_claim_free = get_family(observed.specification).lower_boundary == 0
     factors, merged_levels = [], []
     for factor in observed.factors:
-        approved = _find_frozen_factor(factor, frozen)
+        approved = saved[factor.name]
         choice = _LevelChoice(factor, components[factor.name], approved, totals.get(factor.name))
         if approved and follows_data:
             choice.levels = follow_levels(approved, factor, components[factor.name])
@@ -85,6 +91,16 @@ def choose_levels(
             merged_levels += pending
         factors.append(choice.create_factor())
     return tuple(factors), merged_levels
+
+
+def match_saved_forms(observed: Factor, saved: Factor | None) -> Factor:
+    """Return `observed` with each label in the Unicode form that it has in `saved`."""
+    if saved is None:
+        return observed
+    missing_label, *levels = match_unicode_forms(
+        [observed.missing_label, *observed.levels], saved.levels
+    )
+    return replace(observed, levels=tuple(dict.fromkeys(levels)), missing_label=missing_label)
 
 
 def sum_by_level(
@@ -135,6 +151,9 @@ class _LevelChoice:
         frozen: Factor | None,
         totals: FloatArray | None,
     ) -> None:
+        if frozen:
+            labels = match_unicode_forms([component.reference, component.fallback], frozen.levels)
+            component = dataclasses.replace(component, reference=labels[0], fallback=labels[1])
         self._observed = observed
         self._component = component
         self._frozen = frozen

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
+from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.design.design import Factor
 from fewround.model.formula.parser import Component
@@ -30,7 +31,7 @@ def order_monotonic_levels(
     labels = [x for x in factor.levels if x != factor.missing_label or x in summary.labels]
     bands = factor.expression.constants[3::2] if factor.expression.operator == "cut" else None
     orders = (component.levels, bands, None if summary.is_unordered else summary.category_order)
-    ordered = _sort_labels(factor.name, labels, orders)
+    ordered = _sort_labels(factor.name, labels, orders, summary.has_unstored_order)
     remaining = iter(ordered)
     levels = tuple(next(remaining) if level in labels else level for level in factor.levels)
     indices = [levels.index(level) for level in factor.levels]
@@ -45,16 +46,19 @@ def order_monotonic_levels(
 
 
 def _sort_labels(
-    name: str, labels: list[Label], orders: Iterable[Sequence[Label] | None]
+    name: str,
+    labels: list[Label],
+    orders: Iterable[Sequence[Label] | None],
+    has_unstored_order: bool,
 ) -> list[Label]:
     """Use the first of `orders` that has all `labels`, or else the order that they make evident."""
-    for order in orders:
+    for order in (match_unicode_forms(item or (), labels) for item in orders):
         if order and set(labels) <= set(order):
             return sorted(labels, key=order.index)
     texts = [label for label in labels if isinstance(label, str)]
     if not texts:
         return sorted(labels, key=lambda label: label or 0)
-    if len(texts) == len(labels) and (ordered := _sort_texts(texts)):
+    if len(texts) == len(labels) and not has_unstored_order and (ordered := _sort_texts(texts)):
         return list(ordered)
     message = (
         f"The labels of {name} have no evident order: {abbreviate_names(map(repr, labels))}."

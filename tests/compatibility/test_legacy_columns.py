@@ -1,0 +1,80 @@
+"""Fits of release 0.4.0 keep their prices and holdouts on values that are now read differently.
+
+Running this module with that release wrote the fixtures.
+"""
+
+import json
+from decimal import Decimal
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import fewround
+from fewround.model.design.saved import load_model
+from tests.support.designs import bind_tables
+
+FIXTURE_PATH = Path(__file__).parents[1] / "fixtures" / "legacy-columns.json"
+INDICES = np.arange(120)
+TABLE = pa.table(
+    {
+        "y": 1 + INDICES % 3 + INDICES % 7,
+        "region": ["Bern", "Gene\u0300ve", "Zu\u0308rich"] * 40,
+        "mixed": ["Bern", "Z\u00fcrich", "Zu\u0308rich"] * 40,
+        "fleet": [f"Socie\u0301te\u0301 {index}" for index in INDICES],
+        "policy": pa.array(
+            [Decimal(2 * 10**17 + 7 * n) for n in range(120)], pa.decimal128(38, 10)
+        ),
+        "risk": pa.DictionaryArray.from_arrays(
+            INDICES % 3, ["low", "medium", "high"], ordered=True
+        ),
+    }
+)
+MODELS = {
+    "decomposed": {"formula": "y ~ C(region, Treatment('Gene\u0300ve'), fallback='Gene\u0300ve')"},
+    "group": {"formula": "y ~ group(region, {'Ze\u0301ro': ['Bern']})"},
+    "both forms": {"formula": "y ~ mixed"},
+    "text holdout": {"formula": "y ~ region", "holdout": "hash(fleet) % 3 == 0"},
+    "decimal holdout": {"formula": "y ~ region", "holdout": "hash(policy) % 3 == 0"},
+    "comparison": {"formula": "y ~ I(risk >= 'medium')"},
+}
+
+
+def read_fixture(name):
+    return json.loads(FIXTURE_PATH.read_bytes())[name]
+
+
+@pytest.mark.parametrize("name", MODELS)
+def test_prices_and_fitted_rows_are_unchanged(name):
+    fixture = read_fixture(name)
+    fit = fewround.Fit(fixture["fit"])
+    assert list(fit.predict(TABLE[:3])) == pytest.approx(fixture["prices"])
+    assert fewround.evaluate(fit, TABLE)["deviance"] == pytest.approx(fixture["deviance"])
+
+
+@pytest.mark.parametrize("name", MODELS)
+def test_saved_levels_match_composed_labels(name):
+    fixture = read_fixture(name)
+    table = TABLE.set_column(1, "region", [["Bern", "Gen\u00e8ve", "Z\u00fcrich"] * 40])
+    fit, (saved, _) = fewround.Fit(fixture["fit"]), load_model(fixture["fit"])
+    assert list(fit.predict(table[:3])) == pytest.approx(fixture["prices"])
+    assert fewround.evaluate(fit, table)["deviance"] == pytest.approx(fixture["deviance"])
+    options = dict(MODELS[name])
+    bound = bind_tables(options.pop("formula"), TABLE, table, frozen=saved, **options)
+    assert (bound.design.parameter_names, bound.merged_levels) == (saved.parameter_names, [])
+    assert bound.selected_row_count == 2 * fixture["fit"]["row_count"]
+
+
+def record_fixture(model):
+    fit = fewround.fit(TABLE, **model)
+    fit.save(FIXTURE_PATH)
+    return {
+        "fit": json.loads(FIXTURE_PATH.read_bytes()),
+        "prices": list(fit.predict(TABLE[:3])),
+        "deviance": fewround.evaluate(fit, TABLE)["deviance"],
+    }
+
+
+if __name__ == "__main__":
+    FIXTURE_PATH.write_text(json.dumps({name: record_fixture(x) for name, x in MODELS.items()}))

@@ -1,0 +1,103 @@
+"""A number is read by its value, whatever its stored type and the other rows."""
+
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import fewround
+from fewround.columns.construction import concatenate_columns, convert_column
+from fewround.errors import RefusalError
+from fewround.expressions.operands import EvaluationError
+from fewround.model.design.column_types import ConversionError, convert_to_type
+from fewround.protocol.schema import ColumnType
+from tests.support.blocks import expand_column
+from tests.support.expressions import evaluate_text
+
+IDENTIFIERS = [202_400_000_000_000_000 + index for index in range(40)]
+
+
+@pytest.fixture(params=[(10, "7"), (10, "0.5"), (0, str(10**20 - 1))], ids=str)
+def decimals(request):
+    """`IDENTIFIERS` and one more value."""
+    scale, last_value = request.param
+    return pa.array(map(Decimal, [*IDENTIFIERS, last_value]), pa.decimal128(38, scale))
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["hash(x)", "hash(fillna(x, 0))", f"x != {IDENTIFIERS[1]}", f"{IDENTIFIERS[1]} < x", "x > 0.5"],
+)
+def test_long_decimal_equals_its_integer(decimals, text):
+    assert evaluate_text(text, x=decimals)[:-1] == evaluate_text(text, x=IDENTIFIERS)
+
+
+@pytest.mark.parametrize("text", ["x % 10", f"x in [{IDENTIFIERS[1]}]"])
+def test_long_decimal_is_exact_or_refused(decimals, text):
+    if decimals[-1].as_py() == 7:
+        assert evaluate_text(text, x=decimals)[:-1] == evaluate_text(text, x=IDENTIFIERS)
+    else:
+        with pytest.raises(EvaluationError, match="declare its column as text"):
+            evaluate_text(text, x=decimals)
+
+
+def test_long_decimals_are_distinct_clusters(decimals):
+    table = pa.table({"x": decimals, "y": np.arange(len(decimals))})
+    assert fewround.fit(table, "y ~ 1", cluster="x").result.cluster_count == len(decimals)
+
+
+def test_decimals_beyond_64_bits_are_no_levels_until_they_are_text():
+    decimals = pa.array([Decimal(10**25 + index) for index in range(2)], pa.decimal128(38, 2))
+    assert len(set(evaluate_text("hash(x)", x=decimals))) == 2
+    with pytest.raises(RefusalError, match="declare its column as text"):
+        fewround.fit(pa.table({"x": decimals, "y": [1, 2]}), "y ~ C(x)")
+    merged = concatenate_columns([convert_column(decimals[:1]), convert_column(decimals[1:])])
+    texts = convert_to_type(merged, ColumnType("text", is_declared=True))
+    assert expand_column(texts) == [str(10**25), str(10**25 + 1)]
+
+
+@pytest.mark.parametrize(("first", "default"), [(2**63, 0), (2**62, -1)])
+def test_choice_keeps_the_digits_of_uint64(first, default):
+    values = pa.array([first + 1, None, first + 1001], pa.uint64())
+    assert evaluate_text(f"fillna(x, {default})", x=values) == [first + 1, default, first + 1001]
+
+
+def test_choice_without_a_common_integer_type_is_refused():
+    with pytest.raises(EvaluationError, match="no integer type"):
+        evaluate_text("fillna(x, -1)", x=pa.array([2**63, None], pa.uint64()))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "x == {}",
+        "x >= {}",
+        "x in [{}]",
+        "fillna(x, 0) == {}",
+        "lookup(x, {{{}: 1}}, default=0)",
+        "cut(x, [0, {}, inf], right=False, labels=[0, 1])",
+    ],
+)
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+def test_float32_equals_its_shortest_decimal(text, dtype):
+    assert evaluate_text(text.format(12345.67), x=np.array([12345.66, 12345.67], dtype)) == [0, 1]
+
+
+def test_float64_is_not_taken_for_a_float32_of_many_digits():
+    assert evaluate_text("x == 1048576.2", x=[1048576.25, 1048576.2]) == [0, 1]
+
+
+def test_bands_of_float32_have_the_rows_of_their_labels():
+    values = np.arange(30, 60) / 100
+    description = fewround.describe({"x": values.astype(np.float32)}, by=["x"])
+    for cell in description["tables"][0]["cells"]:
+        (label,) = cell["labels"]
+        lower, upper = map(float, label.strip("[)").split(", "))
+        assert cell["row_count"] == np.count_nonzero((lower <= values) & (values < upper))
+
+
+@pytest.mark.parametrize("suffix", ["x", "1"])
+def test_long_run_of_zeros_is_no_number(suffix):
+    with pytest.raises(ConversionError):
+        convert_to_type(convert_column(pa.array(["0" * 10**6 + suffix])), ColumnType("number"))
