@@ -87,5 +87,9 @@ service._open_socket = open_socket_unless_blocked
 Execution._run_exchange, Session._run_task = record_and_run_exchange, pause_and_run_task
 TaskRunner._compute_aggregate = compute_with_faults
 SqliteStore._create_reserve = create_reserve_unless_full
-launcher.launch_nodes(load_cluster(ROOT), [LocalNode(ROOT, *sys.argv[2:])])
+if sys.argv[2] == "worker":
+    service.compile_kernels()
+print("loaded", flush=True)
+if sys.stdin.read() == "start":
+    launcher.launch_nodes(load_cluster(ROOT), [LocalNode(ROOT, *sys.argv[2:])])
 os._exit(0)

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import urllib.error
 import urllib.request
+from contextlib import contextmanager
 from pathlib import Path
 
 from fewround.cluster.processes import LAUNCHER_ENVIRONMENT
@@ -76,8 +77,21 @@ def restart_with_faults(cluster, name):
     cluster.recover()
 
 
-def launch_faulty_node(cluster, name):
-    cluster.kill(name)
+@contextmanager
+def load_faulty_node(cluster, name):
+    """Import a node's code. It replaces the running node when the context exits."""
     script, role = Path(__file__).with_name("faulty_node.py"), cluster.get_node(name).role
     command = [sys.executable, "-P", script, cluster.state_directory, role, name]
-    subprocess.run(command, env=create_environment() | LAUNCHER_ENVIRONMENT, check=True)
+    environment, pipe = create_environment() | LAUNCHER_ENVIRONMENT, subprocess.PIPE
+    with subprocess.Popen(command, env=environment, stdin=pipe, stdout=pipe, text=True) as process:
+        assert "loaded\n" in process.stdout
+        yield
+        cluster.kill(name)
+        process.communicate("start")
+    assert process.returncode == 0
+
+
+def launch_faulty_node(cluster, name):
+    cluster.kill(name)
+    with load_faulty_node(cluster, name):
+        pass

@@ -27,7 +27,7 @@ from tests.coordinator.processes import (
     send_request,
 )
 from tests.end_to_end.portfolio import FORMULA, create_table, write_blocks, write_table
-from tests.support.cluster import COMMAND, run_cluster, run_command, wait_until
+from tests.support.cluster import COMMAND, is_listening, run_cluster, run_command, wait_until
 from tests.support.stores import run_in_event_loop
 
 ROLES_BY_NAME = {
@@ -86,6 +86,7 @@ def cluster(tmp_path_factory):
             command = [*COMMAND, "coordinator", "--config", path]
             coordinator = subprocess.Popen(command, stderr=log_file)
         try:
+            wait_until(lambda: is_listening(running.local.layout.coordinator_urls[0]))
             running.client.list_jobs()  # waits until the coordinator serves
             yield running
         finally:

@@ -3,6 +3,7 @@
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import pytest
 
@@ -14,7 +15,7 @@ from tests.coordinator.processes import (
     check_result,
     create_submission,
     get_worker_states,
-    launch_faulty_node,
+    load_faulty_node,
     read_error_code,
     read_log,
     restart_with_faults,
@@ -97,16 +98,16 @@ def test_commit_waits_for_a_sole_holder_that_is_briefly_silent(cluster, step, is
     name = f"{step}-{is_restarted}"
     create_uncommitted_dataset(cluster, name, 1)
     set_faults(cluster, pause_at_exchange=step)
-    if step == "scan":
-        cluster.pause("w0")
     with ThreadPoolExecutor(1) as executor:
-        commit = executor.submit(cluster.client.commit_dataset, name)
-        wait_until(lambda: is_paused(cluster.get_node("w0")))
-        time.sleep(SILENT_SECONDS + 0.5)
-        assert not commit.done()
-        set_faults(cluster)
-        if is_restarted:
-            launch_faulty_node(cluster, "w0")
+        # The imports of a replacement would lengthen the silence by an unknown time.
+        with load_faulty_node(cluster, "w0") if is_restarted else nullcontext():
+            if step == "scan":
+                cluster.pause("w0")
+            commit = executor.submit(cluster.client.commit_dataset, name)
+            wait_until(lambda: is_paused(cluster.get_node("w0")))
+            time.sleep(SILENT_SECONDS + 0.5)
+            assert not commit.done()
+            set_faults(cluster)
         cluster.resume("w0")
         assert commit.result()["row_count"] == len(TABLE)
 

@@ -22,7 +22,7 @@ from tests.end_to_end.portfolio import (
     create_table,
     write_blocks,
 )
-from tests.support.cluster import COMMAND, run_command, wait_until
+from tests.support.cluster import COMMAND, is_listening, run_command, wait_until
 
 TABLE = create_table()
 COORDINATORS = ["coordinator-1", "coordinator-2", "coordinator-3"]
@@ -70,8 +70,7 @@ class RunningDeployment:
 
     def is_listening(self, name):
         assert self.processes[name].poll() is None, (self.root / f"{name}.log").read_text()
-        with socket.socket() as connection:
-            return connection.connect_ex(parse_url(self.servers[name])[:2]) == 0
+        return is_listening(self.servers[name])
 
     def send_request(self, name, certificate_directory=None):
         """Return the server's certificate and the start of its response."""

@@ -11,7 +11,7 @@ from fewround.cli.main import main
 from fewround.cluster.ports import reserve_ports
 from fewround.errors import RefusalError
 from tests.end_to_end.portfolio import write_blocks
-from tests.support.cluster import COMMAND, wait_until
+from tests.support.cluster import COMMAND, is_listening, wait_until
 from tests.support.panels import create_panel
 
 PANEL = create_panel(2000).sort_values("month", kind="stable", ignore_index=True)
@@ -62,6 +62,7 @@ def test_missing_and_different_keys_are_refused_until_the_remedy(tmp_path, start
         settings_path.write_text(settings := settings + "thread_count = 2")
         copy_worker_files()
         start_node("c", "coordinator", "--config", root / "coordinator-1/coordinator.toml")
+        wait_until(lambda: is_listening(f"https://localhost:{ports[0]}"))
         client = fewround.Client(root / "cluster.json")
         wait_until(lambda: [w["state"] for w in client.get_status()["workers"]] == ["ready"] * 2)
     client.create_dataset("claims", 2, 1)

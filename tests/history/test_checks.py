@@ -209,9 +209,13 @@ def replace_store(editor, *errors):
 
 
 def omit_read_block(editor):
-    """No worker had stored sums before the first refit."""
-    entry = editor.select_refit(0)["manifest"]["rounds"][0]
-    entry["read_row_count"] -= editor.manifest["blocks"][entry["read_blocks"].pop()]["row_count"]
+    """Every worker loses its stored sums just before the first refit."""
+    manifest, time = editor.select_refit(0)["manifest"], editor.job.submitted_at - 1e-6
+    entry = manifest["rounds"][0]
+    for worker in {contribution["worker"] for contribution in entry["contributions"]}:
+        editor.events.append({"type": "empty_state", "worker": worker, "start": time, "end": time})
+    entry["read_blocks"] = list(range(1, len(manifest["blocks"])))
+    entry["read_row_count"] = sum(block["row_count"] for block in manifest["blocks"][1:])
 
 
 def get_new_blocks(editor):

@@ -74,6 +74,9 @@ def test_weak_column_in_another_unit_breaks_the_limit(term, unit):
 
 
 @pytest.mark.xfail(strict=True, reason="README.md, Known issues: a similar or hidden unit")
-@pytest.mark.parametrize(("term", "unit"), [("mileage", 0.62), ("log(mileage + 1)", 0.001)])
+@pytest.mark.parametrize(
+    ("term", "unit"),
+    [("mileage", 0.62), ("mileage", np.repeat([1, 0.001], 750)), ("log(mileage + 1)", 0.001)],
+)
 def test_weak_column_in_a_similar_or_hidden_unit_breaks_a_limit(term, unit):
     assert list_broken_names(run_night_in_unit(term, unit))

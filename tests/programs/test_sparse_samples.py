@@ -142,6 +142,7 @@ def test_score_round_approaches_the_estimate_with_or_without_the_sample(family):
             source.block_id += "'"
     assert shares[0] == cached_share
     assert np.mean(shares) < 0.35
+    assert max(shares) < 0.6
 
 
 def test_rounds_recover_from_a_score_round_that_overflows():

@@ -2,21 +2,24 @@
 
 import asyncio
 import ctypes
+import fcntl
 import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import termios
 import time
 from base64 import b64encode
 from contextlib import ExitStack, nullcontext
 
 import pytest
 
+from fewround.children.supervisor import spawn_child
 from fewround.cli.node_commands import load_coordinator_configuration
 from fewround.cluster.ports import reserve_ports
-from fewround.store import etcd_gateway
+from fewround.store import etcd_gateway, etcd_lease
 from fewround.store.etcd import EtcdStore
 from fewround.store.factory import open_store
 from fewround.store.interface import LeadershipLostError, StoreUnavailableError
@@ -89,8 +92,16 @@ async def test_leader_keeps_its_lease_while_its_event_loop_is_busy(empty_etcd):
 @pytest.mark.parametrize(("is_computing", "keeps_lease"), [(True, True), (False, False)])
 @run_in_event_loop
 async def test_leader_without_the_interpreter_lock_keeps_its_lease_only_while_it_computes(
-    empty_etcd, is_computing, keeps_lease
+    empty_etcd, is_computing, keeps_lease, monkeypatch
 ):
+    def spawn_started_guard(*arguments):
+        """Return when the guard has read a heartbeat. The leader's thread renews meanwhile."""
+        guard_id, heartbeats = spawn_child(*arguments)
+        heartbeats.send(b".")
+        wait_until(lambda: not any(fcntl.ioctl(heartbeats, termios.TIOCOUTQ, bytes(4))))
+        return guard_id, heartbeats
+
+    monkeypatch.setattr(etcd_lease, "spawn_child", spawn_started_guard)
     async with open_repository(EtcdStore(empty_etcd.endpoints)) as repository:
         await asyncio.sleep(3)  # the guard starts
         if is_computing:  # a loop of C functions, which never releases the lock

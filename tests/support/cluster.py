@@ -3,12 +3,14 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 from contextlib import contextmanager
 from pathlib import Path
 
 from fewround import Client
+from fewround.addresses import parse_url
 from fewround.cluster import processes
 from fewround.cluster.local import start_cluster, stop_cluster
 from fewround.cluster.state import load_cluster
@@ -36,6 +38,12 @@ def run_command(*words, configuration_path=None, exit_code=0, **options):
 
 def wait_until(condition, timeout=120):
     assert processes.wait_until(condition, timeout), f"condition is false after {timeout} s"
+
+
+def is_listening(url):
+    """A client that has had no contact gives up sooner than a coordinator starts under load."""
+    with socket.socket() as connection:
+        return connection.connect_ex(parse_url(url)[:2]) == 0
 
 
 class RunningCluster:

@@ -1,6 +1,6 @@
 """A leader's child process, which renews its lease while it computes and sends no heartbeats.
 
-A leader that is paused or blocked uses no CPU time, so this process lets its lease expire.
+A leader that is paused or blocked is not runnable, so this process lets its lease expire.
 """
 
 import asyncio
@@ -39,6 +39,7 @@ def guard_lease(
                 continue
             previous_seconds, cpu_seconds = cpu_seconds, sum(leader.cpu_times()[:2])
             is_computing = cpu_seconds - previous_seconds > _MINIMUM_CPU_SECONDS
+            is_computing |= leader.status() == psutil.STATUS_RUNNING  # it waits for a core
             if is_computing and time.monotonic() < heartbeat_time + MAXIMUM_LOOP_STALL_SECONDS:
                 with suppress(StoreError):
                     request = {"ID": lease}

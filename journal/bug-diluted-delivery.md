@@ -1,0 +1,15 @@
+# The delivery limit missed a bad month among restated ones
+
+- **Found by:** an independent tester (a model), on refits and caches.
+- **Shown:** `limits_miss_bad_month_among_restated`: a month with 0 of its 1,716 claims passed with a ratio of 1.14.
+- **Cause:** One ratio covered all new files.
+- **Fix:** The ratio also applies to each run of up to 64 parts, in the order of the paths, beyond 5 standard deviations
+  and every recent usual ratio. Above 512 new files, evenly spaced ones are examined. The script's value is now 133.
+  `benchmarks/delivery_limits.py` has no false alarm in 365 nights, with `--late-share 0.4` and with `--rows 20e6
+  --late-share 0.3`. Both find 2 of 2 claim-free days among restated months, where [0.4.0 found
+  none](delivery-limits.md).
+- **Rejected:** Added against rewritten files, since Spark restates under new names. A fixed expectation for each file,
+  since files that are sorted by claims would break the limit every night; their factor becomes usual after two accepted
+  nights.
+- **Cost:** With a limit, one more exchange over the new files. See [the night's cost](correctness-costs.md).
+- **Tests:** `programs/test_delivery_parts.py`.
