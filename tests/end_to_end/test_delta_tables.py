@@ -169,7 +169,8 @@ def test_replica_that_returns_with_an_earlier_version_adds_no_rows(cluster):
     table = create_dataset(cluster, "returning")
     cluster.kill("w1")
     table.merge_rows(add_claims(table.rows[::50]))
-    cluster.client.commit_dataset("returning", expect_rows=len(table.rows))
+    files = cluster.run_json("block", "list", table.directory)["files"]
+    cluster.client.commit_dataset("returning", files=files)  # the row count is that of the parent
     cluster.recover()
     for pattern in ("no file", "*.parquet", "*"):
         table.update_replica(pattern)

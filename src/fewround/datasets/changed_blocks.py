@@ -49,6 +49,9 @@ def find_changed_identities(
         add_keys(_match_committed_blocks(glob, latest, replicas))
     if settled.tombstones:
         add_keys(key for key in _iterate_recent_copies(replicas) if key in settled.tombstones)
+    if table_workers := {worker for worker, x in replicas.inventories.items() if x.table}:
+        tombstones = settled.tombstones.iterate_items()  # a live one may be new, at any age
+        add_keys(key for key, block in tombstones if not table_workers.isdisjoint(block.holders))
     for key in changed:
         locations = set(block.get_locations() if (block := latest.get(key)) else ())
         if not replicas.has_local_paths:

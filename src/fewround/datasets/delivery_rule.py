@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from functools import cache
 from itertools import chain
 from posixpath import dirname
 
@@ -23,7 +24,7 @@ from fewround.protocol.commit import Obstacle
 
 # Names of unfinished files and directories that do not begin with "." or "_", so scans read them.
 _TEMPORARY_PATH = re.compile(
-    r"\.(tmp|_COPYING_|inprogress)(/|$)|\.(temp|part|partial|filepart|crdownload|tmp\.parquet)$"
+    r"\.(te?mp|_COPYING_|inprogress|part|partial|filepart|crdownload|tmp\.parquet)(/|$)"
 )
 
 
@@ -56,8 +57,18 @@ def check_finished_delivery(difference: Difference) -> Iterator[Obstacle]:
 
 
 def _list_temporary_files(difference: Difference) -> Iterator[tuple[str, str]]:
-    """Yield each path and worker. A file that was once committed is finished, whatever its name."""
+    """Yield each path and worker.
+
+    Whatever its name, a file is finished if it was once committed or if a Delta log lists it, and a
+    directory if it has a committed file.
+    """
     replicas = difference.replicas
+
+    @cache
+    def has_committed_file(prefix: str) -> bool:
+        items = difference.latest.entries.iterate_items(prefix)
+        return any(block.path.startswith(prefix) for _, block in items)
+
     for worker, inventory in replicas.inventories.items():
         yield from ((path, worker) for path in inventory.temporary_paths)
     yield from ((x.path, x.worker) for x in replicas.unreadable if _TEMPORARY_PATH.search(x.path))
@@ -65,7 +76,11 @@ def _list_temporary_files(difference: Difference) -> Iterator[tuple[str, str]]:
         block = replicas.whole.get(key) if key in replicas.pieces else held
         if block and not difference.was_committed(key):
             for path in filter(_TEMPORARY_PATH.search, replicas.list_paths(block)):
-                yield from ((path, worker) for worker in block.holders)
+                *_, match = _TEMPORARY_PATH.finditer(path)
+                if not (match[2] and has_committed_file(path[: match.end()])):
+                    yield from (
+                        (path, x) for x in block.holders if not replicas.inventories[x].table
+                    )
 
 
 def _check_silent_workers(difference: Difference) -> Iterator[Obstacle]:
@@ -102,6 +117,7 @@ def _check_partial_deletions(difference: Difference) -> Iterator[Obstacle]:
     if not difference.latest:
         return
     blocks, members = difference.replicas.blocks, set(difference.dataset.members)
+    members.difference_update(difference.dataset.new_members)  # these may have an old disk
     replaced = difference.predecessors
     grown_directories = {
         (worker, dirname(blocks[key].path))

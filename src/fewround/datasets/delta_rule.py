@@ -5,12 +5,28 @@ from collections.abc import Iterator
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.delta_tables import DeltaTables
 from fewround.datasets.difference import Difference
+from fewround.datasets.globs import list_committed_names, match_globs
+from fewround.datasets.obstacles import create_file_obstacle, report_blocks
+from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import TableVersion
 from fewround.store.records import HeldBlock
 
 
+def check_delta_tables(difference: Difference) -> Iterator[Obstacle]:
+    """Yield obstacles for changes that come from an outdated log, or that no log has made."""
+    if files := [
+        (block.path, worker, cause)
+        for key, block, worker, cause in _list_rollbacks(difference)
+        if not _is_confirmed(difference, key, block)
+    ]:
+        yield create_file_obstacle("outdated_table", files)
+    yield from report_blocks("changed_table_files", _list_changed_files(difference))
+
+
 def compute_table_versions(difference: Difference) -> dict[str, TableVersion]:
     """Return `DatasetRecord.table_versions` for an accepted commit."""
+    if difference.has_stale_parent:
+        return difference.dataset.table_versions
     tables = DeltaTables(difference.dataset, difference.replicas.inventories)
     return tables.list_next_versions({worker for _, _, worker, _ in _list_rollbacks(difference)})
 
@@ -49,3 +65,22 @@ def _describe_rollback(difference: Difference, tables: DeltaTables, worker: str)
         return f"its version {table.version} does not follow the committed version {missed.version}"
     later = tables.find_later_table(table)
     return f"it has version {table.version}, and another copy {later.version}" if later else ""
+
+
+def _list_changed_files(difference: Difference) -> Iterator[HeldBlock]:
+    """Before 0.5.0 no version was saved, so an equal time in the log identifies a table's file."""
+    replicas, committed = difference.replicas, difference.dataset.table_versions
+    for key, old_key in difference.predecessors.items():
+        block, old = replicas.blocks[key], difference.previous[old_key]
+        if not (difference.is_hash_listed(key) or key in difference.reinstated) and any(
+            file.is_live and (worker in committed or file.modified_at == old.modified_at)
+            for worker, file in replicas.iterate_files(key)
+        ):
+            yield block
+
+
+def _is_confirmed(difference: Difference, key: str, block: HeldBlock) -> bool:
+    if match_globs(difference.request.reinstate, list_committed_names(block)):
+        return True
+    is_dropped = key in difference.dropped
+    return difference.matches_remove(key) if is_dropped else difference.is_hash_listed(key)

@@ -87,7 +87,9 @@ class DeltaTables:
         versions = {worker: successors.get(x, x) for worker, x in versions.items()} | current
         for worker, table in versions.items():
             # Copies of an empty table may each get rows of their own.
-            is_empty = worker in current and not self._inventories[worker].files
+            is_empty = worker in current and not any(
+                file.is_live for file in self._inventories[worker].files
+            )
             latest = table if is_empty else self.find_later_table(table) or table
             versions[worker] = replace(latest, checksums=latest.checksums[-1:])
         return versions

@@ -32,7 +32,7 @@ def has_deletion_evidence(difference: Difference, key: str) -> bool:
     return not has_silent_copy(difference, key) and (
         not holders
         or any(
-            inventory.files
+            (inventory.files or inventory.table)
             and not any(
                 x.path == "." or f"{block.path}/".startswith(f"{x.path}/")
                 for x in inventory.problems

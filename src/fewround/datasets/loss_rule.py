@@ -84,7 +84,13 @@ def _list_older_rewrites(difference: Difference) -> Iterator[HeldBlock]:
     for key in difference.added if dropped else ():
         block = difference.replicas.blocks[key]
         if dirname(block.path) in dropped and not (
-            key in difference.predecessors or _matches_reinstate(difference, key)
+            key in difference.predecessors
+            or _matches_reinstate(difference, key)
+            # `delta_rule.py` orders a table's files by version, whatever the writer's clock.
+            or any(
+                file.is_live and worker in difference.dataset.table_versions
+                for worker, file in difference.replicas.iterate_files(key)
+            )
         ):
             added[dirname(block.path)].append(block)
     for directory, blocks in added.items():

@@ -43,6 +43,29 @@ _MESSAGES: dict[ObstacleCode, str] = {
         "These new files have the same bytes under different paths: {examples}. Delete all copies "
         "but one, or have --files list only one of them."
     ),
+    "linked_files": (
+        "These new files are links to others, with other partition values: {examples}. Delete the "
+        "links, or begin their names with '.'. If each path must count, add --allow-repeats GLOB."
+    ),
+    "hidden_partitions": (
+        "These new files have a partition column that begins with '_', which the other files lack: "
+        "{examples}. To hide a directory, begin its name with '.'. To add the column, pass "
+        "--column-type NAME=TYPE."
+    ),
+    "missing_parts": (
+        "A _committed_ID marker lists these parts, but no worker has them: {examples}. Finish the "
+        "delivery. To commit without them, state the result."
+    ),
+    "outdated_table": (
+        "Only workers without the current Delta log add or remove these files: {examples}. Finish "
+        "the copy of the current table, with its _delta_log. To accept these changes, pass "
+        "--reinstate GLOB."
+    ),
+    "changed_table_files": (
+        "These live files differ from their committed versions, although a Delta table never "
+        "changes a file: {examples}. Restore them and _delta_log from an intact copy. If they are "
+        "intact, list their hashes in --files."
+    ),
     "tombstoned_versions": (
         "These paths have only a version that an earlier commit replaced or removed, as on an old "
         "disk: {examples}. Restore the current version."

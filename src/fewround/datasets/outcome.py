@@ -90,7 +90,11 @@ def compute_change_times(difference: Difference, committed_at: float = 0.0) -> M
     if difference.has_stale_parent:  # its statement does not concern the present files
         return times
     for worker in sorted(difference.replicas.workers):
-        times[worker] = max(times.get(worker, 0.0), files[worker].latest_change_time)
+        times[worker] = max(
+            times.get(worker, 0.0),
+            files[worker].latest_change_time,
+            *(job.changed_at for job in difference.replicas.inventories[worker].incomplete_jobs),
+        )
     # A copy that reached a silent member before the block's removal was not delivered again.
     for worker in difference.replicas.silent_workers if difference.dropped else ():
         times[worker] = max(times.get(worker, 0.0), committed_at)

@@ -13,11 +13,13 @@ from operator import le
 from msgspec.structs import replace
 
 from fewround.datasets.delivery_rule import check_finished_delivery
+from fewround.datasets.delta_rule import check_delta_tables
 from fewround.datasets.difference import Difference, find_conflicts
 from fewround.datasets.evidence import has_silent_copy, is_unlisted
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.loss_rule import check_stated_loss
 from fewround.datasets.obstacles import create_block_obstacle, create_obstacle, report_blocks
+from fewround.datasets.path_rule import check_paths
 from fewround.datasets.remedies import add_options
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.protocol.api import CommitRequest
@@ -32,7 +34,14 @@ _MAXIMUM_COINCIDENT_ROW_COUNT = 1000
 
 
 def find_obstacles(difference: Difference) -> list[Obstacle]:
-    rules = (check_order, check_finished_delivery, check_repeated_files, check_stated_loss)
+    rules = (
+        check_order,
+        check_finished_delivery,
+        check_repeated_files,
+        check_stated_loss,
+        check_delta_tables,
+        check_paths,
+    )
     return [add_options(obstacle, difference) for rule in rules for obstacle in rule(difference)]
 
 

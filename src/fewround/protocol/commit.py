@@ -12,10 +12,14 @@ ObstacleCode = Literal[
     "stale_parent",
     "reused_key",
     "unlisted_files",
+    "outdated_table",
+    "changed_table_files",
     "skipped_files",
     # No repeated rows
     "repeated_rows",
     "duplicate_files",
+    "linked_files",
+    "hidden_partitions",
     "superseded_copies",
     "ambiguous_replicas",
     "comparison_failed",
@@ -35,6 +39,7 @@ ObstacleCode = Literal[
     "missing_listed_files",
     # No unfinished delivery
     "temporary_files",
+    "missing_parts",
     "unreadable_files",
     "silent_members",
     "stalled_scans",

@@ -66,7 +66,7 @@ class FileCheck:
         the snapshot's files that a Delta table has removed since its committed version.
         """
         table, committed = inventory.table, self._table_versions.get(worker)
-        if table and committed and self._is_lagging_replica(table, committed):
+        if table and self._is_lagging_replica(table, committed):
             return
         if inventory is self._locations.inventories[worker]:
             files, examined_count = self._locations.list_other_files(worker, self._snapshot)
@@ -90,7 +90,9 @@ class FileCheck:
         if paths:
             self.uncommitted_paths[worker] = sorted(paths)
 
-    def _is_lagging_replica(self, table: TableVersion, committed: TableVersion) -> bool:
+    def _is_lagging_replica(self, table: TableVersion, committed: TableVersion | None) -> bool:
+        others = (x for x in self._table_versions.values() if x.table_id == table.table_id)
+        committed = committed or next(others, table)
         return not follows_version(table, committed) and any(
             x.table and follows_version(x.table, committed) and follows_version(x.table, table)
             for x in self._locations.inventories.values()
