@@ -4,7 +4,7 @@ A snapshot is immutable, so a formula whose inputs have all been validated needs
 """
 
 from fewround.lru import LruCache
-from fewround.passes.binding.levels import LevelsRequest, LevelsResult
+from fewround.passes.binding.levels import LevelsRequest, LevelsResult, list_zone_rules
 from fewround.passes.binding.stored_levels import join_entries, list_entry_keys, split_result
 from fewround.protocol.aggregate import Aggregate, pack_result, unpack_result
 from fewround.protocol.datasets import Snapshot
@@ -24,8 +24,11 @@ class LevelsCache:
         return pack_result(join_entries(entries)) if len(entries) == len(keys) else None
 
     def add_reply(self, snapshot: Snapshot, request: LevelsRequest, reply: Aggregate) -> None:
-        """A reply with an error is ignored, since the error may hide the results of any query."""
-        if reply.errors:
+        """A reply with an error is ignored, since the error may hide the results of any query.
+
+        So is one that depends on time zone rules, which a worker's restart can change.
+        """
+        if reply.errors or list_zone_rules(request.roles):
             return
         keys = list_entry_keys(request, snapshot.dataset, snapshot.id)
         entries = split_result(request, unpack_result(reply, request.create_result()))

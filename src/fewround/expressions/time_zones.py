@@ -10,6 +10,7 @@ from itertools import pairwise
 from zoneinfo import ZoneInfo
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 Times = NDArray[np.int64]
@@ -18,8 +19,10 @@ _DAY_SECONDS = 86_400
 _SPAN_SECONDS = 1024 * _DAY_SECONDS  # the transitions of one span are found and cached together
 _CYCLE_MICROSECONDS = 146_097 * _DAY_SECONDS * 10**6  # 400 years, after which the calendar repeats
 _EARLIEST_MICROSECONDS = -_CYCLE_MICROSECONDS // 2  # no zone has a transition before 1770
+_DIGESTED_SPANS = range(-25, 47)
 
 
+@lru_cache(1024)  # so that an update of the database does not change a running process
 def load_time_zone(name: str) -> tzinfo | None:
     """Return the zone with an IANA name or an offset such as `+01:00`, or None if it is unknown."""
     try:
@@ -74,3 +77,11 @@ def _find_transitions(zone: tzinfo, span_index: int) -> Times:
             second = start + bisect_left(seconds, True, key=lambda x: get_offset(x) != rows[-1][1])
             rows.append((second, get_offset(second)))
     return np.array(rows, np.int64) * 10**6
+
+
+@lru_cache(1024)
+def identify_zone_rules(name: str) -> str:
+    """Return `name` and a digest of the offsets from 1900 to 2100 that this process uses for it."""
+    zone = load_time_zone(name)
+    spans = [_find_transitions(zone, index).tobytes() for index in _DIGESTED_SPANS] if zone else []
+    return f"{name} {xxhash.xxh3_64_hexdigest(b''.join(spans))}"

@@ -23,13 +23,14 @@ from fewround.columns.operations import (
 )
 from fewround.errors import abbreviate_names
 from fewround.expressions.nodes import list_columns, resolve_alternatives
+from fewround.expressions.time_zones import identify_zone_rules
 from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import EncodedBatch, Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import Family, get_family
 from fewround.passes.contract import ColumnRequest, DesignRequest
 from fewround.protocol.aggregate import DataError, FloatArray, Label, Range
-from fewround.protocol.rows import Batch, Column
+from fewround.protocol.rows import UTC_ZONE, Batch, Column
 from fewround.protocol.specification import ModelSpecification
 
 _SAMPLE_ROW_COUNT = 256  # per batch, for `total` and `square_total`, which only centre and scale
@@ -46,6 +47,12 @@ class InputQuery(Struct, frozen=True):
     unknown_labels: tuple[Label, ...] = ()  # of a factor; their rows are errors
     unknown_label_hint: str = ""  # a sentence for their message
     level_limit: int | None = None  # a task stops evaluating the input once it has more levels
+
+
+def list_zone_rules(roles: Roles) -> list[str]:
+    """Identify the time zone rules on which the columns of a request depend."""
+    names = {item.time_zone for _, item in roles.column_types if item.time_zone}
+    return [identify_zone_rules(name) for name in sorted(names - {UTC_ZONE})]
 
 
 def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
@@ -96,6 +103,7 @@ class LevelsResult:
     present_columns: set[Label] = field(default_factory=set)
     absent_columns: set[Label] = field(default_factory=set)
     errors: list[DataError] = field(default_factory=list)
+    zone_rules: set[Label] = field(default_factory=set)  # with which the rows were read
 
 
 class LevelsRequest(ColumnRequest[LevelsResult], frozen=True):
@@ -133,6 +141,7 @@ class LevelsRequest(ColumnRequest[LevelsResult], frozen=True):
     @contextmanager
     def accumulate(self, result: LevelsResult, row_count: int) -> Iterator[Callable[[Batch], None]]:
         yield _Profiler(self, result).add_batch
+        result.zone_rules.update(list_zone_rules(self.roles))
         row_counts: dict[DataError, int] = {}  # summed over the batches of each block
         for error in result.errors:
             key = replace(error, row_count=0)

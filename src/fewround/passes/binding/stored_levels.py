@@ -17,6 +17,7 @@ from fewround.passes.binding.levels import (
     InputSummary,
     LevelsRequest,
     LevelsResult,
+    list_zone_rules,
     resolve_roles,
 )
 from fewround.passes.pilot.stored_rows import (
@@ -48,7 +49,9 @@ def list_entry_keys(request: LevelsRequest, *scope: object) -> list[bytes]:
     """Return the key of the roles, then that of each query. Only errors have a query's name."""
     assert request.specification is not None
     family = get_family(request.specification)
-    key = compute_key(*scope, restrict_column_types(request.roles), family.name, family.parameter)
+    rules = list_zone_rules(request.roles)
+    roles = restrict_column_types(request.roles)
+    key = compute_key(*scope, roles, family.name, family.parameter, rules)
     queries = (structs.replace(x, input=structs.replace(x.input, name="")) for x in request.queries)
     return [
         key,

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fewround.model.design.design import Design, Input
 from fewround.model.design.selection import create_selection_roles
-from fewround.passes.binding.levels import InputQuery, LevelsRequest
+from fewround.passes.binding.levels import InputQuery, LevelsRequest, list_zone_rules
 from fewround.passes.execution import run_request
 from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.passes.row_cache import RowCache
@@ -60,9 +60,10 @@ class StoredBindingRequest(BlockRequest[StoredBindingResult, BindingEntry], froz
 
     def get_key(self) -> Any:
         if isinstance(self.request, LevelsRequest):
-            return self.request
+            return self.request, list_zone_rules(self.request.roles)
         design = self.request.design
-        return replace(design, factors=tuple(replace(x, levels=()) for x in design.factors))
+        factors = tuple(replace(x, levels=()) for x in design.factors)
+        return replace(design, factors=factors), list_zone_rules(design.roles)
 
     def compute_entry(self, source: RowSource) -> tuple[BindingEntry, bool]:
         if isinstance(self.request, LevelsRequest):

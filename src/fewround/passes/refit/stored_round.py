@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from fewround.model.design.strata import Effects, SumsBasis
 from fewround.model.matrices import get_triangle_shape, pack_triangle, unpack_triangle
-from fewround.passes.binding.levels import LevelsRequest, LevelsResult
+from fewround.passes.binding.levels import LevelsRequest, LevelsResult, list_zone_rules
 from fewround.passes.encoded_rows import are_finite
 from fewround.passes.refit.stratum_sums import (
     ACTUAL,
@@ -90,7 +90,8 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         return BlockSums
 
     def get_key(self) -> Any:
-        return self.validation, self.basis
+        rules = list_zone_rules(self.validation.roles)
+        return self.validation, self.basis, rules
 
     def get_purpose(self) -> Any:
         return "round", self.basis.design.specification
