@@ -3,6 +3,7 @@
 #
 #   nightly.sh DATASET MODEL.toml OUTPUT_DIRECTORY NIGHT OPTION...
 #
+# The names of the nights must sort in time order (`sort -V`).
 # The options are those of `dataset commit`. They must include the producer's --expect-rows or
 # --files, because only the producer knows that a delivery is complete.
 # A scheduler can repeat the call after any failure. FEWROUND_CONFIG names the cluster, and
@@ -12,21 +13,80 @@
 # (default: 0.05) and MAX_DELIVERY_RATIO (default: 1.5) limit the changes against that night.
 # ACCEPT_JOB=ID publishes the result of that job although it breaks a limit.
 # Exit codes: 0 published, 3 refused or beyond a limit, 2 usage, 1 anything else.
+#
+# The records of a night in OUTPUT_DIRECTORY:
+#   .NIGHT.attempts  A line for each --idempotency-key: its digest, the key of its commit and, once
+#                    they are known, the snapshot and the digest of the options. The last is current.
+#   .NIGHT.json      The latest result, until it is published.
+#   .NIGHT.inputs    The digest of DATASET, MODEL.toml and DESIGN_FROM for that result.
 set -euo pipefail
+shopt -s inherit_errexit nullglob
+hash python3
 
-is_result_stated=false
-for option in "${@:5}"; do
-    case $option in --expect-rows | --expect-rows=* | --files | --files=*) is_result_stated=true ;; esac
-done
-if ! $is_result_stated; then
-    echo "usage: $0 DATASET MODEL.toml OUTPUT_DIRECTORY NIGHT" \
-        "(--expect-rows N | --files LIST) [COMMIT_OPTION]..." >&2
-    exit 2
-fi
+exit_with() {
+    echo "${*:2}" >&2
+    exit "$1"
+}
+
+compute_digest() { sha256sum | cut -c -32; }
+
+# Print a Python expression of `document`, the JSON file $1. It is empty if a field is absent.
+query_json() {
+    python3 -I -c '
+import contextlib, json, re, sys
+with contextlib.suppress(FileNotFoundError, LookupError, TypeError, ValueError):
+    document = json.load(open(sys.argv[1], "rb"))
+    print(('"$2"') or "")' "$1" "${@:3}"
+}
+
+# Replace the file $1 with the remaining arguments as lines, atomically and durably.
+write_record() {
+    printf '%s\n' "${@:2}" >"$1.tmp"
+    sync "$1.tmp"
+    mv "$1.tmp" "$1"
+    sync "$output_directory"
+}
+
+# Print the path of a copy of the input file $2, which may be a pipe, or be replaced during the call.
+copy_input() {
+    local path=$temporary_directory/$1/${2##*/}
+    { mkdir "${path%/*}" && cat -- "$2" >"$path"; } || exit_with 2 "Cannot read the $1 file $2"
+    echo "$path"
+}
+
+usage="usage: $0 DATASET MODEL.toml OUTPUT_DIRECTORY NIGHT (--expect-rows N | --files LIST) [COMMIT_OPTION]..."
+(($# > 4)) || exit_with 2 "$usage"
 dataset=$1 model=$2 output_directory=$3 night=$4
 shift 4
+[[ $night == [!.]* && $night != *[/$'\n']* ]] || exit_with 2 "NIGHT must be a file name without a leading dot"
 result=$output_directory/$night.json
-pending=$output_directory/.$night.json
+records=$output_directory/.$night
+pending=$records.json
+legacy_digest=$(printf '%s\0' "$night" "$@" | compute_digest)
+
+commit_options=() format_options=()
+explicit_key='' parent='' file_list='' has_row_count=false is_incremental=false
+while (($#)); do
+    option=$1
+    shift
+    if [[ $option != *=* && ! $option =~ ^--(incremental|json|dry-run)$ ]]; then
+        (($#)) || exit_with 2 "$usage"
+        option+="=$1"
+        shift
+    fi
+    case $option in
+        --dry-run) exit_with 2 "--dry-run publishes nothing. Pass it to \`fewround dataset commit\`." ;;
+        --json) format_options=(--json) ;;
+        --config=*) export FEWROUND_CONFIG=${option#*=} ;;
+        --idempotency-key=*) explicit_key=${option#*=} ;;
+        --parent=*) parent=${option#*=} ;;
+        --files=*) file_list=${option#*=} ;;
+        --expect-rows=*) has_row_count=true commit_options+=("$option") ;;
+        --incremental) is_incremental=true commit_options+=("$option") ;;
+        *) commit_options+=("$option") ;;
+    esac
+done
+$has_row_count || [[ $file_list ]] || exit_with 2 "$usage"
 
 mkdir -p "$output_directory"
 exec 9<"$output_directory"
@@ -37,73 +97,232 @@ if [[ -e $result ]]; then
     exit 0
 fi
 
-# .NIGHT.inputs has the digest of the inputs of each night.
-inputs=$(echo "$dataset ${DESIGN_FROM:-}" | cat - "$model" | sha256sum | cut -c -32)
-previous=
-while IFS= read -r name && [[ $name != "$night" ]]; do
-    [[ ! -e $output_directory/$name.json ]] || previous=$name
-done < <(find "$output_directory/" -maxdepth 1 -name '.*.inputs' -printf '%f\n' |
-    sed -E 's/^\.(.*)\.inputs$/\1/' | cat - <(echo "$night") | sort -V)
+# Print the current snapshot of the night $1, or nothing if it has none.
+read_night_snapshot() {
+    if [[ -e $output_directory/$1.json ]]; then
+        query_json "$output_directory/$1.json" 'document["manifest"]["snapshot"]'
+    elif [[ -e $output_directory/.$1.attempts ]]; then
+        tail -n 1 "$output_directory/.$1.attempts" | cut -d ' ' -f 3
+    fi
+}
 
-command=(fit "$dataset" --model "$model" ${DESIGN_FROM:+--design-from "$DESIGN_FROM"})
+publish_result() {
+    fewround verify "$pending"
+    mv "$pending" "$result"
+    sync "$output_directory"
+    echo "Published $result"
+    exit 0
+}
+
+temporary_directory=$(mktemp -d)
+trap 'rm -rf "$temporary_directory"' EXIT
+model=$(copy_input model "$model")
+design=${DESIGN_FROM:-} design_id=${DESIGN_FROM:-}
+if [[ -e $design ]]; then
+    design=$(copy_input design "$design")
+    design_id=$(compute_digest <"$design")
+fi
+inputs=$(echo "$dataset $design_id" | cat - "$model" | compute_digest)
+[[ ! $file_list ]] || file_list=$(copy_input list "$file_list")
+request=$(printf '%s\n' "$dataset" "${commit_options[@]}" | LC_ALL=C sort - ${file_list:+"$file_list"} | compute_digest)
+commit_options+=(${file_list:+"--files=$file_list"})
+
+# The reviewed file needs no cluster, whose job may have expired.
+if [[ ${ACCEPT_JOB:-} ]]; then
+    reviewed=$(query_json "$pending" 'document["status"] == "complete" and
+        document["job_id"] == sys.argv[2] and document["manifest"]["snapshot"]' "$ACCEPT_JOB")
+    if [[ $reviewed && (! -e $records.attempts || $reviewed == "$(read_night_snapshot "$night")") ]]; then
+        echo "ACCEPT_JOB accepts the broken limits of job $ACCEPT_JOB" >&2
+        [[ -e $records.inputs ]] || write_record "$records.inputs" "$inputs"
+        publish_result
+    fi
+fi
+
+# Print the names of all nights. If no published night has records, every saved fit counts as one.
+list_nights() {
+    local path name has_published=false
+    for path in "$output_directory"/.*.{inputs,attempts,commit}; do
+        name=${path##*/} name=${name#.} name=${name%.*}
+        [[ ! -e $output_directory/$name.json ]] || has_published=true
+        echo "$name"
+    done
+    $has_published || for path in "$output_directory"/*.json; do
+        [[ ! $(query_json "$path" 'len(document["coefficients"])') ]] || basename "$path" .json
+    done
+    echo "$night"
+}
+
+nights=$(list_nights | LC_ALL=C sort -V | uniq)
+earlier_nights=() # the latest first
+previous='' later_night='' later_published='' is_earlier=true
+while IFS= read -r name; do
+    if [[ $name == "$night" ]]; then
+        is_earlier=false
+    elif $is_earlier; then
+        earlier_nights=("$name" "${earlier_nights[@]}")
+        [[ ! -e $output_directory/$name.json ]] || previous=$name
+    else
+        for path in "$output_directory/.$name".{inputs,attempts,commit}; do
+            [[ ! -e $path ]] || later_night=$name
+        done
+        [[ $later_published || ! -e $output_directory/$name.json ]] || later_published=$name
+    fi
+done <<<"$nights"
+
+command=(fit "$dataset" --model "$model" ${design:+--design-from "$design"})
 origin=$inputs
-if [[ $previous ]]; then
+if previous=${previous:-$later_published} && [[ $previous ]]; then
     published=$output_directory/$previous.json
-    if [[ ${NEW_FIT:-} != 1 && $(<"$output_directory/.$previous.inputs") == "$inputs" ]]; then
+    if [[ ${NEW_FIT:-} != 1 ]] && grep -qsFx "$inputs" "$output_directory/.$previous.inputs"; then
         command=(refit "$published") origin=refit
     else
         command+=(--previous "$published")
     fi
     limits=(--max-rate-change "${MAX_RATE_CHANGE:-0.05}")
-    # Unlike the default, an explicit ratio is broken if a restored store lacks that night's snapshot.
     limits+=(${MAX_DELIVERY_RATIO:+--max-delivery-ratio "$MAX_DELIVERY_RATIO"})
     command+=("${limits[@]}")
     origin+=" $(sha256sum <"$published") ${limits[*]}"
 else
-    echo "No earlier night is published in $output_directory, so no limit applies" >&2
+    echo "No night is published in $output_directory, so no limit applies" >&2
 fi
 
-# The same inputs give the same key, so a retry waits for the job of the earlier attempt.
-options=$(printf '%s\0' "$night" "$@" | sha256sum | cut -c -32)
-key=nightly-$(echo "$options $origin" | sha256sum | cut -c -32)
-
-# .NIGHT.commit has the key of the first attempt with these options, so a retry, even after a later
-# night, gets that attempt's snapshot. To commit corrected files, pass another --idempotency-key.
-commit_key=$(grep -soP "^$options \K.+" "$output_directory/.$night.commit") || true
-[[ $commit_key ]] || echo "$options $key" >>"$output_directory/.$night.commit"
-exit_code=0
-if [[ ${command[0]} == fit || $commit_key ]]; then # a retry must notice corrected files
-    changes=$(fewround dataset commit "$dataset" "$@" --idempotency-key "${commit_key:-$key}") ||
-        exit_code=$?
-    echo "$changes"
-    ((exit_code == 0)) || exit "$exit_code"
-    snapshot=$(tail -n 1 <<<"$changes" | grep -oP '^(Committed|No change to) snapshot \K\w+')
+attempt=$(echo "$explicit_key" | compute_digest)
+superseded_attempts=() commit_key='' snapshot='' committed_request=''
+if [[ -e $records.attempts ]]; then
+    mapfile -t superseded_attempts <"$records.attempts"
+    if [[ ${superseded_attempts[-1]} == "$attempt "* ]]; then
+        read -r _ commit_key snapshot committed_request <<<"${superseded_attempts[-1]}"
+        unset 'superseded_attempts[-1]'
+    elif grep -q "^$attempt " "$records.attempts"; then
+        exit_with 3 "A call with another --idempotency-key has corrected $night. Repeat that call instead."
+    fi
+elif [[ -e $records.commit ]]; then # of a release before 0.5.0: a digest and a key for each call
+    if [[ ! $explicit_key ]] || grep -q "^$legacy_digest " "$records.commit"; then
+        commit_key=$(tail -n 1 "$records.commit" | cut -d ' ' -f 2)
+    fi
 fi
-if [[ ${command[0]} == refit && ${commit_key:-$key} == "$key" ]]; then
-    command+=(--commit "$@")
+is_retry=${commit_key:+true}
+refit_key=nightly-$(echo "$night $attempt $request $origin" | compute_digest) # of `refit --commit`
+commit_key=${commit_key:-$refit_key}
+new_key_remedy="To commit corrected files, repeat the call with a new --idempotency-key."
+conflict="reused_key: $night is committed with other options or another --files list. $new_key_remedy"
+[[ ! $snapshot || $request == "$committed_request" ]] || exit_with 3 "$conflict"
+
+record_attempt() {
+    write_record "$records.attempts" "${superseded_attempts[@]}" "$attempt $commit_key ${snapshot:+$snapshot $request}"
+}
+
+refuse_commit() {
+    # A correction that has certainly not committed supersedes nothing.
+    [[ $is_retry ]] || ((!${#superseded_attempts[@]})) || write_record "$records.attempts" "${superseded_attempts[@]}"
+    exit_with "$1" "$result is not published. $parent_notice"
+}
+
+record_attempt
+
+# The default parent is the latest snapshot, which may be neither the base of a list nor an earlier night's.
+parent_notice=''
+if [[ ! $snapshot && ! $parent ]]; then
+    if $is_incremental && ! $has_row_count && ((${#earlier_nights[@]})); then
+        parent=$(read_night_snapshot "${earlier_nights[0]}")
+        parent_notice="--incremental requires that ${earlier_nights[0]} has the latest snapshot."
+        parent_notice+=" If it has not, run that night first, or pass --expect-rows or a whole list."
+        [[ $parent ]] || refuse_commit 3
+    elif [[ $later_night ]]; then
+        for name in "${earlier_nights[@]}"; do
+            parent=${parent:-$(read_night_snapshot "$name")}
+        done
+        parent=${parent:-none}
+        parent_notice="It cannot commit after $later_night, which sorts later."
+        parent_notice+=" To give it the present files regardless, pass --parent."
+    fi
+fi
+
+# Write the outcome of `dataset commit` with the night's key and the options $@ to $outcome.
+outcome=$temporary_directory/outcome.json
+send_commit() {
+    commit_exit_code=0
+    fewround dataset commit "$dataset" "${commit_options[@]}" "$@" --idempotency-key "$commit_key" \
+        --json >"$outcome" 2>"$outcome.log" || commit_exit_code=$?
+    ((commit_exit_code != 0 && commit_exit_code != 3)) || return 0
+    cat "$outcome.log" >&2
+    ((commit_exit_code != 2)) || refuse_commit 2
+    [[ ! $(query_json "$outcome" 'document["error"]["code"] == "conflict" and
+        sys.argv[2] in document["error"]["message"]' "$commit_key") ]] || exit_with 3 "$conflict"
+    exit 1
+}
+
+is_committed=${snapshot:+true}
+if [[ ! $snapshot && ($is_retry || ${command[0]} == fit) ]]; then
+    send_commit ${parent:+--parent "$parent"}
+    snapshot=$(query_json "$outcome" 'document["snapshot"] if not document["obstacles"] else
+        [re.search(r"snapshot (\w+)", x["message"])[1] for x in document["obstacles"] if x["code"] == "reused_key"][0]')
+    [[ $snapshot ]] || { cat "$outcome.log" >&2 && refuse_commit 3; }
+    record_attempt
+    ((commit_exit_code == 0)) && is_committed=$is_retry || is_committed=true
+fi
+
+# New files may be the next delivery. Any other change may correct this one.
+if [[ $is_committed ]]; then
+    send_commit --dry-run
+    has_only_additions=$(query_json "$outcome" '{x["kind"] for x in document["changes"]} == {"added"}
+        if document["changes"] else all(x["code"] != "reused_key" for x in document["obstacles"])')
+    if [[ ! $has_only_additions ]]; then
+        cat "$outcome.log" >&2
+        exit_with 3 "reused_key: committed files of $night were replaced or removed. $new_key_remedy"
+    fi
+fi
+
+# A retry waits for the job of the earlier attempt.
+job_id=''
+if [[ $snapshot && ${command[0]} == refit ]]; then
+    fewround jobs --limit 1000 --json >"$outcome"
+    job_id=$(query_json "$outcome" '[x["job_id"] for x in document["jobs"] if [x["idempotency_key"], x["snapshot"]]
+        == sys.argv[2:] and x["status"] not in ("refused", "failed", "cancelled")][0]' "$refit_key" "$snapshot")
+fi
+if [[ $job_id ]]; then
+    command=(show "$job_id" --wait)
+elif [[ $snapshot ]]; then
+    echo "$night has snapshot $snapshot of $dataset" >&2
+    key=nightly-$(echo "$night $snapshot $origin" | compute_digest)
+    command+=(--snapshot "$snapshot" --priority 100 --idempotency-key "$key")
 else
-    command+=(--snapshot "$snapshot")
+    command+=(--commit "${commit_options[@]}" ${parent:+--parent "$parent"})
+    command+=(--priority 100 --idempotency-key "$refit_key")
 fi
 
+output=$records.output
+rm -f "$output"
+exit_code=0
+fewround "${command[@]}" "${format_options[@]}" --manifest compact --output "$output" || exit_code=$?
+if [[ ! -e $output ]]; then
+    [[ $snapshot ]] || ((exit_code != 2)) || refuse_commit 2
+    if [[ $snapshot ]] && fewround dataset show "$dataset" --json >"$outcome" && ! grep -qF "$snapshot" "$outcome"; then
+        exit_with 3 "The store lacks snapshot $snapshot of $night, as after a restore. $new_key_remedy"
+    fi
+    exit $((exit_code ? exit_code : 1))
+fi
+if [[ ! $snapshot ]]; then
+    snapshot=$(query_json "$output" 'not document["commit"]["obstacles"] and document["commit"]["snapshot"]')
+    if [[ ! $snapshot ]]; then
+        [[ -e $pending ]] && rm "$output" || mv "$output" "$pending"
+        ((exit_code == 3)) && refuse_commit 3 || exit 1
+    fi
+    record_attempt
+fi
 rm -f "$pending"
-fewround "${command[@]}" --priority 100 --idempotency-key "$key" \
-    --manifest compact --output "$pending" || exit_code=$?
-if ((exit_code == 3)) && grep -qsF '"exceeds_max_rate_change":true' "$pending"; then
-    job_id=$(grep -oP '^\{[^{]*"job_id":"\K\w+' "$pending")
+write_record "$records.inputs" "$inputs"
+mv "$output" "$pending"
+
+if grep -qF '"exceeds_max_rate_change":true' "$pending"; then
+    job_id=$(query_json "$pending" 'document["job_id"]')
     if [[ $job_id != "${ACCEPT_JOB:-}" ]]; then
-        echo "$result is not published. Review $pending, and repeat this call:" \
+        exit_with 3 "$result is not published. Review $pending, and repeat this call:" \
             "with a new --idempotency-key after you have corrected the files," \
-            "or with ACCEPT_JOB=$job_id to publish it as it is." >&2
-        exit 3
+            "or with ACCEPT_JOB=$job_id to publish it as it is."
     fi
     echo "ACCEPT_JOB accepts the broken limits of job $job_id" >&2
 elif ((exit_code != 0)); then
     exit "$exit_code"
 fi
-fewround verify "$pending"
-
-echo "$inputs" >"$output_directory/.$night.inputs"
-sync "$output_directory/.$night.inputs"
-mv "$pending" "$result"
-sync "$output_directory"
-echo "Published $result"
+publish_result
