@@ -32,11 +32,13 @@ groups:
         annotations:
           summary: "{{ $value }} jobs are delayed. `fewround status` says what each waits for."
 
-      # With min_over_time, these three continue after the coordinator that saw the failure exits.
+      # With min_over_time, these three continue while no coordinator leads.
       - alert: FewroundCommitRefused
         expr: >-
-          min by (dataset)
-          (min_over_time(fewround_failure_age_seconds{cause="refused_commit"}[1h])) < 3600
+          min by (dataset) (
+            fewround_failure_age_seconds{cause="refused_commit"} < 7200
+            or min_over_time(fewround_failure_age_seconds{cause="refused_commit"}[1h]) < 3600
+          )
         labels: {severity: critical}
         annotations:
           summary: >-
@@ -45,16 +47,20 @@ groups:
 
       - alert: FewroundLimitBroken
         expr: >-
-          min by (dataset)
-          (min_over_time(fewround_failure_age_seconds{cause="broken_limit"}[1h])) < 3600
+          min by (dataset) (
+            fewround_failure_age_seconds{cause="broken_limit"} < 7200
+            or min_over_time(fewround_failure_age_seconds{cause="broken_limit"}[1h]) < 3600
+          )
         labels: {severity: critical}
         annotations:
           summary: A fit or refit of {{ $labels.dataset }} is beyond a limit. Review its result.
 
       - alert: FewroundJobUnsuccessful
         expr: >-
-          min by (dataset)
-          (min_over_time(fewround_failure_age_seconds{cause=~"refused_job|failed_job"}[1h])) < 3600
+          min by (dataset) (
+            fewround_failure_age_seconds{cause=~"refused_job|failed_job"} < 7200
+            or min_over_time(fewround_failure_age_seconds{cause=~"refused_job|failed_job"}[1h]) < 3600
+          )
         labels: {severity: warning}
         annotations:
           summary: A job on {{ $labels.dataset }} was refused or failed. See `fewround jobs`.

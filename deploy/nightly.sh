@@ -153,8 +153,8 @@ list_nights() {
 }
 
 nights=$(list_nights | LC_ALL=C sort -V | uniq)
-earlier_nights=() # the latest first
-previous='' later_night='' later_published='' is_earlier=true
+earlier_nights=() later_nights=() # the nearest first
+previous='' later_published='' is_earlier=true
 while IFS= read -r name; do
     if [[ $name == "$night" ]]; then
         is_earlier=false
@@ -163,7 +163,7 @@ while IFS= read -r name; do
         [[ ! -e $output_directory/$name.json ]] || previous=$name
     else
         for path in "$output_directory/.$name".{inputs,attempts,commit}; do
-            [[ ! -e $path ]] || later_night=$name
+            [[ ! -e $path ]] || { later_nights+=("$name") && break; }
         done
         [[ $later_published || ! -e $output_directory/$name.json ]] || later_published=$name
     fi
@@ -220,23 +220,35 @@ refuse_commit() {
 
 record_attempt
 
-# The default parent is the latest snapshot, which may be neither the base of a list nor an earlier night's.
+# The default parent is the latest snapshot. A list of changes needs its own base instead, and a
+# delayed call must not undo a later commit.
 parent_notice=''
 if [[ ! $snapshot && ! $parent ]]; then
+    base=$(awk '$3 != "" { snapshot = $3 } END { print snapshot }' "$records.attempts") # for a correction
     if $is_incremental && ! $has_row_count && ((${#earlier_nights[@]})); then
-        parent=$(read_night_snapshot "${earlier_nights[0]}")
+        parent=${base:-$(read_night_snapshot "${earlier_nights[0]}")}
         parent_notice="--incremental requires that ${earlier_nights[0]} has the latest snapshot."
         parent_notice+=" If it has not, run that night first, or pass --expect-rows or a whole list."
         [[ $parent ]] || refuse_commit 3
-    elif [[ $later_night ]]; then
+    elif [[ ${later_nights[*]} || ($is_retry && ${earlier_nights[*]} && ${commit_options[*]} =~ --(remove|reinstate)=) ]]; then
         for name in "${earlier_nights[@]}"; do
-            parent=${parent:-$(read_night_snapshot "$name")}
+            base=${base:-$(read_night_snapshot "$name")}
         done
-        parent=${parent:-none}
-        parent_notice="It cannot commit after $later_night, which sorts later."
-        parent_notice+=" To give it the present files regardless, pass --parent."
+        parent=${base:-none}
+        parent_notice="A delayed night cannot follow a later commit, unless you pass --parent."
     fi
 fi
+
+# A commit without changes returns the latest snapshot whatever its parent.
+record_snapshot() {
+    for name in "${later_nights[@]}"; do
+        if [[ $parent_notice && $snapshot != "$parent" && $snapshot == "$(read_night_snapshot "$name")" ]]; then
+            echo "Snapshot $snapshot has the rows of $name, whose name sorts after $night." >&2
+            refuse_commit 3
+        fi
+    done
+    record_attempt
+}
 
 # Write the outcome of `dataset commit` with the night's key and the options $@ to $outcome.
 outcome=$temporary_directory/outcome.json
@@ -258,7 +270,7 @@ if [[ ! $snapshot && ($is_retry || ${command[0]} == fit) ]]; then
     snapshot=$(query_json "$outcome" 'document["snapshot"] if not document["obstacles"] else
         [re.search(r"snapshot (\w+)", x["message"])[1] for x in document["obstacles"] if x["code"] == "reused_key"][0]')
     [[ $snapshot ]] || { cat "$outcome.log" >&2 && refuse_commit 3; }
-    record_attempt
+    record_snapshot
     ((commit_exit_code == 0)) && is_committed=$is_retry || is_committed=true
 fi
 
@@ -308,7 +320,7 @@ if [[ ! $snapshot ]]; then
         [[ -e $pending ]] && rm "$output" || mv "$output" "$pending"
         ((exit_code == 3)) && refuse_commit 3 || exit 1
     fi
-    record_attempt
+    record_snapshot
 fi
 rm -f "$pending"
 write_record "$records.inputs" "$inputs"

@@ -1,5 +1,7 @@
 """The files to restore on a worker, from inventories."""
 
+from msgspec.structs import replace
+
 from fewround.coordinator.datasets import ReplicaCache
 from fewround.coordinator.descriptions import find_missing_files
 from tests.support.commits import RESTATED_X, X, Y, Z, create_inventories
@@ -46,3 +48,32 @@ def test_no_listed_file_overwrites_a_committed_block(dataset):
     dataset.create_and_commit({"a": [X, Y], "b": [X, Y]}, replica_count=2)
     moved = create_file("x", "y", row_count=10)
     assert list_missing(dataset, "b", {"a": [X], "b": [moved]}) == []
+
+
+def test_uncommitted_correction_is_reported_and_not_overwritten(dataset):
+    dataset.create_and_commit({"a": [X], "b": [X]}, replica_count=2)
+    inventories = create_inventories({"a": [X], "b": [replace(RESTATED_X, modified_at=1e10)]})
+    arguments = (dataset.open_repository(), "claims", "b", inventories, ReplicaCache())
+    missing = dataset.run(find_missing_files(*arguments))
+    assert (missing.files, [file.path for file in missing.blocked]) == ([], [X.path])
+
+
+def test_missed_rotation_lists_the_renamed_block_too(dataset):
+    dataset.create_and_commit({"a": [X], "b": [X]}, replica_count=2)
+    rotated = [replace(X, path="archive"), RESTATED_X]
+    dataset.commit({"a": rotated}, files={file.path: file.block_id for file in rotated})
+    assert list_missing(dataset, "b", {"a": rotated, "b": [X]}) == [("a", "archive"), ("a", X.path)]
+
+
+def test_missed_file_is_listed_for_the_peer_of_its_holder(dataset):
+    disks = {"a": [X], "b": [X], "c": [Y], "d": [Y]}
+    dataset.create_and_commit(disks, replica_count=2)
+    dataset.commit({"a": [X], "c": [Y, Z]}, files={x.path: x.block_id for x in (X, Y, Z)})
+    assert list_missing(dataset, "b", disks | {"c": [Y, Z]}) == []
+    assert list_missing(dataset, "d", disks | {"c": [Y, Z]}) == [("c", Z.path)]
+
+
+def test_files_of_a_retired_worker_are_listed_for_its_replacement(dataset):
+    dataset.create_and_commit({"a": [X], "b": [X]}, replica_count=2)
+    dataset.run(dataset.open_repository().retire_worker("claims", "b"))
+    assert list_missing(dataset, "new", {"a": [X], "new": []}) == [("a", X.path)]

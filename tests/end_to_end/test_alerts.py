@@ -195,10 +195,31 @@ def test_a_refused_commit_between_two_failovers(cluster):
     replace_leader()
     refuse_commit(cluster)
     refused = scrape_cluster(cluster)
-    assert [value for series, value in refused.items() if "failures_total" in series] == ["1.0"]
+    counts = sorted(value for series, value in refused.items() if "failures_total" in series)
+    assert counts == ["0.0", "0.0", "0.0", "1.0"]
+    assert [healthy[series] for series in healthy if "failures_total" in series] == ["0.0"] * 4
     replace_leader()
     later, alerts = scrape_cluster(cluster), [name_alert("CommitRefused")]
-    assert_alerts((healthy, []), (refused, alerts), (later, alerts), (later, []))
+    (age_series,) = (series for series in later if "failure_age" in series)
+    aged, expired = (later | {age_series: float(later[age_series]) + x} for x in (5400, 7200))
+    assert_alerts((healthy, []), (refused, alerts), (later, alerts), (aged, alerts), (expired, []))
+    assert_alerts((healthy, []), (aged, alerts))  # no scrape saw the leader of the refusal
+
+
+def test_a_refused_commit_updates_the_count_of_under_replicated_blocks(cluster):
+    cluster.restart("coordinator-1")
+    wait_for_count(cluster, 0)  # the count that follows the workers' arrival
+    next((cluster.data_root / "w0" / DATASET).glob("*.parquet")).unlink()
+    refuse_commit(cluster)
+    wait_for_count(cluster, 1)
+
+
+def test_a_coordinator_with_an_unconfirmed_store_is_no_leader(cluster):
+    for name in cluster.worker_names:
+        cluster.kill(name)
+    cluster.restart("coordinator-1")
+    assert not cluster.client.get_status()["is_store_confirmed"]
+    assert_alerts((scrape_cluster(cluster), ["NoLeader", "WorkerMissing"]))
 
 
 def test_failed_nights_and_a_refused_job(cluster):

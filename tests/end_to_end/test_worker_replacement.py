@@ -11,7 +11,7 @@ import pytest
 
 from fewround import ClientError
 from tests.coordinator.processes import TABLE, check_result, submit_fit
-from tests.end_to_end.portfolio import write_table
+from tests.end_to_end.portfolio import create_table, write_table
 from tests.support.cluster import COMMAND, create_environment, run_cluster
 from tests.support.etcd import find_program
 
@@ -109,3 +109,41 @@ def test_lost_files_and_an_unknown_worker_are_errors(cluster):
     assert process.stdout == "" and "No worker has a copy of:\n  #a.parquet" in process.stderr
     with pytest.raises(ClientError, match="neither a member"):
         cluster.client.find_missing_files("claims", "w9")
+
+
+def test_linked_directory_stays_a_link(cluster, tmp_path):
+    link = cluster.data_root / "w0/claims/é"
+    link.symlink_to(link.rename(tmp_path / "volume"))
+    (link / "m n.parquet").unlink()
+    run_documented_steps(cluster, "w0", link.parent)
+    assert link.is_symlink() and (tmp_path / "volume/m n.parquet").exists()
+
+
+def test_worker_that_missed_the_end_of_a_databricks_job_gets_its_marker(cluster):
+    name, directories = (
+        "part-00000-tid-7-0a1b-c000.parquet",
+        [cluster.data_root / x / "claims" for x in ("w0", "w1")],
+    )
+    cluster.kill("w0")
+    write_table(create_table(100, seed=9), directories[1] / name)
+    (directories[1] / "_committed_7").write_text(f'{{"added": ["{name}"], "removed": []}}')
+    for directory in directories:
+        (directory / "_started_7").touch()
+    cluster.client.commit_dataset("claims", expect_rows=len(TABLE) + 100)
+    cluster.recover()
+    run_documented_steps(cluster, "w0", directories[0])
+    assert_is_replicated(cluster)
+
+
+def test_command_for_a_delta_table_replaces_a_damaged_copy_behind_a_link(tmp_path):
+    for directory, content in (("source/year=1", "intact"), ("volume", "broken")):
+        (path := tmp_path / directory / "part").parent.mkdir(parents=True)
+        path.write_text(content)
+        os.utime(path, (1, 1))
+    (tmp_path / "target").mkdir()
+    (tmp_path / "target/year=1").symlink_to(tmp_path / "volume")
+    options = re.search(r"Delta table.*?`rsync ([^`]*)`", PAGE.read_text(), re.S)[1].split()
+    subprocess.run(
+        [find_program("rsync"), *options, "source/", "target/"], cwd=tmp_path, check=True
+    )
+    assert path.read_text() == "intact"

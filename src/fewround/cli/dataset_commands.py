@@ -206,7 +206,13 @@ def run_dataset_missing(arguments: Namespace) -> int:
         print_notice(f"{omitted_count:,} more files are listed once these are restored.")
     if lost := [f"{x['path']}  {x['id']}" for x in document["files"] if not x["holder"]]:
         print_notice("\n".join(format_section("No worker has a copy of", lost)))
-    return EXIT_FAILURE if lost else 0
+    if blocked := [file["path"] for file in document["blocked"]]:
+        title = (
+            f"Not listed, because {arguments.worker} has a newer or another committed file there. "
+            "Deliver that file to its other holders and commit it, or move it away"
+        )
+        print_notice("\n".join(format_section(title, blocked)))
+    return EXIT_FAILURE if lost or blocked else 0
 
 
 def print_description(description: dict[str, Any], arguments: Namespace) -> int:

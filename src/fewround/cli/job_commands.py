@@ -139,7 +139,7 @@ def format_status(status: ClusterStatus) -> str:
     ]
     if not status.is_store_confirmed:
         lines.append(
-            "No worker has confirmed that the store is current, so this status may be old and "
-            "other requests wait. If no worker will connect, run `fewround store confirm`."
+            "Too few workers have confirmed that the store is current, so this status may be old "
+            "and other requests wait. If no more will connect, run `fewround store confirm`."
         )
     return "\n".join(lines)

@@ -92,7 +92,7 @@ async def run_commit(
     elif outcome.status == "unchanged":  # a repeated request
         outcome = replace(outcome, under_replicated_count=leader.under_replicated_counts.get(name))
     elif outcome.status == "refused" and not request.dry_run:
-        metrics.record_failure(name, "refused_commit")
+        await metrics.record_failure(leader.repository, name, "refused_commit")
     if outcome.status != "committed" and not request.dry_run:  # the repository logs a snapshot
         audit_logger.info(
             f"commit_{outcome.status}",

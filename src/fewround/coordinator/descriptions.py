@@ -7,8 +7,8 @@ from fewround.coordinator.datasets import ReplicaCache
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.replication import (
     iterate_under_replicated,
-    list_missing_files,
 )
+from fewround.datasets.restoration import list_missing_files
 from fewround.datasets.truncation import truncate_locations
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import (

@@ -392,7 +392,7 @@ class JobService:
                 self._assignment_logs[status.dataset] = log_id, stored.head
                 changes = result.changes if isinstance(result, FitResult) else None
                 if changes and changes.exceeds_max_rate_change:
-                    metrics.record_failure(status.dataset, "broken_limit")
+                    await metrics.record_failure(self._repository, status.dataset, "broken_limit")
 
     async def _commit_delivery(
         self, status: JobStatus, submission: AnySubmission, request: CommitRequest, early: EarlyRun
@@ -536,10 +536,11 @@ class JobService:
             metrics.FINISHED_JOBS.labels(status.status).inc()
             metrics.JOB_SECONDS.observe(time.time() - status.submitted_at)
             code = status.reason.code if status.reason else None
-            if status.status in ("refused", "failed") and code != "commit_refused":
-                metrics.record_failure(status.dataset, f"{status.status}_job")
             submitter = canceller.name if canceller else status.submitter
             _log_job_event("job_finished", status, submitter, code=code)
+            if status.status in ("refused", "failed") and code != "commit_refused":
+                cause = f"{status.status}_job"
+                await metrics.record_failure(self._repository, status.dataset, cause)
 
 
 async def _retry_while_full(job: _ActiveJob, save: Callable[[], Awaitable[_Value]]) -> _Value:

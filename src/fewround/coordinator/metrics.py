@@ -2,7 +2,7 @@
 
 import collections
 import time
-from collections.abc import Mapping
+from itertools import product
 from pathlib import Path
 
 import structlog
@@ -12,8 +12,9 @@ from prometheus_client import Counter, Gauge, Histogram
 from fewround.configuration import CoordinatorConfiguration
 from fewround.coordinator.core.row_coverage import Discard
 from fewround.protocol.api import FINAL_STATES, ClusterStatus
-from fewround.store.records import DatasetRecord
+from fewround.store.repository import Repository
 
+_FAILURE_CAUSES = ("refused_commit", "broken_limit", "refused_job", "failed_job")
 _SECONDS_BUCKETS = (0.03, 0.1, 0.3, 1, 3, 10, 30, 100, 300, 1800)
 
 IS_LEADER = Gauge("fewround_leader", "1 if this coordinator serves requests")
@@ -52,10 +53,10 @@ for _discard in Discard:
     DISCARDED_CONTRIBUTIONS.labels(_discard.value)
 
 
-def record_failure(dataset: str, cause: str) -> None:
-    failure_time = time.monotonic()
+async def record_failure(repository: Repository, dataset: str, cause: str) -> None:
+    """The time is saved, so that the alert continues under the next leader."""
     FAILURES.labels(dataset, cause).inc()
-    FAILURE_AGE.labels(dataset, cause).set_function(lambda: time.monotonic() - failure_time)
+    await repository.save_failure_time(dataset, cause)
 
 
 def record_certificates(configuration: CoordinatorConfiguration) -> None:
@@ -75,9 +76,15 @@ def _record_expiry(setting: str, path: str) -> None:
     CERTIFICATE_REMAINING.labels(setting).set_function(lambda: expiry - time.time())
 
 
-def record_cluster(cluster: ClusterStatus | None, datasets: Mapping[str, DatasetRecord]) -> None:
+def record_cluster(cluster: ClusterStatus | None, repository: Repository | None) -> None:
     """Set the gauges of a leader. Without `cluster`, reset those of an earlier leadership."""
-    IS_LEADER.set(cluster is not None)
+    IS_LEADER.set(cluster is not None and cluster.is_store_confirmed)
+    datasets = repository.datasets if repository else {}
+    FAILURE_AGE.clear()
+    for name, cause in product(datasets, _FAILURE_CAUSES):
+        FAILURES.labels(name, cause)
+        if repository and (failure_time := repository.get_failure_time(name, cause)):
+            FAILURE_AGE.labels(name, cause).set(max(time.time() - failure_time, 0))
     workers = collections.Counter[str](x.state for x in (cluster.workers if cluster else ()))
     jobs = collections.Counter[str](job.status for job in (cluster.jobs if cluster else ()))
     for state in ("ready", "late", "missing"):

@@ -15,12 +15,12 @@ _MAXIMUM_INDEXED_LOSS_COUNT = 2**17
 
 
 async def check_replicas(leader: Leader) -> NoReturn:
-    """Count periodically, and when the workers have changed for two polls.
+    """Count periodically, after a refused commit, and when the workers have changed for two polls.
 
     Open jobs postpone a count, but a periodic one by at most another `_SCAN_INTERVAL_SECONDS`.
     """
     observed: object = None
-    checked: dict[str, tuple[object, float]] = {}  # by dataset: the workers, and the next scan time
+    checked: dict[str, tuple[object, float]] = {}  # by dataset: the state, and the next scan time
     start_time = time.monotonic()
     while True:
         await asyncio.sleep(_POLL_SECONDS)
@@ -30,9 +30,10 @@ async def check_replicas(leader: Leader) -> NoReturn:
         for name in list(leader.repository.datasets):
             known, scan_time = checked.get(name, (None, start_time + _SCAN_INTERVAL_SECONDS))
             scan_time += _SCAN_INTERVAL_SECONDS if leader.jobs.active else 0.0
-            is_due = (is_idle and workers != known) or time.monotonic() > scan_time
+            state = workers, leader.repository.get_failure_time(name, "refused_commit")
+            is_due = (is_idle and state != known) or time.monotonic() > scan_time
             if is_due and leader.is_serving and await _update_count(leader, name):
-                checked[name] = workers, time.monotonic() + _SCAN_INTERVAL_SECONDS
+                checked[name] = state, time.monotonic() + _SCAN_INTERVAL_SECONDS
 
 
 async def _update_count(leader: Leader, name: str) -> bool:

@@ -135,8 +135,8 @@ async def _export_metrics(request: web.Request) -> web.Response:
     coordinator = request.app[COORDINATOR]
     try:
         leader = coordinator.get_leader(Access.STATUS)
-        metrics.record_cluster(leader.describe_cluster(), leader.repository.datasets)
+        metrics.record_cluster(leader.describe_cluster(), leader.repository)
     except ApiError:
-        metrics.record_cluster(None, {})
+        metrics.record_cluster(None, None)
     headers = {"Content-Type": prometheus_client.CONTENT_TYPE_LATEST}
     return web.Response(body=prometheus_client.generate_latest(), headers=headers)

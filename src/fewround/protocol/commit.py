@@ -130,6 +130,7 @@ class MissingFiles(Struct, frozen=True):
 
     files: list[MissingFile]
     omitted_count: int
+    blocked: list[MissingFile] = []  # each would overwrite a file that may be needed
 
 
 class DatasetDescription(Struct, frozen=True, kw_only=True):

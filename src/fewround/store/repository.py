@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Coroutine, Mapping, Set
+from contextlib import suppress
 from functools import partial, wraps
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -33,6 +34,7 @@ from fewround.store.interface import (
     Store,
     StoreCorruptionError,
     StoreFormatError,
+    StoreFullError,
     StoreUnavailableError,
 )
 from fewround.store.records import (
@@ -40,6 +42,7 @@ from fewround.store.records import (
     CHANGE_PREFIX,
     COMMIT_PREFIX,
     DATASET_PREFIX,
+    FAILURE_PREFIX,
     IDENTITY_PREFIX,
     JOB_PREFIX,
     RESULT_PREFIX,
@@ -102,6 +105,7 @@ class Repository:
         self._datasets = datasets
         self._jobs = jobs
         self._commits = commits  # by `format_commit_key`
+        self._failure_times: dict[str, float] = {}  # by dataset/cause
         self._write_lock = asyncio.Lock()
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._blocks: dict[str, tuple[int, PackedBlocks[HeldBlock]]] = {}  # with their sequence
@@ -127,16 +131,19 @@ class Repository:
         `previous` saves time if `store` has developed from its state, and is ignored otherwise.
         """
         fenced_store = await FencedStore.begin(store)
-        datasets, jobs, commits = await asyncio.gather(
+        datasets, jobs, commits, failure_times = await asyncio.gather(
             _read_datasets(fenced_store),
             fenced_store.read_records(JOB_PREFIX, JobStatus),
             fenced_store.read_records(COMMIT_PREFIX, KeyedCommit),
+            fenced_store.read_records(FAILURE_PREFIX, float),
         )
         await fenced_store.confirm_leadership()  # no other leader wrote between the reads
         await fenced_store.add_checksums()
         jobs = {job.job_id: job for job in sorted(jobs.values(), key=lambda x: x.submitted_at)}
         commits = {COMMIT_PREFIX + key: commit for key, commit in commits.items()}
-        return cls(fenced_store, datasets, jobs, commits, previous)
+        repository = cls(fenced_store, datasets, jobs, commits, previous)
+        repository._failure_times = failure_times
+        return repository
 
     @classmethod
     async def read(cls, store: Store, previous: "Repository | None" = None) -> Self:
@@ -184,6 +191,16 @@ class Repository:
     async def save_newer_node(self, node: str) -> None:
         """Record for backups that `node` has seen a later state. An empty name clears that."""
         await self._store.save_newer_node(node)
+
+    def get_failure_time(self, name: str, cause: str) -> float | None:
+        return self._failure_times.get(f"{name}/{cause}")
+
+    @_serialize_write
+    async def save_failure_time(self, name: str, cause: str) -> None:
+        """Record the present time. Its record has a fixed size, so it may use the reserve."""
+        self._failure_times[key := f"{name}/{cause}"] = now = time.time()
+        with suppress(StoreFullError):
+            await self._store.write({FAILURE_PREFIX + key: now}, {}, use_reserve=True)
 
     @_serialize_write
     async def create_dataset(self, creation: DatasetCreation) -> None:
