@@ -144,7 +144,7 @@ class Replicate:
         except RefusalError as error:
             return record | {"refusal": error.reason.code}
         record["drifts"] += [self.measure_drift(step.coefficients) for step in tight.rounds]
-        errors = np.sqrt(fine.solution.covariance.diagonal())
+        errors = np.linalg.norm(fine.objective.transform @ fine.solution.covariance_root, axis=1)
         return record | {
             "bounds": [step.drift_bound for step in tight.rounds],
             "round_counts": [len(coarse.rounds), len(fine.rounds)],

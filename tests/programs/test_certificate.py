@@ -59,7 +59,10 @@ def test_bounds_cover_true_errors_from_perturbed_points(family, formula):
         certified_count += 1
         errors = objective.transform @ solution.estimate - expected.estimates
         assert np.abs(errors / expected.standard_errors).max() <= solution.drift_bound
-        ratios = np.sqrt(solution.covariance.diagonal()) / expected.standard_errors
+        ratios = (
+            np.linalg.norm(objective.transform @ solution.covariance_root, axis=1)
+            / expected.standard_errors
+        )
         assert np.abs(np.log(ratios)).max() <= solution.log_standard_error_bound + 1e-8
         assert abs(solution.deviance - expected.deviance) <= solution.deviance_error_bound + 1e-8
     assert certified_count >= 20
@@ -105,7 +108,7 @@ def test_certificate_is_invariant_to_the_unit_of_the_predictor(rate, is_level_wi
         step, root = decomposition.solve(rate * sums.gradient), decomposition.inverse_root
         return astuple(
             certify_step(objective.bounds, rate, hessian, root, step, is_level_wise=is_level_wise)
-        )
+        )[:3]
 
     assert certify_scaled(rate) == pytest.approx(certify_scaled(1.0), rel=1e-9)
 

@@ -63,10 +63,10 @@ def test_held_out_log_likelihood_is_that_of_the_held_out_rows(shape):
     frame, formula = create_frame(1), "y ~ log(x)"
     options = {**OPTIONS, "shape": shape, "tolerance": 1e-4}
     result = fewround.fit(frame, formula, **options, folds=3, fold_by="fold").result
-    options["shape"], total = result.model.shape, 0.0
+    total = 0.0
     for fold, rows in frame.groupby("fold"):
         fit = fewround.fit(frame, formula, **options, holdout=f"fold == {fold}")
-        expected = compute_log_likelihood(rows, fit.predict(rows), result.model.shape)
+        expected = compute_log_likelihood(rows, fit.predict(rows), fit.result.model.shape)
         assert fit.result.holdout.log_likelihood == pytest.approx(expected)
         assert fewround.evaluate(fit, frame)["log_likelihood"] == pytest.approx(expected)
         total += expected

@@ -106,14 +106,14 @@ def test_stated_deviation_is_that_of_repeated_sketches():
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_errors_of_120000_rows_on_seven_uneven_workers_are_within_three_percent(seed):
+def test_errors_of_120000_rows_on_seven_uneven_workers_are_within_one_percent(seed):
     frame = create_panel(20_000)
     frame = frame.assign(policy=frame.policy + 10**6 * seed, order=frame.index * 7919 % 1009)
     settings = CLUSTERED | {"terms": "C(area) * C(weight) + age"}
     exact = fit_panel(split_panel(frame, fractions=()), **settings)
     fit = fit_panel(split_panel(frame, "order", (0.01, 0.04, 0.1, 0.2, 0.35, 0.6)), **settings)
-    assert fit["sketch_error"] < 0.007
-    np.testing.assert_allclose(get_column(fit), get_column(exact), rtol=0.03)
+    assert fit["sketch_error"] < 0.002
+    np.testing.assert_allclose(get_column(fit), get_column(exact), rtol=0.01)
 
 
 @pytest.mark.parametrize("count", [2, 60, 1000, 1500, 30_000, 60_000])
@@ -209,30 +209,36 @@ def test_every_reader_shows_a_withheld_error():
         Fit(document)
 
 
-@pytest.mark.parametrize(("policy_count", "deviation"), [(5000, 0.0055), (200_000, 0.0078)])
-def test_sketch_has_one_answer_for_any_split(policy_count, deviation):
+@pytest.mark.parametrize("policy_count", [5000, 200_000])
+def test_sketch_has_one_answer_for_any_split(policy_count):
     frame = create_panel(policy_count)
     splits = [("policy", (0.2,)), ("month", (0.5,)), ("claims", (0.0001, 0.001, 0.01, 0.5))]
     first, *others = (fit_panel(split_panel(frame, *split), **CLUSTERED) for split in splits)
-    assert first["sketch_error"] == pytest.approx(deviation, abs=1e-4)
+    assert first["sketch_error"] == pytest.approx(0.002, abs=1e-4)
     for other in others:
         np.testing.assert_allclose(get_column(other), get_column(first), rtol=5e-5)
 
 
+@pytest.mark.parametrize("bucket_count", [2**17, 2**14])
 @pytest.mark.parametrize("row_count", [360_000, 2**30])
-def test_sketches_of_large_data_agree_with_r(monkeypatch, row_count):
-    bucket_count = sketch.choose_bucket_count(row_count, 60)
-    monkeypatch.setattr(cluster_sketch, "choose_bucket_count", lambda *_: bucket_count)
+def test_sketches_of_large_data_agree_with_r(monkeypatch, row_count, bucket_count):
+    monkeypatch.setattr(cluster_sketch, "choose_bucket_count", lambda _: bucket_count)
+    monkeypatch.setattr(
+        cluster_sketch, "split_parameters", lambda _, *x: sketch.split_parameters(row_count, *x)
+    )
     fit = fit_panel(split_panel(create_panel(60_000), "month", (0.001, 0.005, 0.5)), **CLUSTERED)
-    assert fit["sketch_error"] < 0.02
+    assert fit["sketch_error"] < 0.002
     np.testing.assert_allclose(get_column(fit), LARGE_ERRORS, rtol=3 * fit["sketch_error"])
 
 
 def test_reply_size_is_limited():
     for row_count in (10, 2**20, 2**22, 2**30, 2**36):
         for size in (1, 13, 60, 129, 513, 2000):
-            assert sketch.choose_bucket_count(row_count, size) * size <= 2**21
-        assert row_count < 2**22 or sketch.choose_bucket_count(row_count, 60) == 4096
+            bucket_count = sketch.choose_bucket_count(size)
+            ranges = [range(*x) for x in sketch.split_parameters(row_count, size, bucket_count)]
+            assert [index for item in ranges for index in item] == list(range(size))
+            assert max(map(len, ranges)) * bucket_count <= (2**21 if row_count < 2**30 else 2**18)
+            assert size * bucket_count <= 2**25
 
 
 def compute_buckets(request, rows, secret=b"test"):
@@ -313,3 +319,13 @@ def test_splines_and_interactions_agree_with_the_dense_formulas(settings):
     terms = "C(area) * C(weight) + bs(age, df=5) + bs(exposure, df=3):C(area) + month:C(area)"
     fit = fit_panel(sources, terms=terms, tolerance=1e-5, **settings)
     np.testing.assert_allclose(get_column(fit), get_column(recompute_panel(sources, fit)), 3e-3)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_robust_variance_of_a_constant_level_is_not_negative(seed):
+    generator = np.random.default_rng(seed)
+    frame = pd.DataFrame({"cover": generator.integers(0, 4, 3000)})
+    frame["amount"] = np.where(frame.cover, generator.gamma(2, 400, len(frame)), 150.0)
+    fit = fewround.fit(frame, "amount ~ C(cover)", family="gaussian", covariance="robust")
+    expected = frame.groupby("cover").amount.sem(ddof=0)
+    np.testing.assert_allclose(fit.bse, expected, rtol=1e-6, atol=1e-4)

@@ -36,6 +36,7 @@ from fewround.kernels.columns import (
     get_descriptor,
     resolve_descriptors,
 )
+from fewround.kernels.compensation import flush_partials, needs_flush
 from fewround.kernels.intrinsics import Pointer, advance_pointer, call_address, get_pointer
 from fewround.kernels.layout import CENTER, MULTIPLIER, get_layout
 from fewround.kernels.pass_state import (
@@ -130,10 +131,10 @@ class CellSums:
         estimate: FloatArray,
         copy_count: int,
         null_intercept: float | None,
+        addend_limit: int,
     ) -> None:
         terms = tuple(term for term in design.terms if not term.factor_indices)
         self._layout = layout = get_layout(structs.replace(design, terms=terms), None)
-        self.state = start_pass(layout, family, estimate, copy_count, null_intercept)
         self._groups, outer = groups.parameters, groups.parameters[-1]
         self._entry_codes, self._entry_parameters = groups.entry_codes, groups.entry_parameters
         starts = np.cumsum([0, *map(len, self._groups)]).tolist()
@@ -146,16 +147,25 @@ class CellSums:
             pair_size += len(self._groups[later]) * width
         width, count = LANE_COUNT if copy_count else 1, max(copy_count, 1)
         effects = np.bincount(self._entry_codes, estimate.take(self._entry_parameters), starts[-1])
+        shapes = [
+            (count, 4 * LANE_COUNT),
+            (count, starts[-1], width),
+            (copy_count, pair_size),
+            (copy_count, len(self._outer_parameters), inner_count),
+        ]
+        self.state, (products, totals, pair_sums, outer_sums) = start_pass(
+            layout, family, estimate, copy_count, null_intercept, addend_limit, shapes
+        )
         self._tables = _Tables(
             layout.plan.inputs,
             np.asarray(effects, np.float64),
             self._outer_parameters.searchsorted(outer, "right") - 1,
             np.array(pairs, np.intp),
-            np.zeros((count, 4 * LANE_COUNT)),
+            products,
             allocate_aligned(count * inner_count * width).reshape(count, -1, width),
-            allocate_aligned(count * starts[-1] * width).reshape(count, -1, width),
-            np.zeros((copy_count, pair_size)),
-            np.zeros((copy_count, len(self._outer_parameters), inner_count)),
+            totals,
+            pair_sums,
+            outer_sums,
             np.zeros(inner_count),
             np.zeros((2, TILE_ROW_COUNT // SLICE_WIDTH + 1), np.intp),
             starts[1],
@@ -268,6 +278,11 @@ def _accumulate_cells(
         slopes[0] = constant + tables.effects[len(tables.buffer) + code]
         while first_slice < stop:
             slice_count = _choose_slices(slices.heights[first_slice:stop], bounds)
+            if needs_flush(state.sums, SLICE_WIDTH * slice_count):  # a cell is one addend
+                for copy in range(len(tables.entries)):
+                    _end_partition(tables, copy, code)
+                flush_partials(state.sums)
+            state.sums.addend_counts[0] += SLICE_WIDTH * slice_count
             count, codes = bounds[slice_count], get_pointer(slices.codes[first_slice])
             arguments = tile, variable_count, bounds, slice_count, codes, group_count
             _load_variables(state, tables.scalings, descriptors, start, count, sources)

@@ -9,6 +9,7 @@ from fewround.kernels.scores import add_group_scores, compute_scores
 from fewround.kernels.sums import compute_sums
 from fewround.model.design.design import Design, EncodedBatch, Term
 from fewround.model.families.families import FAMILIES
+from fewround.model.matrices import get_addend_limit
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 
@@ -36,7 +37,9 @@ def compile_cells() -> None:
     codes, groups = np.zeros(0, np.uint16), CellGroups([np.zeros((1, 0), np.intp)] * 2)
     slices = Slices(np.zeros(0, np.uint8), codes.reshape(0, 1, 1), np.zeros(0, np.int64), codes)
     batch = CellBatch(0, (), (), _BATCH.response, None, None, None, groups, slices, False)
-    CellSums(_DESIGN, groups, FAMILIES[0], np.zeros(1), 1, None).add_batch(batch)
+    CellSums(_DESIGN, groups, FAMILIES[0], np.zeros(1), 1, None, get_addend_limit(False)).add_batch(
+        batch
+    )
     for dtype in (np.uint8, np.uint16):
         expand_codes(np.zeros(1, dtype), slices, 0, 0)
 

@@ -1,5 +1,6 @@
 """The state of a pass, and the steps that the loops over plain rows and over cells share."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -8,6 +9,7 @@ from numpy.typing import NDArray
 from fewround.jit import define_inline
 from fewround.kernels.accumulation import count_steps
 from fewround.kernels.columns import VALUES, compile_reader, get_descriptor
+from fewround.kernels.compensation import CompensatedSums, allocate_sums
 from fewround.kernels.intrinsics import Pointer, advance_pointer, call_address, get_pointer
 from fewround.kernels.layout import Layout
 from fewround.kernels.losses import (
@@ -26,7 +28,6 @@ from fewround.kernels.tile import (
     PREDICTOR,
     RESPONSE,
     ROLE_COUNT,
-    allocate_aligned,
     create_tile,
     get_column,
 )
@@ -49,6 +50,7 @@ class PassState(NamedTuple):
     copy_count: int  # 1 for the observed information, 2 with the expected, 0 for the gradient
     tables: FloatArray  # a row for each copy; without any, a row of the score of each effect
     totals: FloatArray  # a row of `TOTAL_COUNT` for the model, and one for the null model
+    sums: CompensatedSums  # `tables` and `totals` are among its partial sums
 
 
 def start_pass(
@@ -57,12 +59,15 @@ def start_pass(
     estimate: FloatArray,
     copy_count: int,
     null_intercept: float | None,
-) -> PassState:
+    addend_limit: int,
+    extra_shapes: Sequence[tuple[int, ...]] = (),
+) -> tuple[PassState, list[FloatArray]]:
+    """Return the state, and further partial sums of `extra_shapes` that are flushed with it."""
     step_count = count_steps(layout.plan, copy_count)
-    tables = np.zeros((1, layout.effect_count))
-    if copy_count:
-        tables = allocate_aligned(copy_count * layout.table_size).reshape(copy_count, -1)
-    return PassState(
+    shape = (copy_count, layout.table_size) if copy_count else (1, layout.effect_count)
+    shapes = [shape, (2, TOTAL_COUNT), *extra_shapes]
+    sums, (tables, totals, *extras) = allocate_sums(shapes, addend_limit)
+    state = PassState(
         compile_reader().address,
         compile_loss(family.name, family.link).address,
         float(family.parameter),
@@ -73,8 +78,10 @@ def start_pass(
         allocate_queue(len(layout.plan.inputs) + ROLE_COUNT, step_count),
         copy_count,
         tables,
-        np.zeros((2, TOTAL_COUNT)),
+        totals,
+        sums,
     )
+    return state, extras
 
 
 def expand_effects(layout: Layout, sums: FloatArray) -> FloatArray:

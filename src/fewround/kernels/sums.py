@@ -1,7 +1,7 @@
 """One pass over rows: the sums that a Newton step needs."""
 
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,6 +19,7 @@ from fewround.kernels.columns import (
     get_descriptor,
     resolve_descriptors,
 )
+from fewround.kernels.compensation import flush_partials, needs_flush
 from fewround.kernels.expansion import expand_tables
 from fewround.kernels.intrinsics import Pointer, advance_pointer, get_pointer
 from fewround.kernels.layout import KernelPlan, get_layout
@@ -47,6 +48,7 @@ from fewround.kernels.tile import (
 from fewround.kernels.tracing import TRACED_LANE_COUNT
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.families.families import Family
+from fewround.model.matrices import get_addend_limit
 from fewround.protocol.aggregate import FloatArray
 
 
@@ -76,7 +78,7 @@ class SumsAccumulator:
 
     `with_expected` requests `Sums.expected_hessian`, and `null_intercept` requests `Sums.null`.
     Without `with_hessian` it takes about half the time, and only `compute_gradient` is valid.
-    An estimate that overflows gives non-finite sums.
+    An estimate that overflows gives non-finite sums. `is_precise` excludes a `CellBatch`.
     """
 
     def __init__(
@@ -89,15 +91,21 @@ class SumsAccumulator:
         with_hessian: bool = True,
         with_expected: bool = False,
         null_intercept: float | None = None,
+        is_precise: bool = False,
     ) -> None:
-        self._layout = layout = get_layout(design, row_count)
+        # Precise sums are flushed after each short tile, so they use the smallest tables.
+        layout = get_layout(design, 0 if is_precise else row_count)
+        if (addend_limit := get_addend_limit(is_precise)) < layout.plan.tile_row_count:
+            layout = replace(layout, plan=layout.plan._replace(tile_row_count=addend_limit))
+        self._layout = layout
         self._with_expected = with_expected
         self._row_count = 0
         copy_count = with_hessian * (2 if with_expected and not family.is_canonical else 1)
-        self._state = start_pass(layout, family, estimate, copy_count, null_intercept)
+        options = (copy_count, null_intercept, addend_limit)
+        self._state, _ = start_pass(layout, family, estimate, *options)
         self._cell_sums: dict[CellGroups, CellSums] = {}
         self._create_cell_sums: Callable[[CellGroups], CellSums] = lambda groups: CellSums(
-            design, groups, family, estimate, copy_count, null_intercept
+            design, groups, family, estimate, *options
         )
         self._lowerer = BatchLowerer(design)
         self._lowered: dict[Lowering, SumsAccumulator] = {}
@@ -109,6 +117,7 @@ class SumsAccumulator:
             with_hessian=with_hessian,
             with_expected=with_expected,
             null_intercept=null_intercept,
+            is_precise=is_precise,
         )
 
     def add_batch(self, batch: EncodedBatch) -> None:
@@ -129,7 +138,14 @@ class SumsAccumulator:
         if not _accumulate_batch(self._layout.plan, self._state, descriptors, int(batch.row_count)):
             raise ValueError(INVALID_LEVEL_MESSAGE)
 
+    def _collect_totals(self) -> None:
+        for part in (self, *self._lowered.values()):
+            part._state.sums.collect_totals()
+        for cells in self._cell_sums.values():
+            cells.state.sums.collect_totals()
+
     def compute_sums(self) -> Sums:
+        self._collect_totals()
         expansions = [expand_tables(self._layout, copy) for copy in self._state.tables]
         totals = self._state.totals
         for lowering, part in self._lowered.items():
@@ -151,6 +167,7 @@ class SumsAccumulator:
         return Sums(self._row_count, gradient, hessian, expected, deviance, pearson, null)
 
     def compute_gradient(self) -> FloatArray:
+        self._collect_totals()
         gradient = expand_effects(self._layout, self._state.tables[0])
         gradient += sum(cells.compute_gradient() for cells in self._cell_sums.values())
         parts = (part.compute_gradient() @ key.transform for key, part in self._lowered.items())
@@ -210,6 +227,9 @@ def _accumulate_batch(
     fill_roles(tile, plan.tile_row_count)
     for start in range(0, row_count, plan.tile_row_count):
         count = min(plan.tile_row_count, row_count - start)
+        if needs_flush(state.sums, count):
+            flush_partials(state.sums)
+        state.sums.addend_counts[0] += count
         if not load_features(plan, state.reader_address, descriptors, start, count, tile):
             return False
         load_roles(state, roles, start, count, tile)

@@ -2,18 +2,25 @@
 
 import functools
 import math
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.linalg.lapack import dpotrf, dtrtri
+from scipy.linalg.lapack import dpotrf, dpstrf, dtrtri
 
 from fewround.protocol.aggregate import FloatArray
 
-# Sums over many rows have a relative error of up to about 1e-13. Above ALIASING_CONDITION the
-# smallest eigenvalue is that error alone; up to MAXIMUM_CONDITION it is accurate to 0.1%.
+EPSILON = float(np.finfo(np.float64).eps)
+# Precise sums have a relative error of up to about 1e-13. Above ALIASING_CONDITION the smallest
+# eigenvalue is that error alone; up to MAXIMUM_CONDITION it is accurate to 0.1%.
 ALIASING_CONDITION = 1e13
 MAXIMUM_CONDITION = 1e10
+
+
+def get_addend_limit(is_precise: bool) -> int:
+    """Return the most addends that a kernel sums without compensation."""
+    return 2**7 if is_precise else 2**14
 
 
 def get_triangle_shape(size: int) -> tuple[int]:
@@ -49,6 +56,31 @@ def multiply_nearly_diagonal(left: FloatArray, right: FloatArray) -> FloatArray:
 def transform_symmetric(matrix: FloatArray, basis: FloatArray) -> FloatArray:
     """Return `basis.T @ matrix @ basis` for a `basis` that is nearly diagonal."""
     return multiply_nearly_diagonal(basis.T, multiply_nearly_diagonal(basis.T, matrix).T)
+
+
+def compute_column_norms(information: FloatArray) -> FloatArray:
+    return np.asarray(np.sqrt(np.maximum(information.diagonal(), 0.0)))
+
+
+def compute_semidefinite_root(matrix: FloatArray) -> FloatArray:
+    """Return a square R such that R Rᵀ is `matrix`, without its directions of rounding error."""
+    scales = np.sqrt(np.where(matrix.diagonal() > 0, matrix.diagonal(), np.inf))
+    factor, pivots, rank, _ = dpstrf(matrix / scales / scales[:, None], lower=True)
+    root = np.zeros_like(matrix)
+    root[pivots - 1, :rank] = np.tril(factor)[:, :rank]
+    return np.asarray(root * np.where(np.isinf(scales), 0.0, scales)[:, None])
+
+
+def compute_restriction(transform: FloatArray, indices: Sequence[int]) -> FloatArray:
+    """Return the C for which C x = 0 exactly if `(transform @ x)[indices]` = 0.
+
+    Its columns `indices` are the identity. The rows of `transform` are nearly dependent for the raw
+    powers of a year, and those of C are not.
+    """
+    rows = transform[indices]
+    restriction = np.asarray(np.linalg.solve(rows[:, indices], rows), np.float64)
+    restriction[:, indices] = np.eye(len(indices))
+    return restriction
 
 
 class Decomposition:

@@ -7,12 +7,12 @@ import numpy as np
 
 from fewround.protocol.aggregate import FloatArray
 
-# With m buckets, a standard error has the relative deviation 1 / √(2m): 0.55% to 2.2%.
-MINIMUM_BUCKET_COUNT, _MAXIMUM_BUCKET_COUNT = 2**10, 2**14
-# A cluster has a bucket in each section, so that a collision of two large scores counts less.
-SECTION_BUCKET_COUNT = 2**12
+MINIMUM_BUCKET_COUNT = 2**10  # of a sketch in which each cluster has its own
+# With m buckets in all, a standard error has the relative deviation 1 / √(2m). 1% is five of those.
+TOTAL_BUCKET_COUNT = 2**17
+_SKETCH_VALUE_LIMIT = 2**25  # of the one sketch that the coordinator holds at a time
 # A dataset with more rows has more workers, so its replies are shorter.
-_ROW_BUCKET_LIMIT, _LARGE_ROW_COUNT = 2**34, 2**30
+_LARGE_ROW_COUNT = 2**30
 _VALUE_LIMIT, _LARGE_VALUE_LIMIT = 2**21, 2**18  # of the buckets in a reply
 _ROTATION_ROUND_COUNT = 3
 
@@ -32,12 +32,17 @@ class SketchKey:
         return hashlib.shake_256(self.secret + b"\0" + context).digest(byte_count)
 
 
-def choose_bucket_count(row_count: int, parameter_count: int) -> int:
-    """Return a power of two that depends on the pooled counts, and not on the split of the rows."""
-    value_limit = _VALUE_LIMIT if row_count < _LARGE_ROW_COUNT else _LARGE_VALUE_LIMIT
-    count = max(_ROW_BUCKET_LIMIT // max(row_count, 1), SECTION_BUCKET_COUNT)
-    count = min(count, value_limit // parameter_count, _MAXIMUM_BUCKET_COUNT)
-    return 1 << max(count, MINIMUM_BUCKET_COUNT).bit_length() - 1
+def choose_bucket_count(parameter_count: int) -> int:
+    """Return the buckets of one sketch. Independent sketches add up to `TOTAL_BUCKET_COUNT`."""
+    return min(1 << (_SKETCH_VALUE_LIMIT // parameter_count).bit_length() - 1, TOTAL_BUCKET_COUNT)
+
+
+def split_parameters(
+    row_count: int, parameter_count: int, bucket_count: int
+) -> list[tuple[int, int]]:
+    """Return the start and stop of the parameters whose buckets each exchange of a sketch sends."""
+    size = (_VALUE_LIMIT if row_count < _LARGE_ROW_COUNT else _LARGE_VALUE_LIMIT) // bucket_count
+    return [(x, min(x + size, parameter_count)) for x in range(0, parameter_count, size)]
 
 
 def rotate_buckets(sums: FloatArray, key: SketchKey, context: bytes) -> FloatArray:

@@ -14,18 +14,18 @@ from fewround.passes.pilot.settings import Settings
 from fewround.programs.binding.binding import BoundDesign, bind_design
 from fewround.programs.inference.coefficients import (
     apply_penalty_to_result,
+    check_coefficient_precision,
     compute_information_criteria,
-    compute_term_tests,
     describe_coefficients,
     list_covariances,
 )
 from fewround.programs.inference.likelihood import assess_fit
 from fewround.programs.inference.sandwich import (
-    adjust_term_tests,
     check_cluster_column,
     compute_covariance,
     resolve_covariance,
 )
+from fewround.programs.inference.wald_tests import compute_term_tests
 from fewround.programs.newton.credibility_dispersion import (
     add_saturated_likelihoods,
     has_dispersion_feedback,
@@ -144,18 +144,20 @@ def describe_fit(
 ) -> Steps[FitResult]:
     """Run all that follows the rounds."""
     objective, solution = convergence.objective, convergence.solution
+    check_coefficient_precision(objective, solution, options.tolerance)
     figures = yield from assess_fit(objective, solution)
     covariance = yield from compute_covariance(objective, solution)
     holdout = yield from evaluate_holdout(objective.design, solution.estimate)
     if objective.design.specification.folds and validation is None:
-        validation = yield from cross_validate(objective, solution, options.tolerance)
+        validation = yield from cross_validate(
+            objective, solution, options.tolerance, shape_estimate is not None
+        )
     coefficients = solution.coefficients
     step, row_count = solution.penalized, objective.totals.observation_count
     parameter_count = len(coefficients) if step is None else float(step.degrees_of_freedom.sum())
     aic, bic = compute_information_criteria(
         figures.log_likelihood, parameter_count + bool(shape_estimate), row_count
     )
-    tests = compute_term_tests(objective.design, coefficients, covariance.matrix)
     result = FitResult(
         model=objective.design.specification,
         row_count=bound.selected_row_count,
@@ -172,7 +174,7 @@ def describe_fit(
         bic=bic,
         residual_degrees_of_freedom=row_count - parameter_count,
         coefficients=describe_coefficients(objective.design, coefficients, covariance.matrix),
-        term_tests=adjust_term_tests(objective.design, covariance, tests),
+        term_tests=compute_term_tests(objective.design, solution.estimate, covariance),
         covariance=list_covariances(covariance.matrix),
         sketch_error=covariance.sketch_error,
         cluster_count=covariance.cluster_count,

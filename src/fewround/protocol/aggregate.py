@@ -29,6 +29,7 @@ Label = bool | int | float | str | None
 Result = TypeVar("Result")
 
 NO_SUMS = np.zeros(0)
+_SEQUENTIAL_ADDEND_LIMIT = 16
 _NO_MAXIMUM = -sys.float_info.max  # messages have no infinities
 
 
@@ -122,21 +123,31 @@ def unpack_result(aggregate: Aggregate, template: Result) -> Result:
 
 
 def merge_aggregates(aggregates: Sequence[Aggregate]) -> Aggregate:
-    """Return the aggregate of the union of disjoint row sets, adding in the order given."""
+    """Return the aggregate of the union of disjoint row sets, adding pairwise in their order."""
     merged = Aggregate(errors=[error for aggregate in aggregates for error in aggregate.errors])
     if merged.errors:
         return merged
     for aggregate in aggregates:
         merged.samples += aggregate.samples
-        if not merged.sums.size:
-            merged.sums = aggregate.sums.copy()
-        elif aggregate.sums.size:
-            merged.sums += aggregate.sums
         if aggregate.labels != merged.labels:  # most workers have seen the same ones
             for name, labels in aggregate.labels.items():
                 merged.labels.setdefault(name, set()).update(labels)
+    if arrays := [aggregate.sums for aggregate in aggregates if aggregate.sums.size]:
+        merged.sums = _add_pairwise(arrays)
     merged.maxima = list(map(max, zip(*(item.maxima for item in aggregates), strict=True)))
     return merged
+
+
+def _add_pairwise(arrays: Sequence[FloatArray]) -> FloatArray:
+    """Return a new array, whose rounding error grows with the logarithm of `len(arrays)`."""
+    if len(arrays) <= _SEQUENTIAL_ADDEND_LIMIT:
+        total, addends = arrays[0].copy(), arrays[1:]
+    else:
+        middle = len(arrays) // 2
+        total, addends = _add_pairwise(arrays[:middle]), [_add_pairwise(arrays[middle:])]
+    for addend in addends:
+        total += addend
+    return total
 
 
 @functools.cache

@@ -14,6 +14,7 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from fewround.errors import RefusalError
+from fewround.model.design.aliases import find_aliases
 from fewround.model.design.design import Design, Term
 from fewround.model.design.predictor_bounds import IndexArray
 from fewround.protocol.aggregate import FloatArray
@@ -49,6 +50,8 @@ class Penalty:
     is_restricted: Mask  # penalized, or part of a monotonic term
     net_weights: FloatArray  # of each coefficient in the elastic net: 0 or 1
     groups: tuple[CredibilityGroup, ...]
+    coefficient_aliases: FloatArray  # see `find_aliases`
+    aliases: FloatArray  # the same in working parameters
     weight_total: float  # multiplies `alpha`
     alpha: float
     l1_ratio: float
@@ -109,7 +112,8 @@ class Penalty:
     def replace_transform(self, transform: FloatArray) -> "Penalty":
         """Return the same penalty of the coefficients, for other working parameters."""
         matrix, inverse = _relate_coordinates(self.differences, self.is_restricted, transform)
-        return replace(self, to_coordinates=matrix, to_parameters=inverse)
+        aliases = _convert_aliases(self.coefficient_aliases, transform)
+        return replace(self, to_coordinates=matrix, to_parameters=inverse, aliases=aliases)
 
     def compute_value(self, estimate: FloatArray) -> float:
         """Return the penalty of working parameters that meet the constraints."""
@@ -181,6 +185,7 @@ def create_penalty(
                 )
                 raise RefusalError("invalid_model", message, [name])
             _add_differences(differences, directions, sequence, first.direction)
+    aliases = find_aliases(design)
     return Penalty(
         *_relate_coordinates(differences, is_restricted, transform),
         differences=differences,
@@ -189,6 +194,8 @@ def create_penalty(
         is_restricted=is_restricted,
         net_weights=net_weights,
         groups=tuple(groups),
+        coefficient_aliases=aliases,
+        aliases=_convert_aliases(aliases, transform),
         weight_total=weight_total,
         alpha=alpha if isinstance(alpha := specification.alpha or 0.0, float | int) else 1.0,
         l1_ratio=specification.l1_ratio or 0.0,
@@ -217,6 +224,10 @@ def _relate_coordinates(
 ) -> tuple[FloatArray, FloatArray]:
     matrix = np.where(is_restricted[:, None], differences @ transform, np.eye(len(transform)))
     return matrix, np.asarray(np.linalg.inv(matrix))
+
+
+def _convert_aliases(aliases: FloatArray, transform: FloatArray) -> FloatArray:
+    return np.asarray(np.linalg.solve(transform, aliases)) if aliases.size else aliases
 
 
 def _is_intercept(term: Term) -> bool:

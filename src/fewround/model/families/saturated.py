@@ -62,6 +62,7 @@ def compute_tweedie_likelihood(
     log_argument = log(rate) + shape * log(rate * shape)
     is_extreme = np.abs(log_argument) > _WRIGHT_LIMIT
     series = log_wright_bessel(shape, 0.0, np.exp(np.where(is_extreme, 0.0, log_argument)))
+    is_extreme |= ~np.isfinite(series)  # SciPy overflows for some arguments from a shape of 65
     series[is_extreme] = _sum_wright_series(log_argument[is_extreme], rate[is_extreme], shape)
     return series - rate * (1.0 + shape) - log(response)
 

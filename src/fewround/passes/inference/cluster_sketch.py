@@ -9,9 +9,9 @@ import msgspec
 import numpy as np
 
 from fewround.errors import RefusalError
-from fewround.model.design.design import EncodedBatch
+from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder
-from fewround.model.sketch import SECTION_BUCKET_COUNT, SketchKey, rotate_buckets
+from fewround.model.sketch import SketchKey, rotate_buckets
 from fewround.passes.inference.clusters import ClusterRequest
 from fewround.passes.inference.dense_sums import add_dense_group_scores, compute_dense_scores
 from fewround.protocol.aggregate import FloatArray, Label
@@ -41,7 +41,7 @@ def read_sketch_key(path: str | None = None) -> SketchKey:
 
 @dataclass(slots=True)
 class Sketch:
-    """The arrays have a row for each working parameter."""
+    """`buckets` has a row for each working parameter in the request's `parameter_range`."""
 
     buckets: FloatArray  # the rotated sums of the signed scores in each bucket
     products: FloatArray  # of the scores of each task's own clusters, if `is_small`
@@ -56,11 +56,13 @@ class SketchRequest(ClusterRequest[Sketch], frozen=True):
     bucket_count: int
     cluster_hashes: tuple[int, ...]  # ascending; if not empty, each cluster has its own bucket
     is_small: bool  # a task can hold the scores of all clusters
+    parameter_range: tuple[int, int]
+    sketch_index: int  # selects the hash of the clusters
 
     def create_result(self) -> Sketch:
-        size = len(self.estimate)
+        size, (start, stop) = len(self.estimate), self.parameter_range
         products = np.zeros((size, size) if self.is_small else 0)
-        return Sketch(np.zeros((size, self.bucket_count)), products, 0, set())
+        return Sketch(np.zeros((stop - start, self.bucket_count)), products, 0, set())
 
     def bind_key(self, get_key: Callable[[], SketchKey]) -> "KeyedSketchRequest":
         return KeyedSketchRequest(**msgspec.structs.asdict(self), key=get_key())
@@ -84,11 +86,10 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
         compute_scores, add_group_scores = self._get_functions()
         known_hashes = np.array(self.cluster_hashes, np.uint64)
         # The salt is independent of `estimate`, so that a repeated fit has the same collisions.
-        salt = int.from_bytes(
-            self.key.derive_bytes(b"salt %d" % self.is_recomputation, 7), "little"
-        )
-        section_size = min(self.bucket_count, SECTION_BUCKET_COUNT)
-        sums = np.zeros((len(self.estimate) + 1, self.bucket_count))
+        label = b"salt %d %d" % (self.is_recomputation, self.sketch_index)
+        salt = int.from_bytes(self.key.derive_bytes(label, 7), "little")
+        selected = _select_parameters(design, range(*self.parameter_range))
+        sums = np.zeros((len(selected.parameter_names) + 1, self.bucket_count))
         retained: list[tuple[EncodedBatch, FloatArray, Hashes]] = []
 
         def add_batch(batch: Batch) -> None:
@@ -98,11 +99,9 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
             scores = compute_scores(design, self.estimate, rows)
             words = known_hashes[:-1].searchsorted(hashes) * 2 if len(known_hashes) else hashes
             words = words.view(np.uint64)
-            for start in range(0, self.bucket_count, section_size):
-                signed = (scores.view(np.uint64) ^ (words << np.uint64(63))).view(np.float64)
-                buckets = (words.astype(np.uint32) >> 1 & section_size - 1) + start
-                add_group_scores(design, rows, signed, buckets, sums)
-                words = words >> np.uint64(section_size.bit_length())
+            signed = (scores.view(np.uint64) ^ (words << np.uint64(63))).view(np.float64)
+            buckets = words.astype(np.uint32) >> 1 & self.bucket_count - 1
+            add_group_scores(selected, rows, signed, buckets, sums)
             result.task_count = 1
             if self.is_small:
                 retained.append((rows, scores, hashes))
@@ -112,16 +111,26 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
         settings = (
             design.specification,
             self.bucket_count,
-            self.is_recomputation,
+            label,
             self.estimate.tolist(),
         )
         context = msgspec.msgpack.encode(settings, order="deterministic")
         result.buckets = rotate_buckets(sums[:-1], self.key, context)
-        result.buckets *= (section_size / self.bucket_count) ** 0.5
         if retained:
             clusters = np.unique(np.concatenate([hashes for *_, hashes in retained]))
-            sums = np.zeros((len(sums), len(clusters)))
+            sums = np.zeros((len(self.estimate) + 1, len(clusters)))
             for rows, scores, hashes in retained:
                 indices = clusters.searchsorted(hashes).astype(np.uint32)
                 add_group_scores(design, rows, scores, indices, sums)
             result.products = sums[:-1] @ sums[:-1].T
+
+
+def _select_parameters(design: Design, indices: range) -> Design:
+    """Return `design` with only the parameters `indices`, which count from 0."""
+    terms = []
+    for term in design.terms:
+        kept = tuple(i - indices.start if i in indices else -1 for i in term.parameter_indices)
+        if max(kept) >= 0:
+            terms.append(msgspec.structs.replace(term, parameter_indices=kept))
+    names = design.parameter_names[indices.start : indices.stop]
+    return msgspec.structs.replace(design, terms=tuple(terms), parameter_names=names)

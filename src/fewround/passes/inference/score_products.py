@@ -33,7 +33,9 @@ class ScoreProductsRequest(DesignRequest[FloatArray], frozen=True):
         self, result: FloatArray, row_count: int
     ) -> Iterator[Callable[[EncodedBatch], None]]:
         zeros = np.zeros_like(self.estimate)
-        products = SumsAccumulator(self.design, FAMILIES_BY_NAME["gaussian"], zeros, row_count)
+        products = SumsAccumulator(
+            self.design, FAMILIES_BY_NAME["gaussian"], zeros, row_count, is_precise=True
+        )
 
         def add_batch(batch: EncodedBatch) -> None:
             scores = compute_scores(self.design, self.estimate, batch)
@@ -59,7 +61,10 @@ class RandomInformationRequest(ClusterRequest[FloatArray], frozen=True):
     def accumulate(self, result: FloatArray, row_count: int) -> Iterator[Callable[[Batch], None]]:
         design, encoder = self.design, Encoder(self.design, checks_values=False)
         family = get_family(design.specification)
-        accumulators = [SumsAccumulator(design, family, self.estimate, row_count) for _ in result]
+        accumulators = [
+            SumsAccumulator(design, family, self.estimate, row_count, is_precise=True)
+            for _ in result
+        ]
 
         def add_batch(batch: Batch) -> None:
             if not (rows := encoder.encode_valid_batch(batch)).row_count:

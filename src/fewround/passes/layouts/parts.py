@@ -152,7 +152,8 @@ def _list_term_columns(design: Design, term: Term) -> frozenset[str]:
 
 
 class PartEncoder:
-    def __init__(self, design: Design) -> None:
+    def __init__(self, design: Design, uses_cells: bool = True) -> None:
+        self._uses_cells = uses_cells
         self._design = structs.replace(design, roles=copy_column_types(Roles(), design.roles))
         self._key = compute_key(design)
 
@@ -174,7 +175,7 @@ class PartEncoder:
     def _create_batch(self, part: LayoutPart) -> EncodedBatch:
         """A design that cannot use the cells of `part` gets their values for each row."""
         cells, columns = part.cells, dict(part.columns)
-        groups = cells and self._get_groups(cells)
+        groups = self._get_groups(cells) if cells and self._uses_cells else None
         encoder = self._variable_encoder if groups else self._encoder
         if cells:
             columns |= {x: cells.expand_column(x) for x in encoder.column_names if x not in columns}

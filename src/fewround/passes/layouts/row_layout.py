@@ -76,7 +76,7 @@ def sum_layouts(
     result, omitted_count = exact.create_result(), 0
     share = max(x.rows.share if isinstance(x.rows, Thinned) else 1.0 for x in others)
     with np.errstate(all="ignore"), exact.accumulate(result, row_count) as add_batch:
-        encoder = PartEncoder(request.design)
+        encoder = PartEncoder(request.design, not any(query.is_precise for query in others))
         for part in (part for layout in layouts for part in layout.parts):
             check_interrupt()
             thinned = part.thin_rows(share)

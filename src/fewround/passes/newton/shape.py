@@ -6,11 +6,13 @@ import numpy as np
 
 from fewround.columns.operations import get_entries, get_float_values, index_column, select_rows
 from fewround.columns.row_loops import find_true_indices
+from fewround.kernels import selection
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.design.design import EncodedBatch
 from fewround.model.families.families import get_family
 from fewround.passes.contract import DesignRequest
+from fewround.passes.newton.sums import find_folds
 from fewround.protocol.aggregate import FloatArray
 
 _CHUNK_ROW_COUNT = 2**15  # keeps the temporary arrays in the CPU cache
@@ -32,6 +34,7 @@ class ShapeRequest(DesignRequest[ShapeSums], frozen=True):
 
     estimate: FloatArray
     with_moments: bool
+    folds: tuple[int, ...] | None = None  # selects their rows, as `SumsRequest` does
 
     def create_result(self) -> ShapeSums:
         return ShapeSums()
@@ -39,6 +42,11 @@ class ShapeRequest(DesignRequest[ShapeSums], frozen=True):
     def add_batch(self, result: ShapeSums, batch: EncodedBatch) -> None:
         from scipy.special import digamma, zeta
 
+        if self.folds is not None:
+            folds = find_folds(batch, self.design.specification.folds or 1)
+            if not len(indices := find_true_indices(np.isin(folds, self.folds))):
+                return
+            batch = selection.select_rows(batch, indices)
         family = get_family(self.design.specification)
         shape, response = family.parameter, get_float_values(batch.response)
         result.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1.0, [batch])

@@ -7,6 +7,7 @@ from typing import Literal
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from fewround.columns.operations import expand_entries, get_entries
 from fewround.kernels.partition import partition_rows
@@ -30,6 +31,7 @@ class Query(Struct, frozen=True):
     rows: tuple[int, ...] | Thinned | Literal["sample"] = (0,)  # a tuple lists folds
     has_hessian: bool = True  # False sums only the gradient, in half the time
     null_intercept: float | None = None  # None omits the null model, which is a sixth of a pass
+    is_precise: bool = False  # True has 1/70 of the rounding error, and is slower
 
 
 @dataclass(slots=True)
@@ -146,16 +148,20 @@ class SumsRequest(SampleRequest[SumsResult], frozen=True):
             with_hessian=query.has_hessian,
             with_expected=self._count_hessians(query) == 2,
             null_intercept=query.null_intercept,
+            is_precise=query.is_precise,
         )
 
     def _split_batch(self, batch: EncodedBatch) -> Iterator[tuple[int, EncodedBatch]]:
         if self.fold_count == 1:
             yield 0, batch
             return
-        levels = batch.factors[-1]
-        folds = expand_entries(levels, (get_entries(levels) % self.fold_count).astype(np.uint8))
-        parts = partition_rows(batch, folds, self.fold_count)
+        parts = partition_rows(batch, find_folds(batch, self.fold_count), self.fold_count)
         yield from ((fold, rows) for fold, rows in enumerate(parts) if rows.row_count)
+
+
+def find_folds(batch: EncodedBatch, fold_count: int) -> NDArray[np.uint8]:
+    levels = batch.factors[-1]
+    return expand_entries(levels, (get_entries(levels) % fold_count).astype(np.uint8))
 
 
 def _store_sums(result: QueryResult, accumulator: SumsAccumulator) -> None:

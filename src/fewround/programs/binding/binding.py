@@ -163,7 +163,7 @@ def _list_inputs(model: ParsedModel, frozen: Design | None) -> tuple[Roles, list
 
 
 def code_operands(
-    terms: Sequence[FormulaTerm], operands: BoundOperands
+    terms: Sequence[FormulaTerm], operands: BoundOperands, allows_overlap: bool = False
 ) -> tuple[list[CodedTerm], list[str], list[VariablePlan | None]]:
     """Return the coded terms, the parameter names, and the variable of each coded term."""
     bases, factors = operands.bases, operands.design.factors
@@ -171,7 +171,8 @@ def code_operands(
     column_names = {name: [item.name for item in items] for name, items in columns.items()}
     complete_bases = {name for name, basis in bases.items() if basis.spans_constant}
     coded_terms, names = code_terms(terms, factors, column_names, complete_bases)
-    return coded_terms, names, plan_variables(coded_terms, columns, operands.statistics.numbers)
+    plans = plan_variables(coded_terms, columns, operands.statistics.numbers, allows_overlap)
+    return coded_terms, names, plans
 
 
 def rebind_design(

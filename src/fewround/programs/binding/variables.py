@@ -73,6 +73,7 @@ def plan_variables(
     terms: Sequence[CodedTerm],
     columns: Mapping[str, Sequence[Input]],
     numbers: Mapping[Expression, NumberSummary],
+    allows_overlap: bool,
 ) -> list[VariablePlan | None]:
     """Return the variable of each term. `columns` has the columns of each numeric operand."""
     plans = [
@@ -85,7 +86,7 @@ def plan_variables(
             continue
         monomial, _ = next(expand_powers(plan.powers if plan else ()))
         for factors in _list_subspaces(term):
-            if (factors, monomial) in owners:
+            if (factors, monomial) in owners and not allows_overlap:
                 names = [owners[factors, monomial], term.name]
                 message = (
                     f"The terms {names[0]} and {names[1]} have proportional columns. Remove one."

@@ -1,38 +1,33 @@
 """The clustered covariance from the workers' sketches, its random error, and the cluster count."""
 
 import math
-from dataclasses import dataclass, replace
 from typing import cast
 
 import numpy as np
-from numpy.typing import NDArray
+from msgspec import structs
 
 from fewround.errors import RefusalError, abbreviate_names
-from fewround.model.design.design import Design
-from fewround.model.sketch import MINIMUM_BUCKET_COUNT, choose_bucket_count
-from fewround.passes.inference.cluster_sketch import SketchRequest
+from fewround.model.design.design import Design, get_coefficient_transform
+from fewround.model.matrices import compute_semidefinite_root
+from fewround.model.sketch import (
+    MINIMUM_BUCKET_COUNT,
+    TOTAL_BUCKET_COUNT,
+    choose_bucket_count,
+    split_parameters,
+)
+from fewround.passes.inference.cluster_sketch import Sketch, SketchRequest
 from fewround.passes.inference.clusters import (
     RANK_LIMIT,
     REGISTER_BITS,
     ClusterHashesRequest,
     ClusterRegistersRequest,
 )
+from fewround.programs.inference.covariance import Covariance
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.results import EXACT_CLUSTER_COUNT
 
 _SMALL_ROW_COUNT, _SMALL_VALUE_LIMIT = 2**18, 2**24  # of the cluster scores that one task holds
-
-
-@dataclass(frozen=True, slots=True)
-class Covariance:
-    matrix: FloatArray  # of the user's coefficients; NaN in the row and column of a withheld one
-    # The largest relative standard deviation that the sketch gives a standard error.
-    sketch_error: float | None = None
-    cluster_count: int | None = None
-
-    def select_coefficients(self, is_kept: NDArray[np.bool_]) -> "Covariance":
-        return replace(self, matrix=np.where(np.outer(is_kept, is_kept), self.matrix, np.nan))
 
 
 def sketch_covariance(
@@ -50,12 +45,36 @@ def sketch_covariance(
         message = f"The cluster column {name!r} has one value. Choose a column that has many."
         raise RefusalError("invalid_model", message, [name])
     if not hashes or len(hashes) > MINIMUM_BUCKET_COUNT:
-        hashes, bucket_count = (), choose_bucket_count(row_count, len(estimate))
+        hashes, bucket_count = (), choose_bucket_count(len(estimate))
         is_small = row_count <= min(_SMALL_ROW_COUNT, _SMALL_VALUE_LIMIT // len(estimate))
     else:
         bucket_count, is_small = MINIMUM_BUCKET_COUNT, False
-    request = SketchRequest(design, is_dense, estimate, bucket_count, hashes, is_small)
-    sketch = yield from run_exchange("covariance", request)
+    request = SketchRequest(design, is_dense, estimate, bucket_count, hashes, is_small, (0, 0), 0)
+    products, error = yield from _estimate_score_products(request, row_count)
+    root = inverse_information @ compute_semidefinite_root(products)
+    return Covariance(get_coefficient_transform(design), root, error, cluster_count)
+
+
+def _estimate_score_products(
+    request: SketchRequest, row_count: int
+) -> Steps[tuple[FloatArray, float]]:
+    """Return the sum of the outer products of the clusters' scores, and its `sketch_error`."""
+    size, bucket_count = len(request.estimate), request.bucket_count
+    sketch_count = 1 if request.cluster_hashes else TOTAL_BUCKET_COUNT // bucket_count
+    products, buckets = np.zeros((size, size)), np.empty((size, bucket_count))
+    for index in range(sketch_count):
+        for start, stop in split_parameters(row_count, size, bucket_count):
+            request = structs.replace(request, parameter_range=(start, stop), sketch_index=index)
+            sketch = yield from run_exchange("covariance", request)
+            _check_keys(sketch)
+            if request.is_small and sketch.task_count == 1:
+                return sketch.products, 0.0
+            buckets[start:stop], request = sketch.buckets, structs.replace(request, is_small=False)
+        products += buckets @ buckets.T / sketch_count
+    return products, 0.0 if request.cluster_hashes else (2 * TOTAL_BUCKET_COUNT) ** -0.5
+
+
+def _check_keys(sketch: Sketch) -> None:
     if len(sketch.key_fingerprints) > 1:
         fingerprints = abbreviate_names(sorted(map(str, sketch.key_fingerprints)))
         message = (
@@ -63,11 +82,6 @@ def sketch_covariance(
             f" its sha256sum starts with {fingerprints}. Copy one worker's file to all the others."
         )
         raise RefusalError("invalid_configuration", message)
-    if is_small and sketch.task_count == 1:
-        matrix = inverse_information @ sketch.products @ inverse_information.T
-        return Covariance((matrix + matrix.T) / 2, 0.0, cluster_count)
-    root = inverse_information @ sketch.buckets
-    return Covariance(root @ root.T, 0.0 if hashes else (2 * bucket_count) ** -0.5, cluster_count)
 
 
 def _count_clusters(design: Design, is_dense: bool) -> Steps[tuple[int, tuple[int, ...]]]:

@@ -4,11 +4,13 @@ import math
 
 import numpy as np
 from msgspec import structs
-from scipy.special import chdtrc
 
+from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.design.design import Design, has_basis_column
-from fewround.model.matrices import Decomposition
+from fewround.model.matrices import EPSILON
 from fewround.programs.newton.accuracy import Solution
+from fewround.programs.newton.objective import Objective
+from fewround.programs.newton.rounding import compute_resolution, compute_user_magnitudes
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import (
     NORMAL_QUANTILE,
@@ -16,10 +18,10 @@ from fewround.protocol.results import (
     CredibilityEntry,
     FitResult,
     PenaltySummary,
-    TermTest,
 )
 
 _MAXIMUM_EXPONENT = 709.0
+_PREDICTOR_ROUNDING = 1e-5  # the relative error that saved coefficients may give the predictors
 
 
 def describe_coefficients(
@@ -63,30 +65,27 @@ def list_covariances(covariance: FloatArray) -> list[list[float | None]]:
     return rows
 
 
-def compute_term_tests(
-    design: Design, coefficients: FloatArray, covariance: FloatArray
-) -> list[TermTest]:
-    """Return, for each term of the formula, the Wald test that all its coefficients are zero."""
-    indices_by_term: dict[str, list[int]] = {}
-    for term in design.terms:
-        indices = indices_by_term.setdefault(term.name, [])
-        indices += [index for index in term.parameter_indices if index >= 0]
-    tests = []
-    for name, indices in indices_by_term.items():
-        if not indices:
-            continue
-        values, block = coefficients[indices], covariance[np.ix_(indices, indices)]
-        has_errors = block.any() and not np.isnan(block).any()
-        statistic = float(values @ Decomposition(block).solve(values)) if has_errors else None
-        tests.append(
-            TermTest(
-                term=name,
-                statistic=statistic,
-                degrees_of_freedom=len(indices),
-                p_value=None if statistic is None else float(chdtrc(len(indices), statistic)),
-            )
-        )
-    return tests
+def check_coefficient_precision(objective: Objective, solution: Solution, tolerance: float) -> None:
+    """Refuse coefficients whose terms cancel, so that in float64 they give other predictions."""
+    transform, sums, rate = objective.transform, solution.sums, objective.family.curvature_rate
+    errors = np.abs(np.linalg.solve(transform, solution.coefficients) - solution.estimate)
+    magnitudes = np.maximum(compute_user_magnitudes(transform, solution.estimate), errors / EPSILON)
+    predictor_norm = compute_resolution(rate, sums, np.abs(solution.estimate)) / EPSILON
+    limit = max(tolerance * math.sqrt(solution.dispersion), _PREDICTOR_ROUNDING * predictor_norm)
+    if compute_resolution(rate, sums, magnitudes) <= limit:
+        return
+    design = objective.design
+    shifted = [i for i, x in enumerate(design.variables) if any(p.shift for p in x.powers)]
+    variable_indices = shifted or range(len(design.variables))
+    names = list(
+        dict.fromkeys(x.name for x in design.terms if x.variable_index in variable_indices)
+    )
+    message = (
+        f"The coefficients of {abbreviate_names(names)} cancel beyond the precision of float64, so"
+        " they would not reproduce the fit's predictions. Use poly() without raw=True, or subtract"
+        " a typical value, as in I(year - 2020)."
+    )
+    raise RefusalError("ill_conditioned", message, names)
 
 
 def compute_information_criteria(

@@ -30,11 +30,7 @@ def assess_fit(objective: Objective, solution: Solution) -> Steps[GoodnessOfFit]
     family = objective.family
     # The score equation of the intercept makes the totals equal under a canonical link.
     is_balanced = family.is_canonical and objective.has_free_constant
-    estimate = None
-    if not is_balanced:  # the rounds may have moved the centres of `solution.estimate`
-        estimate = np.asarray(
-            np.linalg.solve(objective.transform, solution.coefficients), np.float64
-        )
+    estimate = None if is_balanced else solution.estimate
     indices = _choose_grid(objective, solution)
     sums = None
     if indices or not is_balanced:

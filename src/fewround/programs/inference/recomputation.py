@@ -10,15 +10,17 @@ from fewround.model.design.design import Design, get_coefficient_transform
 from fewround.model.design.penalty import Penalty, create_penalty, is_penalized
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.families.families import get_family
+from fewround.model.matrices import compute_semidefinite_root
 from fewround.passes.inference.dense_derivatives import check_family_is_supported
 from fewround.passes.inference.dense_sums import DenseSums, DenseSumsRequest
 from fewround.programs.binding.column_statistics import summarize_inputs
-from fewround.programs.inference.cluster_sketch import Covariance, sketch_covariance
+from fewround.programs.inference.cluster_sketch import sketch_covariance
+from fewround.programs.inference.covariance import Covariance
 from fewround.programs.newton.penalized_step import (
     SubspaceDecomposition,
-    create_quadratic_model,
     solve_penalized_step,
 )
+from fewround.programs.newton.quadratic_model import create_quadratic_model
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps, run_exchange
 from fewround.protocol.results import (
@@ -49,9 +51,8 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
         expected = sums.observed if sums.expected is None else sums.expected
         if penalty is None:
             working_step = _invert_information(sums.observed) @ sums.score
-            covariance, parameter_count = _invert_information(expected), float(len(reported))
-            inverse = transform @ covariance
-            variances = np.sum(inverse * transform, axis=1)
+            inverse, parameter_count = _invert_information(expected), float(len(reported))
+            variances = np.sum(transform @ inverse * transform, axis=1)
         else:
             working_step, variances, parameter_count = _recompute_penalized_step(
                 penalty,
@@ -75,8 +76,10 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
     sandwich = None if penalty else (yield from _recompute_sandwich(fit, request, sums, inverse))
     chosen = errors if sandwich is None else np.sqrt(np.fmax(sandwich.matrix.diagonal(), 1e-300))
     columns = (design.parameter_names, estimate.tolist(), chosen.tolist(), drifts.tolist())
+    # The pass counts its own rows. Those with a zero weight or exposure never reach it.
+    zero_row_count = statistics.selected_row_count - statistics.totals.row_count
     return RecomputationResult(
-        row_count=statistics.selected_row_count,
+        row_count=sums.observation_count + zero_row_count,
         drift=float(drifts.max()),
         deviance=sums.deviance
         - float(working_step @ (2 * sums.score - sums.observed @ working_step)),
@@ -100,8 +103,10 @@ def _recompute_sandwich(
         covariance = yield from sketch_covariance(*arguments, is_dense=True)
         is_kept = np.array([item.get("standard_error") is not None for item in fit["coefficients"]])
         return covariance.select_coefficients(is_kept)
-    products = sums.score_products
-    return None if products is None else Covariance(inverse @ products @ inverse.T)
+    if sums.score_products is None:
+        return None
+    root = inverse @ compute_semidefinite_root(sums.score_products)
+    return Covariance(get_coefficient_transform(request.design), root)
 
 
 def _invert_information(information: FloatArray) -> FloatArray:
@@ -151,7 +156,7 @@ def _recompute_penalized_step(
         raise RefusalError("ill_conditioned", message)
     saved = create_quadratic_model(penalty, reported, score, expected)
     is_included = step.is_active | saved.find_nonzero_coordinates()
-    decomposition = SubspaceDecomposition(penalty, saved.information, is_included)
+    decomposition = SubspaceDecomposition(penalty, saved, is_included)
     root = np.where(
         penalty.is_restricted[:, None],
         penalty.accumulation @ decomposition.coordinate_root,

@@ -3,24 +3,23 @@
 import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
-from scipy.special import fdtrc
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column
 from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Input
 from fewround.model.design.selection import create_selection_roles
-from fewround.model.matrices import Decomposition, unpack_triangle
+from fewround.model.matrices import Decomposition, compute_semidefinite_root, unpack_triangle
 from fewround.passes.binding.levels import InputQuery
 from fewround.passes.inference.score_products import RandomInformationRequest, ScoreProductsRequest
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.programs.binding.column_statistics import summarize_inputs
-from fewround.programs.inference.cluster_sketch import Covariance, sketch_covariance
+from fewround.programs.inference.cluster_sketch import sketch_covariance
+from fewround.programs.inference.covariance import Covariance
 from fewround.programs.newton.accuracy import Solution
 from fewround.programs.newton.objective import Objective
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
-from fewround.protocol.results import TermTest
 from fewround.protocol.specification import ModelSpecification
 
 # A sandwich has the inverse information twice. Beyond this bound on the logarithm of a model-based
@@ -61,26 +60,27 @@ def compute_covariance(objective: Objective, solution: Solution) -> Steps[Covari
     """Return the covariance that the model asks for. The model-based one needs no exchange."""
     design, transform, estimate = objective.design, objective.transform, solution.estimate
     if design.specification.covariance != "robust" or solution.is_exact_fit:
-        return Covariance(solution.covariance)
+        return Covariance(transform, solution.covariance_root)
     decomposition = solution.decomposition
     if solution.log_standard_error_bound > _MAXIMUM_LOG_ERROR or not objective.family.is_canonical:
-        request = SumsRequest(design, None, (Query(estimate),))
+        request = SumsRequest(design, None, (Query(estimate, is_precise=True),))
         (sums,) = (yield from run_exchange("information", request)).queries
         decomposition = Decomposition(unpack_triangle(sums.hessians[-1]))
-    inverse = transform @ decomposition.inverse_root @ decomposition.inverse_root.T
+    inverse = decomposition.inverse_root @ decomposition.inverse_root.T
     if design.specification.cluster is None:
         products = yield from run_exchange("covariance", ScoreProductsRequest(design, estimate))
-        matrix = inverse @ unpack_triangle(products) @ inverse.T
-        covariance = Covariance((matrix + matrix.T) / 2)
+        covariance = Covariance(
+            transform, inverse @ compute_semidefinite_root(unpack_triangle(products))
+        )
     else:
         arguments = (design, estimate, inverse, objective.totals.observation_count)
         covariance = yield from sketch_covariance(*arguments, is_dense=False)
-    is_kept = yield from _find_measured_coefficients(objective, solution, covariance.matrix)
+    is_kept = yield from _find_measured_coefficients(objective, solution, covariance.root)
     return covariance.select_coefficients(is_kept)
 
 
 def _find_measured_coefficients(
-    objective: Objective, solution: Solution, sandwich: FloatArray
+    objective: Objective, solution: Solution, sandwich_root: FloatArray
 ) -> Steps[NDArray[np.bool_]]:
     """Return which coefficients depend on no direction that changes one cluster's predictors alone.
 
@@ -88,10 +88,10 @@ def _find_measured_coefficients(
     there. Give each cluster a random u: these are the directions in which u times the predictors'
     change is still in the model's span, so that the regression of the product has no residual.
     """
-    root = Decomposition(solution.covariance).inverse_root
-    ratio = np.linalg.eigvalsh(root.T @ sandwich @ root)[0]
+    relative_root = np.linalg.solve(solution.covariance_root, sandwich_root)
+    ratio = np.linalg.eigvalsh(relative_root @ relative_root.T)[0]
     if ratio > _SUSPECT_VARIANCE_RATIO + solution.drift_bound**2:
-        return np.ones(len(sandwich), np.bool_)
+        return np.ones(len(sandwich_root), np.bool_)
     request = RandomInformationRequest(objective.design, False, solution.estimate)
     information, *weighted = map(unpack_triangle, (yield from run_exchange("leverage", request)))
     decomposition = Decomposition(information)
@@ -102,28 +102,3 @@ def _find_measured_coefficients(
     variances = np.square(objective.transform @ root @ directions)
     unmeasured = variances[:, residuals < rounding_error].sum(axis=1)
     return np.asarray(unmeasured < _MAXIMUM_UNMEASURED_SHARE * variances.sum(axis=1))
-
-
-def adjust_term_tests(
-    design: Design, covariance: Covariance, tests: list[TermTest]
-) -> list[TermTest]:
-    """Omit the tests whose sandwich is singular, and allow for the random error of a sketch.
-
-    A sketch of m buckets is a Wishart matrix, so the statistic has Hotelling's distribution.
-    """
-    if design.specification.covariance != "robust":
-        return tests
-    bucket_count = 0.5 / max(covariance.sketch_error or 0.0, 1e-5) ** 2
-    adjusted = []
-    for test in tests:
-        terms = [term for term in design.terms if term.name == test.term]
-        indices = sorted({index for term in terms for index in term.parameter_indices} - {-1})
-        block = Decomposition(np.nan_to_num(covariance.matrix[np.ix_(indices, indices)]))
-        statistic, p_value, size = test.statistic, test.p_value, test.degrees_of_freedom
-        if statistic is None or not block.is_well_conditioned or size > bucket_count / 2:
-            statistic = p_value = None
-        elif covariance.sketch_error:
-            remainder = bucket_count - size + 1
-            p_value = float(fdtrc(size, remainder, statistic * remainder / (bucket_count * size)))
-        adjusted.append(structs.replace(test, statistic=statistic, p_value=p_value))
-    return adjusted

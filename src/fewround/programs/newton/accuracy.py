@@ -5,13 +5,19 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fewround.model.matrices import Decomposition, multiply_nearly_diagonal
+from fewround.model.matrices import EPSILON, Decomposition, multiply_nearly_diagonal
 from fewround.programs.newton.certificate import Certificate
 from fewround.programs.newton.credibility_dispersion import estimate_credibility_dispersion
 from fewround.programs.newton.driver import Iteration, Verdict
 from fewround.programs.newton.newton_step import NewtonStep
 from fewround.programs.newton.penalized_step import PenalizedStep, SubspaceDecomposition
+from fewround.programs.newton.quadratic_model import create_quadratic_model
 from fewround.programs.newton.round_sums import RoundSums
+from fewround.programs.newton.rounding import (
+    bound_relative_error,
+    compute_resolution,
+    compute_user_magnitudes,
+)
 from fewround.protocol.aggregate import FloatArray
 
 # Standard errors are within 1%.
@@ -19,10 +25,9 @@ MAXIMUM_LOG_ERROR = math.log(1.01)
 _RELATIVE_DEVIANCE_ERROR = 1e-5
 _ABSOLUTE_DEVIANCE_ERROR = 0.02
 _DRIFT_ROUNDING = 1e-6
-_EPSILON = float(np.finfo(np.float64).eps)
-_SUM_ROUNDING = 1e-13  # the relative error of a sum over many rows
-# Residuals within this many rounding errors of the predictor are those of an exact fit.
-_EXACT_FIT_RESIDUAL = 1024.0
+# The residuals of an exact fit are within this many rounding errors of the predictor: in working
+# parameters, and in the user's, whose uncentred terms can be larger.
+_EXACT_FIT_RESIDUAL, _EXACT_FIT_USER_RESIDUAL = 1024.0, 64.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,7 +36,8 @@ class Solution:
 
     estimate: FloatArray  # working parameters, at the centres of the last round
     coefficients: FloatArray  # the user's
-    covariance: FloatArray  # of the user's coefficients
+    covariance_root: FloatArray  # R such that R Rᵀ is the covariance of `estimate`
+    sums: RoundSums  # before the step
     deviance: float
     pearson: float
     dispersion: float
@@ -72,7 +78,8 @@ class AccuracyRule:
 
     def __call__(self, iteration: Iteration, step: NewtonStep) -> Verdict:
         self.solution = solution = assess_step(step)
-        return Verdict(bool(solution and solution.is_accurate(self.tolerance)), self.drift_bound)
+        is_accurate = solution is not None and solution.is_accurate(self.tolerance)
+        return Verdict(is_accurate and step.has_stationary_strengths, self.drift_bound)
 
 
 def assess_step(newton: NewtonStep) -> Solution | None:
@@ -89,14 +96,16 @@ def assess_step(newton: NewtonStep) -> Solution | None:
     decrease = float((2 * sums.gradient - score_change) @ step)
     remaining_score = float(np.linalg.norm((sums.gradient - score_change) @ root))
     change = certificate.log_weight_change
-    resolution = _compute_resolution(family.curvature_rate, sums)
-    rounding = resolution + _EPSILON * decomposition.condition_bound * decrement
+    resolution = compute_resolution(family.curvature_rate, sums, np.abs(sums.estimate))
+    sum_error = bound_relative_error(objective, sums) * abs(sums.magnitude)
+    rounding = resolution + EPSILON * decomposition.condition_bound * decrement
     deviance = max(sums.deviance - decrease, 0.0)
     deviance_error = (
         decrement**2 * change * math.exp(change) / 3
         + 2 * (certificate.score_norm + remaining_score) * certificate.distance
         + 2 * (decrement + remaining_score) * rounding
-        + _SUM_ROUNDING * sums.magnitude
+        + 2 * decrement * certificate.rounding.score_error
+        + sum_error
     )
     pearson = deviance if is_quadratic else max(sums.pearson, 0.0)
 
@@ -108,22 +117,24 @@ def assess_step(newton: NewtonStep) -> Solution | None:
             residual_error = deviance_error / math.sqrt(pearson) if pearson else math.inf
         else:
             residual_error = _bound_residual_change(sums, root, step, certificate)
+            log_error += _bound_log_ratio(sum_error, pearson) / 2
         log_error += change + _bound_log_ratio(residual_error, math.sqrt(pearson))
 
-    observed_root = expected_root = multiply_nearly_diagonal(transform, root)
+    expected_root = root
     if not family.is_canonical:
         expected_root = _decompose_expected_information(newton).inverse_root
-        expected_root = multiply_nearly_diagonal(transform, expected_root)
     # The certificate is in units of the observed information at unit dispersion.
-    observed, expected = (np.linalg.norm(x, axis=1) for x in (observed_root, expected_root))
+    observed, expected = (
+        np.linalg.norm(multiply_nearly_diagonal(transform, x), axis=1)
+        for x in (root, expected_root)
+    )
     ratio = (observed / np.where(expected > 0, expected, 1.0)).max()
     drift_bound = math.inf
     if dispersion > 0 and log_error < 50:
         scale = math.exp(log_error) * float(ratio) / math.sqrt(dispersion)
         drift_bound = scale * (certificate.distance + rounding) + _DRIFT_ROUNDING
-    is_exact_fit = (
-        objective.has_estimated_dispersion
-        and math.sqrt(max(sums.pearson, 0.0)) <= _EXACT_FIT_RESIDUAL * resolution
+    is_exact_fit = objective.has_estimated_dispersion and _is_exact_fit(
+        newton, resolution, sum_error
     )
     credibility_dispersion = None
     if penalized and penalized.penalty.has_estimated_strength:
@@ -131,7 +142,8 @@ def assess_step(newton: NewtonStep) -> Solution | None:
     return Solution(
         estimate=newton.estimate,
         coefficients=newton.compute_coefficients(),
-        covariance=dispersion * (expected_root @ expected_root.T),
+        covariance_root=math.sqrt(dispersion) * expected_root,
+        sums=sums,
         deviance=deviance,
         pearson=pearson,
         dispersion=dispersion,
@@ -151,15 +163,17 @@ def _decompose_expected_information(newton: NewtonStep) -> Decomposition:
     if newton.penalized is None or not isinstance(observed, SubspaceDecomposition):
         return Decomposition(information)
     penalty = newton.penalized.penalty
-    information = penalty.to_parameters.T @ information @ penalty.to_parameters
-    return SubspaceDecomposition(penalty, information, observed.is_included)
+    model = create_quadratic_model(penalty, newton.sums.estimate, newton.sums.gradient, information)
+    return SubspaceDecomposition(penalty, model, observed.is_included)
 
 
-def _compute_resolution(curvature_rate: float, sums: RoundSums) -> float:
-    """Return the H-norm of the rounding error of the predictors."""
-    column_norms = np.sqrt(np.maximum(sums.hessian.diagonal(), 0.0))
-    link_error = curvature_rate * column_norms.max()
-    return float(_EPSILON * (np.abs(sums.estimate) @ column_norms + link_error))
+def _is_exact_fit(newton: NewtonStep, resolution: float, pearson_error: float) -> bool:
+    objective, sums, pearson = newton.objective, newton.sums, max(newton.sums.pearson, 0.0)
+    if not math.sqrt(pearson + pearson_error) <= _EXACT_FIT_RESIDUAL * resolution:
+        return False
+    magnitudes = compute_user_magnitudes(objective.transform, sums.estimate)
+    resolution = compute_resolution(objective.family.curvature_rate, sums, magnitudes)
+    return math.sqrt(pearson) <= _EXACT_FIT_USER_RESIDUAL * resolution
 
 
 def _bound_residual_change(

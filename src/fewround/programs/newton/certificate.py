@@ -15,6 +15,16 @@ _WEIGHT_ROUNDING = 1e-12
 
 
 @dataclass(frozen=True, slots=True)
+class Rounding:
+    """Bounds on the errors that a round's sums have from rounding."""
+
+    hessian_error: float = 0.0  # relative, in any direction
+    score_error: float = 0.0  # the H⁻¹-norm of the error of g - H d
+    # A row with a larger H⁻¹-norm has no information that `score_error` could change.
+    row_norm_limit: float = math.inf
+
+
+@dataclass(frozen=True, slots=True)
 class Certificate:
     """Bounds for θ + d, where d is the Newton step at θ. Norms use the information H at θ.
 
@@ -24,6 +34,7 @@ class Certificate:
     score_norm: float  # ε: bounds the H⁻¹-norm of the score at θ + d
     distance: float  # s / R: bounds the H-norm of θ + d minus the pooled estimate
     log_weight_change: float  # a + s: bounds |log| of each row's information, pooled over θ's
+    rounding: Rounding  # the other fields include it
 
 
 def certify_step(
@@ -35,6 +46,7 @@ def certify_step(
     *,
     is_level_wise: bool = True,
     solver_error: float = 0.0,
+    rounding: Rounding = Rounding(),
 ) -> Certificate | None:
     """Return the certificate for a loss with |f'''| <= `curvature_rate` * f'', or None.
 
@@ -42,7 +54,7 @@ def certify_step(
     its curvature, and `solver_error` is the norm of the score that `step` leaves in the model.
     """
     if curvature_rate == 0:  # the loss is quadratic, so the step is exact
-        return Certificate(solver_error, solver_error, 0.0)
+        return certify_score(bounds, 0.0, inverse_root, 0.0, solver_error, rounding)
     change = curvature_rate * bounds.bound_magnitude(step)
     if not change < _MAXIMUM_PREDICTOR_CHANGE:
         return None
@@ -51,7 +63,8 @@ def certify_step(
     if is_level_wise and bounds.has_constant:
         level_wise_norm = _bound_score_by_level(bounds, curvature_rate, hessian, step, decrement)
         score_norm = min(score_norm, level_wise_norm)
-    return certify_score(bounds, curvature_rate, inverse_root, change, score_norm + solver_error)
+    score_norm += solver_error
+    return certify_score(bounds, curvature_rate, inverse_root, change, score_norm, rounding)
 
 
 def certify_score(
@@ -60,18 +73,25 @@ def certify_score(
     inverse_root: FloatArray,
     change: float,
     score_norm: float,
+    rounding: Rounding,
 ) -> Certificate | None:
     """Return the certificate of an estimate whose score has at most `score_norm`, or None.
 
     `change` bounds |log| of each row's information there over that in `inverse_root`.
     """
+    if not rounding.hessian_error < 1:
+        return None
+    change -= math.log1p(-rounding.hessian_error)
+    score_norm *= 1 + rounding.hessian_error
     row_norm = curvature_rate * bounds.bound_norm(np.linalg.norm(inverse_root, axis=1))
-    contraction = math.exp(change) * row_norm * score_norm
+    rounding_change = min(row_norm, curvature_rate * rounding.row_norm_limit) * rounding.score_error
+    contraction = math.exp(change) * (row_norm * score_norm + rounding_change)
     if not contraction < 1:
         return None
     residual_change = -math.log1p(-contraction)
-    distance = residual_change / row_norm if row_norm else 0.0  # or no coordinate is free
-    return Certificate(score_norm, distance, change + residual_change)
+    score_norm += rounding.score_error
+    distance = math.exp(change) * score_norm * (residual_change / contraction if contraction else 1)
+    return Certificate(score_norm, distance, change + residual_change, rounding)
 
 
 def _compute_remainder_ratio(change: FloatArray) -> FloatArray:

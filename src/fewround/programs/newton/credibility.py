@@ -9,21 +9,24 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 import numpy as np
-from scipy.linalg.lapack import dpotrf, dpotri
 
 from fewround.model.design.penalty import Penalty
-from fewround.model.matrices import multiply_nearly_diagonal, transform_symmetric
+from fewround.model.matrices import multiply_nearly_diagonal
 from fewround.programs.newton.penalized_step import (
     PenalizedStep,
-    QuadraticModel,
     solve_penalized_step,
 )
+from fewround.programs.newton.quadratic_model import QuadraticModel
 from fewround.protocol.aggregate import FloatArray
 
-# Limits on a strength, as multiples of the mean information of its term's coefficients.
-_STRENGTH_RANGE = (1e-8, 1e5)
-_LOG_STEP_LIMIT = 3.0
-_GRADIENT_TOLERANCE = 1e-4  # in degrees of freedom
+# As multiples of the mean information of a term's coefficients: the limits on its strength, and a
+# strength that shrinks almost nothing. That information overstates an uncentred slope's by far.
+_STRENGTH_RANGE, _WEAK_STRENGTH = (1e-19, 1e5), 1e-13
+_LOG_STEP_LIMIT, _LOG_STEP_TOLERANCE = 3.0, 1e-4
+_GRADIENT_TOLERANCE = 1e-8  # in degrees of freedom
+_CRITERION_TOLERANCE = 1e-6  # a smaller difference of the criterion is a tie
+# Of a log strength between rounds. A standard error changes by at most half as much.
+_STATIONARY_LOG_CHANGE = 2e-3
 _ITERATION_LIMIT = 60
 # The active coordinates and the dispersion depend on the strengths, and the reverse.
 _ALTERNATION_LIMIT = 20
@@ -33,12 +36,12 @@ _LOG_DISPERSION_TOLERANCE = 1e-3
 def solve_with_credibility(
     penalty: Penalty, model: QuadraticModel, get_dispersion: Callable[[PenalizedStep], float]
 ) -> PenalizedStep | None:
-    """Return the step with estimated strengths, whose search starts from those of `penalty`."""
+    """Return the step with estimated strengths. `penalty` has those of the last round."""
     step = solve_penalized_step(penalty, model)
     if not penalty.has_estimated_strength:
         return step
     dispersion, previous_residual, damping = 0.0, 0.0, 1.0
-    for _ in range(_ALTERNATION_LIMIT):
+    for index in range(_ALTERNATION_LIMIT):
         if step is None or not (target := get_dispersion(step)) > 0:
             break
         dispersion = dispersion or target
@@ -47,7 +50,7 @@ def solve_with_credibility(
         if residual * previous_residual < 0:
             damping *= previous_residual / (previous_residual - residual)
         dispersion, previous_residual = dispersion * math.exp(damping * residual), residual
-        strengths = _MarginalLikelihood(step, dispersion, penalty).find_strengths()
+        strengths = _MarginalLikelihood(step, dispersion, penalty).find_strengths(index == 0)
         if strengths is not None:
             step = solve_penalized_step(penalty.replace_strengths(strengths), model, step.point)
         elif abs(residual) < _LOG_DISPERSION_TOLERANCE:
@@ -65,13 +68,29 @@ def record_strength_changes(previous: Penalty, penalty: Penalty) -> Penalty:
     return replace(penalty, groups=tuple(groups))
 
 
+def are_strengths_stationary(previous: Penalty, step: PenalizedStep, weight_change: float) -> bool:
+    """Return whether sums at the end of `step` would give its strengths again.
+
+    They do if the last round has kept them, or if the step changes each row's log information
+    by so little, `weight_change`, that even a strongly shrunk term does not notice.
+    """
+    for old, new in zip(previous.groups, step.penalty.groups, strict=True):
+        if abs(math.log(new.strength / old.strength)) > _STATIONARY_LOG_CHANGE:
+            credibility = max(float(step.degrees_of_freedom[new.indices].mean()), 1e-5)
+            if weight_change > _STATIONARY_LOG_CHANGE * credibility:
+                return False
+    return True
+
+
 @dataclass(frozen=True, slots=True)
 class _Criterion:
     """Minus twice the log marginal likelihood, with its derivatives in the log strengths."""
 
+    logs: FloatArray
     value: float
     gradient: FloatArray
     hessian: FloatArray
+    moment_logs: FloatArray  # at which each group's penalty would equal its degrees of freedom
 
 
 class _MarginalLikelihood:
@@ -79,89 +98,109 @@ class _MarginalLikelihood:
 
     def __init__(self, step: PenalizedStep, dispersion: float, previous: Penalty) -> None:
         """`previous` has the strengths of the last round, and the limits on their changes."""
-        penalty, active = step.penalty, np.flatnonzero(step.is_active)
-        self._groups = [group for group in penalty.groups if group.is_estimated]
-        self._penalty, self._dispersion = penalty, dispersion
-        self._point = step.point[active]
-        self._matrix = (step.model.information + penalty.matrix)[np.ix_(active, active)]
-        # A group's sum of squares is a quadratic form in its active coordinates.
-        self._positions = [np.flatnonzero(np.isin(active, g.indices)) for g in self._groups]
-        self._forms = []
-        for group in self._groups:
-            accumulation = penalty.accumulation[np.ix_(group.indices, group.indices)]
-            form = transform_symmetric(np.eye(len(accumulation)), accumulation)
-            order = np.argsort(group.indices)
-            order = order[step.is_active[group.indices[order]]]
-            self._forms.append(form[np.ix_(order, order)])
-        self._ranks = np.array([len(positions) for positions in self._positions])
-        self._initial = np.array([group.strength for group in self._groups])
+        self._penalty, self._dispersion, self._is_active = step.penalty, dispersion, step.is_active
+        self._groups = [group for group in step.penalty.groups if group.is_estimated]
+        # At its minimum, the score less the slopes of any kinks balances the quadratic penalty.
+        self._model = replace(step.model, origin=step.point, score=step.penalty.matrix @ step.point)
+        self._ranks = np.array([np.count_nonzero(step.is_active[g.indices]) for g in self._groups])
         information = step.model.information.diagonal()
-        means = np.array([max(information[g.indices].mean(), 1e-300) for g in self._groups])
+        means = np.log([max(information[g.indices].mean(), 1e-250) for g in self._groups])
         centers, radii = np.transpose(
             [(math.log(g.strength), g.log_change_limit) for g in previous.groups if g.is_estimated]
         )
-        self._lower, self._upper = (
-            np.clip(np.log(means * limit), centers - radii, centers + radii)
-            for limit in _STRENGTH_RANGE
+        self._lower, self._upper, self._weak = (
+            np.clip(means + math.log(share), centers - radii, centers + radii)
+            for share in (*_STRENGTH_RANGE, _WEAK_STRENGTH)
         )
 
-    def find_strengths(self) -> list[float] | None:
+    def find_strengths(self, is_global: bool) -> list[float] | None:
         """Return the strength of every group, or None if the present ones are the maximum."""
-        initial = logs = np.log(self._initial)
-        criterion = self._evaluate_likelihood(logs)
+        initial = np.log([group.strength for group in self._groups])
+        if (best := self._find_local_maximum(initial)) is None:
+            return None
+        for start in self._list_starts() if is_global else ():
+            other = self._find_local_maximum(start)
+            if other and other.value < best.value - _CRITERION_TOLERANCE:
+                best = other
+        if np.abs(best.logs - initial).max() < _LOG_STEP_TOLERANCE:
+            return None
+        return self._list_strengths(best.logs)
+
+    def _list_strengths(self, logs: FloatArray) -> list[float]:
+        estimated = iter(np.exp(logs).tolist())
+        return [next(estimated) if g.is_estimated else g.strength for g in self._penalty.groups]
+
+    def _list_starts(self) -> list[FloatArray]:
+        """Return moment estimates from the unshrunk effects: of all groups, and without each one.
+
+        Groups that can explain the same variation, such as levels and their uncentred slopes, give
+        the likelihood a maximum for each explanation.
+        """
+        points = [self._weak]
+        if len(self._groups) > 1:
+            points += list(np.where(np.eye(len(self._groups)), self._upper, self._weak))
+        return [
+            np.where(criterion.logs == self._upper, self._upper, criterion.moment_logs)
+            for criterion in filter(None, map(self._evaluate_likelihood, points))
+        ]
+
+    def _find_local_maximum(self, logs: FloatArray) -> _Criterion | None:
+        if (criterion := self._evaluate_likelihood(logs)) is None:
+            return None
         for _ in range(_ITERATION_LIMIT):
-            if criterion is None:
-                return None
-            change = self._compute_change(logs, criterion)
-            while np.abs(change).max() > 1e-6:
-                trial_logs = np.clip(logs + change, self._lower, self._upper)
-                trial = self._evaluate_likelihood(trial_logs)
+            change = self._compute_change(criterion)
+            while np.abs(change).max() > _LOG_STEP_TOLERANCE:
+                trial = self._evaluate_likelihood(criterion.logs + change)
                 if trial is not None and trial.value < criterion.value:
-                    logs, criterion = trial_logs, trial
+                    criterion = trial
                     break
                 change /= 4
             else:
                 break
-        if logs is initial:
-            return None
-        estimated = iter(np.exp(logs).tolist())
-        return [next(estimated) if g.is_estimated else g.strength for g in self._penalty.groups]
+        # The criterion is flat near a variance of 0, so the search can stop anywhere short of it.
+        for is_moved in np.diag((criterion.logs < self._upper) & (self._ranks > 0)):
+            if (criterion.hessian.diagonal()[is_moved] < 1).any():
+                trial = self._evaluate_likelihood(np.where(is_moved, self._upper, criterion.logs))
+                if trial is not None and trial.value < criterion.value + _CRITERION_TOLERANCE:
+                    criterion = trial
+        return criterion
 
-    def _compute_change(self, logs: FloatArray, criterion: _Criterion) -> FloatArray:
+    def _compute_change(self, criterion: _Criterion) -> FloatArray:
         """Return Newton's step, with negative curvature reversed and limits respected."""
-        gradient, change = criterion.gradient, np.zeros(len(logs))
+        logs, gradient, change = criterion.logs, criterion.gradient, np.zeros(len(self._groups))
         is_free = np.where(gradient > 0, logs > self._lower + 1e-9, logs < self._upper - 1e-9)
-        # The criterion is flat at a large strength, so a small gradient toward less is followed.
-        tolerances = _GRADIENT_TOLERANCE * np.where(criterion.hessian.diagonal() < 0, 1e-4, 1.0)
-        if (np.abs(gradient) > tolerances)[is_free].any():
+        if (np.abs(gradient) > _GRADIENT_TOLERANCE)[is_free].any():
             values, vectors = np.linalg.eigh(criterion.hessian[np.ix_(is_free, is_free)])
             components = gradient[is_free] @ vectors / np.maximum(np.abs(values), 1e-12)
             change[is_free] = -vectors @ np.clip(components, -_LOG_STEP_LIMIT, _LOG_STEP_LIMIT)
         return change
 
     def _evaluate_likelihood(self, logs: FloatArray) -> _Criterion | None:
-        strengths, matrix = np.exp(logs), self._matrix.copy()
-        blocks, pull = list(zip(self._positions, self._forms, strict=True)), np.zeros(len(matrix))
-        for (positions, form), change in zip(blocks, strengths - self._initial, strict=True):
-            matrix[np.ix_(positions, positions)] += change * form
-            pull[positions] = change * (form @ self._point[positions])
-        factor, error_code = dpotrf(matrix.T, lower=True, overwrite_a=True)
-        if error_code or not len(matrix):
+        logs, model = np.clip(logs, self._lower, self._upper), self._model
+        penalty = self._penalty.replace_strengths(self._list_strengths(logs))
+        if (inverse := model.invert_information(penalty, self._is_active)) is None:
             return None
-        log_determinant = 2 * np.log(factor.diagonal()).sum()
-        inverse = dpotri(factor, lower=True, overwrite_c=True)[0]
-        inverse = inverse + np.tril(inverse, -1).T
-        point = self._point - inverse @ pull
-        # With S the penalty of one group: S @ point, and the group's rows of S @ inverse.
-        pulls, products = np.zeros((len(blocks), len(point))), []
-        for index, (positions, form) in enumerate(blocks):
-            pulls[index, positions] = strengths[index] * (form @ point[positions])
-            products.append(strengths[index] * multiply_nearly_diagonal(form, inverse[positions]))
-        pairs = list(zip(products, self._positions, strict=True))
-        sizes = pulls @ point / self._dispersion + [np.trace(a[:, i]) for a, i in pairs]
-        overlaps = np.array([[np.sum(a[:, j] * b[:, i].T) for a, i in pairs] for b, j in pairs])
+        root, log_determinant = inverse
+        point = model.find_minimum(penalty, root)
+        change = point - model.origin
+        deviance = (model.multiply_information(change) - 2 * model.score) @ change
+        deviance += point @ penalty.matrix @ point
+        # The groups' posterior means and covariances, in units of their prior deviations.
+        indices = np.concatenate([group.indices for group in self._groups])
+        sizes = np.array([len(group.indices) for group in self._groups])
+        members, scales = (
+            np.eye(len(sizes)).repeat(sizes, 1),
+            np.sqrt(penalty.ridge_weights[indices]),
+        )
+        means = scales * (penalty.accumulation @ point)[indices] / math.sqrt(self._dispersion)
+        root = scales[:, None] * multiply_nearly_diagonal(penalty.accumulation, root)[indices]
+        covariance = root @ root.T
+        squares, traces = members @ means**2, members @ covariance.diagonal()
+        overlaps = members @ (covariance * (covariance + 2 * np.outer(means, means))) @ members.T
         return _Criterion(
-            float(pull @ point / self._dispersion + log_determinant - self._ranks @ logs),
-            sizes - self._ranks,
-            np.diag(sizes) - 2 * pulls @ inverse @ pulls.T / self._dispersion - overlaps,
+            logs,
+            float(deviance / self._dispersion + log_determinant - self._ranks @ logs),
+            squares + traces - self._ranks,
+            np.diag(squares + traces) - overlaps,
+            logs + np.log(np.maximum(self._ranks - traces, 1e-9) / np.maximum(squares, 1e-100)),
         )

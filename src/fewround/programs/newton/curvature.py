@@ -10,6 +10,9 @@ from fewround.model.families.families import Family
 from fewround.passes.binding.levels import InputQuery
 from fewround.programs.binding.column_statistics import summarize_inputs
 from fewround.programs.newton.certificate import Certificate, certify_step
+from fewround.programs.newton.objective import Objective
+from fewround.programs.newton.round_sums import RoundSums
+from fewround.programs.newton.rounding import bound_rounding
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
 
@@ -45,17 +48,19 @@ def bound_curvature_rate(family: Family, bounds: PredictorBounds, estimate: Floa
 
 
 def certify_within_range(
-    family: Family,
-    bounds: PredictorBounds,
-    estimate: FloatArray,
-    hessian: FloatArray,
+    objective: Objective,
+    sums: RoundSums,
     inverse_root: FloatArray,
     step: FloatArray,
     solver_error: float = 0.0,
 ) -> Certificate | None:
     """Return the certificate of `step` from `estimate`, if the rate covers its whole region."""
-    rate = bound_curvature_rate(family, bounds, estimate)
-    certificate = certify_step(bounds, rate, hessian, inverse_root, step, solver_error=solver_error)
+    family, bounds = objective.family, objective.bounds
+    rate = bound_curvature_rate(family, bounds, sums.estimate)
+    rounding = bound_rounding(objective, sums, inverse_root, step)
+    certificate = certify_step(
+        bounds, rate, sums.hessian, inverse_root, step, solver_error=solver_error, rounding=rounding
+    )
     if certificate is None or family.rate_function is None:
         return certificate
     return certificate if certificate.log_weight_change < rate * _PREDICTOR_MARGIN else None

@@ -102,8 +102,10 @@ def _is_ordered(factor: Factor) -> bool:
     return is_number or factor.expression.operator == "cut"
 
 
-def create_conditioning_refusal(design: Design, decomposition: Decomposition) -> RefusalError:
-    names = _name_parameters(design, decomposition.find_dependent_columns(MAXIMUM_CONDITION))
+def create_conditioning_refusal(
+    design: Design, decomposition: Decomposition, limit: float = MAXIMUM_CONDITION
+) -> RefusalError:
+    names = _name_parameters(design, decomposition.find_dependent_columns(limit))
     condition = min(decomposition.condition_bound, 1e16)
     hint = "Remove one of the terms, cap outlying values with clip(), or use poly() for powers."
     if design.specification.alpha and design.specification.l1_ratio == 1:
@@ -111,7 +113,7 @@ def create_conditioning_refusal(design: Design, decomposition: Decomposition) ->
     return RefusalError(
         "ill_conditioned",
         f"These columns are nearly linear combinations of each other: {abbreviate_names(names)}."
-        f" The scaled condition number is {condition:.1e} and the limit is {MAXIMUM_CONDITION:.0e}."
+        f" The scaled condition number is {condition:.1e} and the limit is {limit:.0e}."
         f" {hint}",
         names,
     )

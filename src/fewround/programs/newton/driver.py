@@ -28,6 +28,8 @@ _SLOW_DECREASE_RATIO = 0.1
 _STATIONARY_DECREASE = 1e-3
 _ROUNDING_DECREASE = 1e-22
 _STALLED_ROUND_LIMIT = 8  # consecutive ones
+# From these on, rounding can be what prevents a stop: as a share of H, and of the remaining score.
+_MATERIAL_HESSIAN_ERROR, _MATERIAL_SCORE_SHARE = 2e-3, 0.25
 
 
 class State(Enum):
@@ -59,6 +61,7 @@ class Iteration:
     rounds: list[RoundOutcome] = field(default_factory=list)
     is_searched: bool = False  # whether a line search proved that `estimate` is no overshoot
     stalled_count: int = 0
+    needs_precision: bool = False  # whether the next sums must be precise ones
 
 
 IterationType = TypeVar("IterationType", bound=Iteration)
@@ -161,11 +164,24 @@ def _advance(
     else:
         iteration.estimate = step.compute_trial_estimate()
     iteration.stalled_count = iteration.stalled_count + 1 if _is_stalled(step) else 0
+    iteration.needs_precision |= _is_limited_by_rounding(step, iteration.stalled_count)
     return verdict.drift_bound
+
+
+def _is_limited_by_rounding(step: NewtonStep, stalled_count: int) -> bool:
+    is_short = step.decrease < _STATIONARY_DECREASE * step.objective.event_information
+    is_stationary = (is_short or stalled_count > 1) and step.has_stationary_strengths
+    if step.certificate is None:
+        return is_stationary
+    rounding = step.certificate.rounding
+    is_material = rounding.score_error > _MATERIAL_SCORE_SHARE * step.certificate.score_norm
+    return (is_stationary and is_material) or rounding.hessian_error > _MATERIAL_HESSIAN_ERROR
 
 
 def _is_stalled(step: NewtonStep) -> bool:
     """Return whether only rounding or conditioning can be what prevents an accurate solution."""
+    if not step.has_stationary_strengths:
+        return False
     decrease = step.decrease / step.objective.event_information
     if step.certificate is None and step.decomposition.is_well_conditioned:
         return decrease < _ROUNDING_DECREASE

@@ -9,16 +9,21 @@ import numpy as np
 from fewround.model.design.penalty import Penalty
 from fewround.model.matrices import Decomposition
 from fewround.programs.newton.certificate import Certificate, certify_score
-from fewround.programs.newton.credibility import record_strength_changes, solve_with_credibility
+from fewround.programs.newton.credibility import (
+    are_strengths_stationary,
+    record_strength_changes,
+    solve_with_credibility,
+)
 from fewround.programs.newton.credibility_dispersion import estimate_credibility_dispersion
 from fewround.programs.newton.curvature import certify_within_range
 from fewround.programs.newton.objective import Objective
+from fewround.programs.newton.penalized_certificate import certify_penalized_step
 from fewround.programs.newton.penalized_step import (
     PenalizedStep,
-    certify_penalized_step,
-    create_quadratic_model,
 )
+from fewround.programs.newton.quadratic_model import create_quadratic_model
 from fewround.programs.newton.round_sums import RoundSums, Score
+from fewround.programs.newton.rounding import bound_rounding
 from fewround.programs.newton.steps import adjust_penalized_step, adjust_step
 from fewround.protocol.aggregate import FloatArray
 
@@ -35,6 +40,7 @@ class NewtonStep:
     decomposition: Decomposition  # of the information in the free directions, with any penalty's
     certificate: Certificate | None = None
     penalized: PenalizedStep | None = None
+    has_stationary_strengths: bool = True  # False if the next round may estimate other ones
 
     @property
     def estimate(self) -> FloatArray:
@@ -54,7 +60,8 @@ class NewtonStep:
         return max(float(self.step @ self.sums.hessian @ self.step), 0.0)
 
     def bound_change(self) -> float:
-        return self.objective.bound_change(self.step)
+        step = self.step if self.penalized is None else self.penalized.independent_step
+        return self.objective.bound_change(step)
 
     def compute_coefficients(self) -> FloatArray:
         """Return the user's coefficients at `estimate`, with a penalty's exact zeros and ties."""
@@ -68,8 +75,11 @@ class NewtonStep:
         objective, sums = self.objective, self.sums
         if objective.subspace is not None:  # an adjustment would leave the subspace
             return self.estimate
-        adjust = adjust_step if objective.penalty is None else adjust_penalized_step
-        estimate = sums.estimate + adjust(objective, sums.hessian, self.step)
+        if objective.penalty is None:
+            step = adjust_step(objective, sums.hessian, self.step)
+        else:
+            step = adjust_penalized_step(objective, sums.hessian, self.step, self.bound_change())
+        estimate = sums.estimate + step
         is_finite = np.isfinite(estimate).all()
         return objective.project_estimate(estimate) if is_finite else sums.estimate
 
@@ -87,6 +97,7 @@ class NewtonStep:
         length = math.sqrt(max(float(step @ score_change), 0.0)) + remainder
         change = self.certificate.log_weight_change
         error = 2 * distance * float(np.linalg.norm((sums.gradient - score_change) @ root))
+        error += 2 * length * self.certificate.rounding.score_error
         return max(deviance, 0.0), error + remainder**2 + length**2 * change * math.exp(change) / 3
 
 
@@ -105,8 +116,7 @@ def compute_newton_step(objective: Objective, sums: RoundSums) -> NewtonStep:
         step = shift + decomposition.solve(sums.gradient - hessian @ shift)
     certificate = None
     if decomposition.is_well_conditioned and not sums.is_sampled:
-        arguments = (sums.estimate, hessian, decomposition.inverse_root, step)
-        certificate = certify_within_range(objective.family, objective.bounds, *arguments)
+        certificate = certify_within_range(objective, sums, decomposition.inverse_root, step)
     return NewtonStep(objective, sums, step, decomposition, certificate)
 
 
@@ -121,9 +131,11 @@ def _compute_penalized_step(objective: Objective, penalty: Penalty, sums: RoundS
         return NewtonStep(objective, sums, step.step, step.decomposition, None, step)
     if penalty.has_estimated_strength:
         objective = replace(objective, penalty=record_strength_changes(penalty, step.penalty))
-    family, bounds = objective.family, objective.bounds
-    certificate, decomposition = certify_penalized_step(family, bounds, sums.hessian, step)
-    return NewtonStep(objective, sums, step.step, decomposition, certificate, step)
+    certificate, decomposition = certify_penalized_step(objective, sums, step)
+    is_stationary = are_strengths_stationary(
+        penalty, step, objective.bound_change(step.independent_step)
+    )
+    return NewtonStep(objective, sums, step.step, decomposition, certificate, step, is_stationary)
 
 
 def correct_step(step: NewtonStep, score: Score) -> NewtonStep:
@@ -138,5 +150,6 @@ def correct_step(step: NewtonStep, score: Score) -> NewtonStep:
     if change < _MAXIMUM_CORRECTED_CHANGE:
         score_norm = float(np.linalg.norm(score.gradient @ root)) * math.expm1(change)
         rate = objective.family.curvature_rate
-        certificate = certify_score(objective.bounds, rate, root, change, score_norm)
+        rounding = bound_rounding(objective, step.sums, root, abs(step.step) + abs(correction))
+        certificate = certify_score(objective.bounds, rate, root, change, score_norm, rounding)
     return replace(step, step=step.step + correction, certificate=certificate)

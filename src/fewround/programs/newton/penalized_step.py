@@ -1,4 +1,4 @@
-"""From a gradient, a Hessian and a penalty to a certified step (see docs/penalties.md).
+"""From a gradient, a Hessian and a penalty to a step (see docs/penalties.md).
 
 The functions are pure. Gradients and Hessians are those of the log-likelihood at unit dispersion,
 in working parameters, as a round returns them.
@@ -11,47 +11,44 @@ from functools import cached_property
 import numpy as np
 
 from fewround.model.design.penalty import Mask, Penalty
-from fewround.model.design.predictor_bounds import PredictorBounds
-from fewround.model.families.families import Family
-from fewround.model.matrices import Decomposition, multiply_nearly_diagonal, transform_symmetric
+from fewround.model.matrices import (
+    MAXIMUM_CONDITION,
+    Decomposition,
+    compute_column_norms,
+    multiply_nearly_diagonal,
+)
 from fewround.programs.newton.active_set import minimize_kinked_quadratic
-from fewround.programs.newton.certificate import Certificate
-from fewround.programs.newton.curvature import certify_within_range
+from fewround.programs.newton.quadratic_model import SUM_INFLATION_LIMIT, QuadraticModel
 from fewround.protocol.aggregate import FloatArray
 
-# In standard deviations of its score: a zero with less slack is presumed able to leave zero.
-_INITIAL_SLACK = 1e-7
-_SLACK_ATTEMPT_LIMIT = 3
+# A coordinate whose removal changes its score by less than this share of its kink is a zero.
+_NEGLIGIBLE_SHARE = 1e-10
 
 
 class SubspaceDecomposition(Decomposition):
     """The penalized information of some coordinates, with its inverse in working parameters."""
 
-    def __init__(self, penalty: Penalty, information: FloatArray, is_included: Mask) -> None:
-        """`information` is unpenalized, and in the coordinates of `penalty`."""
+    def __init__(self, penalty: Penalty, model: QuadraticModel, is_included: Mask) -> None:
         self.is_included, self.indices = is_included, np.flatnonzero(is_included)
-        matrix = (information + penalty.matrix)[np.ix_(self.indices, self.indices)]
+        matrix = (model.information + penalty.matrix)[np.ix_(self.indices, self.indices)]
         super().__init__(matrix if len(matrix) else np.ones((1, 1)))
         self.coordinate_root = np.zeros((len(is_included), len(self.indices)))
         self.coordinate_root[self.indices] = self.inverse_root[: len(self.indices)]
+        needs_roots = penalty.groups and not self.condition_bound < SUM_INFLATION_LIMIT
+        if needs_roots and (inverse := model.invert_information(penalty, is_included)):
+            # Errors of the sums matter only as far as a direction changes the predictors.
+            root = multiply_nearly_diagonal(model.basis, inverse[0])
+            root *= compute_column_norms(model.hessian)[:, None]
+            condition = math.prod(np.linalg.eigvalsh(x)[-1] for x in (self._matrix, root.T @ root))
+            if (condition := min(condition, self.condition_bound)) <= MAXIMUM_CONDITION:
+                self.coordinate_root, self.condition_bound = inverse[0], max(float(condition), 1.0)
         self.inverse_root = multiply_nearly_diagonal(penalty.to_parameters, self.coordinate_root)
+
+    def compute_condition_number(self) -> float:
+        return min(super().compute_condition_number(), self.condition_bound)
 
     def find_dependent_columns(self, condition_limit: float) -> list[int]:
         return [int(self.indices[i]) for i in super().find_dependent_columns(condition_limit)]
-
-
-@dataclass(frozen=True)
-class QuadraticModel:
-    """The log-likelihood to second order around `origin`, in the coordinates of a penalty."""
-
-    origin: FloatArray
-    score: FloatArray
-    information: FloatArray
-
-    def find_nonzero_coordinates(self) -> Mask:
-        """Ignore the rounding errors that the change of coordinates gave the zeros of `origin`."""
-        sizes = np.abs(self.origin) * np.sqrt(np.maximum(self.information.diagonal(), 0.0))
-        return np.asarray(sizes > 1e-12 * sizes.max())
 
 
 @dataclass(frozen=True)
@@ -68,31 +65,38 @@ class PenalizedStep:
         return self.penalty.to_parameters @ (self.point - self.model.origin)
 
     @cached_property
+    def independent_step(self) -> FloatArray:
+        """The parameters of the independent columns that change the predictors as `step` does."""
+        return self.model.basis @ (self.point - self.model.origin)
+
+    @cached_property
     def is_active(self) -> Mask:
         return np.asarray(~self.penalty.has_kink | (self.point != 0))
 
     @cached_property
     def decomposition(self) -> SubspaceDecomposition:
-        return SubspaceDecomposition(self.penalty, self.model.information, self.is_active)
+        return SubspaceDecomposition(self.penalty, self.model, self.is_active)
 
     @cached_property
     def smooth_score(self) -> FloatArray:
         """The score of the model and of the quadratic penalty at `point`."""
         model = self.model
-        change = model.information @ (self.point - model.origin)
+        change = model.multiply_information(self.point - model.origin)
         return np.asarray(model.score - change - self.penalty.matrix @ self.point)
 
     @property
     def deviance_decrease(self) -> float:
         """By the model. It is negative if the step mainly lowers the penalty."""
         change = self.point - self.model.origin
-        return float((2 * self.model.score - self.model.information @ change) @ change)
+        return float((2 * self.model.score - self.model.multiply_information(change)) @ change)
 
     @property
     def initial_slope(self) -> float:
         """A lower bound on the rate at which the objective falls as the step begins."""
         change = self.point - self.model.origin
-        return float(change @ (self.model.information + self.penalty.matrix) @ change)
+        return float(
+            change @ (self.model.multiply_information(change) + self.penalty.matrix @ change)
+        )
 
     @cached_property
     def degrees_of_freedom(self) -> FloatArray:
@@ -102,20 +106,13 @@ class PenalizedStep:
         return np.asarray(self.is_active - shrinkage)
 
 
-def create_quadratic_model(
-    penalty: Penalty, estimate: FloatArray, gradient: FloatArray, hessian: FloatArray
-) -> QuadraticModel:
-    """The model serves every `alpha` and credibility strength of `penalty`."""
-    basis = penalty.to_parameters
-    return QuadraticModel(
-        penalty.to_coordinates @ estimate, gradient @ basis, transform_symmetric(hessian, basis)
-    )
-
-
 def solve_penalized_step(
     penalty: Penalty, model: QuadraticModel, start: FloatArray | None = None
 ) -> PenalizedStep | None:
     """Return None if the information is indefinite. `start` is a `point` near the minimum."""
+    is_smooth = penalty.groups and not penalty.has_kink.any()
+    if is_smooth and (inverse := model.invert_information(penalty, ~penalty.has_kink)):
+        return PenalizedStep(penalty, model, model.find_minimum(penalty, inverse[0]))
     if start is None:
         start = model.origin * (model.find_nonzero_coordinates() | ~penalty.has_kink)
     point = minimize_kinked_quadratic(
@@ -126,44 +123,8 @@ def solve_penalized_step(
         penalty.negative_slopes,
         start,
     )
-    return None if point is None else PenalizedStep(penalty, model, point)
-
-
-def certify_penalized_step(
-    family: Family, bounds: PredictorBounds, hessian: FloatArray, step: PenalizedStep
-) -> tuple[Certificate | None, SubspaceDecomposition]:
-    """Bound the distance to the pooled penalized fit, in the norm of the returned decomposition.
-
-    The certificate is that of the problem in which zeros with enough slack are fixed. It holds for
-    the whole problem because no score can change by its slack within the certified distance.
-    """
-    penalty, score = step.penalty, step.smooth_score
-    estimate = penalty.to_parameters @ step.model.origin
-    upper = np.where(step.point < 0, -penalty.negative_slopes, penalty.positive_slopes)
-    lower = np.where(step.point > 0, penalty.positive_slopes, -penalty.negative_slopes)
-    residual = score - np.clip(score, lower, upper)  # the solver's rounding error
-    slack = np.minimum(upper - score, score - lower)
-    deviations = np.sqrt(np.maximum(step.model.information.diagonal(), 0.0))
-    couplings = np.sqrt(penalty.matrix.diagonal()) * (penalty.directions != 0)
-    required = _INITIAL_SLACK * deviations
-    for _ in range(_SLACK_ATTEMPT_LIMIT):
-        is_free = step.is_active | (slack <= required)
-        decomposition = step.decomposition
-        if (is_free != step.is_active).any():
-            decomposition = SubspaceDecomposition(penalty, step.model.information, is_free)
-        if not decomposition.is_well_conditioned:
-            break
-        root = decomposition.inverse_root
-        error = float(np.linalg.norm(residual @ decomposition.coordinate_root))
-        certificate = certify_within_range(
-            family, bounds, estimate, hessian, root, step.step, error
-        )
-        if certificate is None:
-            break
-        growth = math.exp(certificate.log_weight_change)
-        change = (certificate.score_norm + growth * certificate.distance) * deviations
-        change += certificate.distance * couplings
-        if (is_free | (slack >= change)).all():
-            return certificate, decomposition
-        required = 2 * change
-    return None, decomposition
+    if point is None:
+        return None
+    scores = np.abs(point) * (model.information.diagonal() + penalty.matrix.diagonal())
+    point[scores < _NEGLIGIBLE_SHARE * penalty.lasso_weights] = 0.0
+    return PenalizedStep(penalty, model, point)

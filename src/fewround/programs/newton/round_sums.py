@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fewround.model.matrices import unpack_triangle
-from fewround.passes.newton.sums import QueryResult
+from fewround.passes.newton.sums import Query, QueryResult
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.steps import get_variance_power, solve_shift
 from fewround.protocol.aggregate import FloatArray
@@ -25,6 +25,7 @@ class RoundSums:
     # The largest terms of which `deviance` and `pearson` are differences; it sets their precision.
     magnitude: float
     is_sampled: bool = False  # True if they are estimates, which give no certificate
+    is_precise: bool = False  # see `Query`
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,15 +35,14 @@ class Score:
     gradient: FloatArray
 
 
-def convert_sums(
-    estimate: FloatArray, result: QueryResult, is_sampled: bool = False
-) -> RoundSums | None:
-    """Return None if a sum overflows at `estimate`."""
+def convert_sums(query: Query, result: QueryResult) -> RoundSums | None:
+    """Return None if a sum overflows at the estimate of `query`."""
     if result.overflow_count:
         return None
     matrices = [unpack_triangle(triangle) for triangle in result.hessians]
     scalars = result.deviance, result.pearson, result.deviance
-    return RoundSums(estimate, result.gradient, matrices[0], matrices[-1], *scalars, is_sampled)
+    flags = query.rows == "sample", query.is_precise
+    return RoundSums(query.estimate, result.gradient, matrices[0], matrices[-1], *scalars, *flags)
 
 
 def add_sums(first: RoundSums | None, second: RoundSums | None) -> RoundSums | None:
@@ -98,4 +98,5 @@ def correct_intercept(objective: Objective, sums: RoundSums | None) -> RoundSums
         sums.deviance + compute_deviance_change(upper, lower, power, shift),
         sums.pearson + pearson_change,
         sums.magnitude + (upper + lower) * abs(shift) * math.exp(2 * abs(shift)),
+        is_precise=sums.is_precise,
     )

@@ -16,7 +16,7 @@ from fewround.model.design.penalty import select_free_terms
 from fewround.model.matrices import Decomposition
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.passes.pilot.sampling import Sampling
-from fewround.programs.newton.accuracy import AccuracyRule, Solution
+from fewround.programs.newton.accuracy import MAXIMUM_LOG_ERROR, AccuracyRule, Solution
 from fewround.programs.newton.diagnosis import create_conditioning_refusal, diagnose_design
 from fewround.programs.newton.driver import Iteration, RoundOutcome, State, SumsSource, run_newton
 from fewround.programs.newton.line_search import search_line
@@ -114,14 +114,13 @@ class _RowSource(SumsSource[Iteration]):
                 iteration.estimate = converted
         objective, estimate = iteration.objective, iteration.estimate
         null_intercept = None if self.null_fit.is_accurate else self.null_fit.intercept
-        request = SumsRequest(
-            objective.design, None, (Query(estimate, (0,), True, null_intercept),)
-        )
+        query = Query(estimate, null_intercept=null_intercept, is_precise=iteration.needs_precision)
+        request = SumsRequest(objective.design, None, (query,))
         details = ExchangeDetails((objective.transform @ estimate).tolist())
         (result,) = (yield from run_exchange(ROUND_NAME, request, details=details)).queries
         if null_intercept is not None:
             self.null_fit = update_null_fit(objective, self.null_fit, result.null_sums)
-        sums = correct_intercept(objective, convert_sums(estimate, result))
+        sums = correct_intercept(objective, convert_sums(query, result))
         if step is None:
             totals = replace(objective.totals, null_intercept=self.null_fit.intercept)
             iteration.objective = replace(objective, totals=totals)
@@ -183,6 +182,13 @@ def _explain_failure(iteration: Iteration, rule: AccuracyRule) -> RefusalError:
     step, round_count = iteration.step, len(iteration.rounds)
     if step is not None and not step.decomposition.is_well_conditioned:
         return create_conditioning_refusal(step.objective.design, step.decomposition)
+    if (
+        step
+        and step.certificate
+        and step.certificate.rounding.hessian_error > MAXIMUM_LOG_ERROR / 2
+    ):
+        limit = step.decomposition.compute_condition_number() / 10
+        return create_conditioning_refusal(step.objective.design, step.decomposition, limit)
     if (rule.drift_bound or 0.0) > rule.tolerance:
         return RefusalError(
             "not_converged",

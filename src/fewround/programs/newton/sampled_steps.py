@@ -32,7 +32,7 @@ def take_score_step(
     request = SumsRequest(objective.design, sampling, queries)
     result = yield from run_exchange(name, request, **options)
     score, sample = result.queries
-    sums = convert_sums(estimate, sample, is_sampled=True)
+    sums = convert_sums(queries[1], sample)
     if sums is not None and not score.overflow_count:
         step = compute_newton_step(objective, replace(sums, gradient=score.gradient))
         if step.decomposition.is_well_conditioned:
@@ -62,7 +62,7 @@ def correct_long_step(
         step.objective.design, sampling, tuple(Query(x, "sample") for x in points)
     )
     results = (yield from run_exchange("refinement", request, accepts_quorum=True)).queries
-    before, after = map(convert_sums, points, results)
+    before, after = map(convert_sums, request.queries, results)
     if before is None or after is None:
         return estimate
     decomposition = Decomposition(sums.hessian + after.hessian - before.hessian)

@@ -19,7 +19,7 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.results import ShapeEstimate
 
-_ALTERNATION_LIMIT = 20
+ALTERNATION_LIMIT = 20
 _STEP_COUNT_LIMIT = 60
 _STEP_LIMIT = 2.0  # of the logarithm of the shape
 _MINIMUM_MOMENT_STEP = 1e-6
@@ -36,9 +36,9 @@ def estimate_shape(
         raise RefusalError("not_converged", message, ["shape"])
     rounds: list[RoundOutcome] = []
     convergence = None
-    for _ in range(_ALTERNATION_LIMIT):
+    for _ in range(ALTERNATION_LIMIT):
         shape = objective.family.parameter
-        objective, result = yield from _maximize_likelihood(
+        objective, result = yield from maximize_shape_likelihood(
             objective, estimate, tolerance, is_first=convergence is None
         )
         if convergence is not None and objective.family.parameter == shape:
@@ -52,11 +52,16 @@ def estimate_shape(
         convergence = yield from run_rounds(objective, estimate, tolerance, doubts)
         objective, estimate = convergence.objective, convergence.solution.estimate
         rounds += convergence.rounds
-    raise _create_refusal(objective.family.parameter)
+    raise create_shape_refusal(objective.family.parameter)
 
 
-def _maximize_likelihood(
-    objective: Objective, estimate: FloatArray, tolerance: float, *, is_first: bool
+def maximize_shape_likelihood(
+    objective: Objective,
+    estimate: FloatArray,
+    tolerance: float,
+    *,
+    is_first: bool,
+    folds: tuple[int, ...] | None = None,
 ) -> Steps[tuple[Objective, ShapeEstimate | None]]:
     """Take Newton steps in log(shape) at fixed means. None means that the shape is at its limit."""
     shape, limit = (
@@ -67,7 +72,7 @@ def _maximize_likelihood(
     for index in range(_STEP_COUNT_LIMIT):
         specification = structs.replace(objective.design.specification, shape=shape)
         design = structs.replace(objective.design, specification=specification)
-        request = ShapeRequest(design, estimate, with_moments=is_first and index == 0)
+        request = ShapeRequest(design, estimate, is_first and index == 0, folds)
         sums = yield from run_exchange("shape", request)
         totals = replace(objective.totals, saturated_log_likelihood=sums.saturated_log_likelihood)
         objective = replace(
@@ -95,9 +100,9 @@ def _maximize_likelihood(
         lower, upper = (shape, upper) if slope > 0 else (lower, shape)
         shape *= math.exp(step)
         shape = min(shape if lower < shape < upper else math.sqrt(lower * upper), limit)
-    raise _create_refusal(shape)
+    raise create_shape_refusal(shape)
 
 
-def _create_refusal(shape: float) -> RefusalError:
+def create_shape_refusal(shape: float) -> RefusalError:
     message = f"The shape did not converge, and was last {shape:.6g}. Give the shape as a number."
     return RefusalError("not_converged", message, ["shape"])

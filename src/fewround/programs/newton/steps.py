@@ -62,10 +62,10 @@ def adjust_step(objective: Objective, hessian: FloatArray, step: FloatArray) -> 
 
 
 def adjust_penalized_step(
-    objective: Objective, hessian: FloatArray, step: FloatArray
+    objective: Objective, hessian: FloatArray, step: FloatArray, change: float
 ) -> FloatArray:
-    """Only a long step is adjusted, since `adjust_step` ignores the penalty."""
-    if (change := objective.bound_change(step)) > _PLAIN_CHANGE:
+    """Only a step with a large `change` is adjusted, since `adjust_step` ignores the penalty."""
+    if change > _PLAIN_CHANGE:
         return adjust_step(objective, hessian, step * min(_LARGEST_CHANGE / change, 1.0))
     return step
 

@@ -13,7 +13,8 @@ from fewround.passes.pilot.sampling import Sampling
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.pilot.tails import list_heavy_variables
 from fewround.programs.newton.objective import Objective
-from fewround.programs.newton.penalized_step import create_quadratic_model, solve_penalized_step
+from fewround.programs.newton.penalized_step import solve_penalized_step
+from fewround.programs.newton.quadratic_model import create_quadratic_model
 from fewround.programs.pilot.local_fits import run_local_fits, solve_summary_fits
 from fewround.programs.pilot.sample_steps import BIAS_LIMIT, refine_estimate
 from fewround.programs.pilot.sampling_interval import BREAK_EVEN_INTERVAL, PilotNoise

@@ -93,11 +93,11 @@ class _SampleSource(SumsSource[Iteration]):
         self.evaluated_row_count += len(queries) * result.sample_row_count
         if result.sample_row_count != self.sample_row_count:  # other workers formed the quorum
             self.sample_row_count, iteration.deviance_limit = result.sample_row_count, math.inf
-        finite = filter(None, map(convert_sums, candidates, result.queries))
+        finite = filter(None, map(convert_sums, queries, result.queries))
         if (best := min(finite, key=lambda sums: sums.deviance, default=None)) is None:
             return [None]
         iteration.estimate = best.estimate
-        return [replace(best, hessian=add_ridge(objective, best.hessian), is_sampled=True)]
+        return [replace(best, hessian=add_ridge(objective, best.hessian))]
 
     def assess_step(self, iteration: Iteration, step: NewtonStep) -> Verdict:
         objective, is_last = step.objective, len(iteration.rounds) + 1 == len(self._names)

@@ -104,7 +104,7 @@ class _StoredSource(SumsSource[Iteration]):
         (iteration,) = iterations
         if step := iteration.step:
             estimate = self._choose_estimate(step, iteration.estimate)
-            if estimate is None:
+            if estimate is None or iteration.needs_precision:  # stored sums are not precise
                 iteration.state = State.FAILED
                 return [None]
             self.latest = yield from self.run_round(*self.mapped, estimate)

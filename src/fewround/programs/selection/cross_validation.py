@@ -15,16 +15,27 @@ import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.model.design.design import Design
+from fewround.passes.newton.shape import ShapeRequest
 from fewround.passes.newton.sums import Query
 from fewround.programs.newton.accuracy import Solution, get_deviance_tolerance
 from fewround.programs.newton.driver import Iteration, State, SumsSource, Verdict, run_newton
 from fewround.programs.newton.newton_step import NewtonStep
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.round_sums import RoundSums, Score, add_sums, convert_sums
+from fewround.programs.newton.shape import (
+    ALTERNATION_LIMIT,
+    create_shape_refusal,
+    maximize_shape_likelihood,
+)
 from fewround.programs.selection.folds import add_fold_factor
-from fewround.programs.selection.submodels import ROUND_LIMIT, run_queries, share_estimates
+from fewround.programs.selection.submodels import (
+    ROUND_LIMIT,
+    run_queries,
+    share_estimates,
+    split_submodels,
+)
 from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.exchange import Steps
+from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.results import CrossValidation, FoldFigures
 
 # No coefficient of a fold's fit is reported, so its drift may be this multiple of the tolerance.
@@ -55,52 +66,91 @@ class FoldFit(Iteration):
     drift_bound: float = 0.0
 
 
+@dataclass(frozen=True, slots=True)
+class FoldResult:
+    """What remains of a `FoldFit`. It has no matrix."""
+
+    figures: FoldFigures
+    estimate: FloatArray
+    coefficients: FloatArray
+
+
 def cross_validate(
-    objective: Objective, solution: Solution, tolerance: float
+    objective: Objective, solution: Solution, tolerance: float, estimates_shape: bool
 ) -> Steps[CrossValidation]:
-    """Return the cross-validation of a fit. An estimated shape or credibility stays fixed."""
+    """Return the cross-validation of a fit. An estimated credibility stays fixed."""
     design = yield from add_fold_factor(objective.design)
     setting = Setting(objective, solution.estimate, solution.dispersion)
-    (fits,) = yield from fit_folds(design, [setting], tolerance)
-    return describe_folds(fits)
+    folds = range(design.specification.folds or 0)
+    if not estimates_shape:
+        (results,) = yield from fit_folds(design, [setting], tolerance, folds)
+        return describe_folds(design, results, objective.totals.saturated_log_likelihood)
+    results, saturated_total = [], 0.0
+    for fold in folds:
+        result, saturated = yield from _fit_fold_with_shape(design, setting, tolerance, fold)
+        results.append(result)
+        saturated_total += saturated
+    return describe_folds(design, results, saturated_total)
 
 
-def describe_folds(fits: Sequence[FoldFit]) -> CrossValidation:
-    folds = [
-        FoldFigures(
-            row_count=fit.row_count,
-            deviance=fit.deviance,
-            deviance_error_bound=fit.deviance_error_bound,
-            drift_bound=fit.drift_bound,
-            round_count=len(fit.rounds),
+def _fit_fold_with_shape(
+    design: Design, setting: Setting, tolerance: float, fold: int
+) -> Steps[tuple[FoldResult, float]]:
+    """Return the fit without `fold` at its own shape, and that fold's saturated log-likelihood."""
+    objective, estimate, result = replace(setting.objective, design=design), setting.estimate, None
+    for _ in range(ALTERNATION_LIMIT):
+        shape = objective.family.parameter
+        objective, _ = yield from maximize_shape_likelihood(
+            objective, estimate, tolerance, is_first=False, folds=_list_training_folds(design, fold)
         )
-        for fit in fits
-        if fit.fold is not None
-    ]
-    objective = fits[0].objective
+        if result is not None and objective.family.parameter == shape:
+            request = ShapeRequest(objective.design, estimate, False, (fold,))
+            return result, (yield from run_exchange("shape", request)).saturated_log_likelihood
+        setting = replace(setting, objective=objective, estimate=estimate)
+        ((result,),) = yield from fit_folds(objective.design, [setting], tolerance, [fold])
+        estimate = result.estimate
+    raise create_shape_refusal(objective.family.parameter)
+
+
+def describe_folds(
+    design: Design, results: Sequence[FoldResult], saturated_log_likelihood: float
+) -> CrossValidation:
+    folds = [result.figures for result in results]
     deviance, log_likelihood = sum(fold.deviance for fold in folds), None
-    if objective.design.specification.shape is not None:
-        log_likelihood = objective.totals.saturated_log_likelihood - deviance / 2
+    if design.specification.shape is not None:
+        log_likelihood = saturated_log_likelihood - deviance / 2
     return CrossValidation(deviance=deviance, log_likelihood=log_likelihood, folds=folds)
 
 
 def fit_folds(
-    design: Design, settings: Sequence[Setting], tolerance: float, fits_all_rows: bool = False
-) -> Steps[list[list[FoldFit]]]:
-    """Return, for each setting, the certified fit without each fold, and then any to all rows.
+    design: Design, settings: Sequence[Setting], tolerance: float, folds: Sequence[int | None]
+) -> Steps[list[list[FoldResult]]]:
+    """Return, for each setting, the certified fit without each of `folds`. None omits no row.
 
     `design` is from `add_fold_factor`. Settings whose estimate is one object share its sums.
     """
-    folds = range(design.specification.folds or 0)
-    queries = [Query(setting.estimate, (fold,)) for setting in settings for fold in folds]
-    shared = yield from run_queries("folds", design, queries, len(folds))
+    results: list[FoldResult] = []
+    for setting_batch in split_submodels(design, settings, len(folds)):
+        for fold_batch in split_submodels(design, folds):  # several only for a single setting
+            results += yield from _fit_batch(design, setting_batch, tolerance, fold_batch)
+    return [results[start : start + len(folds)] for start in range(0, len(results), len(folds))]
+
+
+def _fit_batch(
+    design: Design, settings: Sequence[Setting], tolerance: float, folds: Sequence[int | None]
+) -> Steps[list[FoldResult]]:
+    fold_count = design.specification.folds or 0
+    others = tuple(fold for fold in range(fold_count) if fold not in folds)
+    parts = list(filter(None, [*((fold,) for fold in folds if fold is not None), others]))
+    queries = [Query(setting.estimate, part) for setting in settings for part in parts]
+    shared = yield from run_queries("folds", design, queries, fold_count)
     _check_fold_sizes(shared.weight_totals)
-    results, all_sums = [], shared.list_sums()
-    for index, setting in enumerate(settings):
-        sums, fits = all_sums[index * len(folds) :][: len(folds)], []
-        for fold in (*folds, None) if fits_all_rows else folds:
+    fits, all_sums = [], iter(shared.list_sums())
+    for setting in settings:
+        sums = {part: next(all_sums) for part in parts}
+        for fold in folds:
             training = list(_list_training_folds(design, fold))
-            total = reduce(add_sums, (sums[member] for member in training))
+            total = reduce(add_sums, (sums[part] for part in parts if fold not in part))
             if penalty := setting.objective.penalty:
                 weight_total = float(shared.weight_totals[training].sum())
                 penalty = replace(penalty.fix_strengths(), weight_total=weight_total)
@@ -111,16 +161,27 @@ def fit_folds(
                 row_count=0 if fold is None else round(shared.row_counts[fold]),
                 dispersion=max(setting.dispersion, 1e-300),
                 first_sums=total,
-                scored=total if fold is None else sums[fold],
+                scored=total if fold is None else sums[fold,],
             )
             fits.append(fit)
-        results.append(fits)
-    by_fold = [fit for fits in zip(*results, strict=True) for fit in fits]
+    by_fold = sorted(fits, key=lambda fit: folds.index(fit.fold))
     stop_rule = partial(_assess_step, tolerance)
     yield from run_newton(_FoldSource(design), by_fold, stop_rule, ROUND_LIMIT)
     if failed := [fit for fit in by_fold if fit.state is State.FAILED]:
         raise _explain_failure(design, failed[0])
-    return results
+    return list(map(_summarize_fit, fits))
+
+
+def _summarize_fit(fit: FoldFit) -> FoldResult:
+    assert fit.step is not None
+    figures = FoldFigures(
+        row_count=fit.row_count,
+        deviance=fit.deviance,
+        deviance_error_bound=fit.deviance_error_bound,
+        drift_bound=fit.drift_bound,
+        round_count=len(fit.rounds),
+    )
+    return FoldResult(figures, fit.estimate, fit.step.compute_coefficients())
 
 
 class _FoldSource(SumsSource[FoldFit]):
@@ -136,7 +197,8 @@ class _FoldSource(SumsSource[FoldFit]):
         for fit, point in zip(iterations, points, strict=True):
             needs_hessian = not _has_short_first_step(fit)
             point = point if needs_hessian or fit.step is None else fit.step.estimate
-            training = Query(point, _list_training_folds(self._design, fit.fold), needs_hessian)
+            rows = _list_training_folds(self._design, fit.fold)
+            training = Query(point, rows, needs_hessian, is_precise=fit.needs_precision)
             queries += [training, training if fit.fold is None else Query(point, (fit.fold,))]
         fold_count = self._design.specification.folds or 0
         results = (yield from run_queries("folds", self._design, queries, fold_count)).results
@@ -144,9 +206,9 @@ class _FoldSource(SumsSource[FoldFit]):
         for fit, query, training_result, scored in zip(
             iterations, queries[::2], results[::2], results[1::2], strict=True
         ):
-            fit.scored = convert_sums(query.estimate, scored)
+            fit.scored = convert_sums(query, scored)
             if query.has_hessian or training_result.overflow_count:
-                all_sums.append(convert_sums(query.estimate, training_result))
+                all_sums.append(convert_sums(query, training_result))
             else:
                 all_sums.append(Score(training_result.gradient))
         return all_sums

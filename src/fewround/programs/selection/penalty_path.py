@@ -13,9 +13,19 @@ from fewround.programs.newton.driver import Iteration, State, Verdict, run_newto
 from fewround.programs.newton.newton_step import NewtonStep
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.round_sums import RoundSums
-from fewround.programs.selection.cross_validation import FoldFit, Setting, describe_folds, fit_folds
+from fewround.programs.selection.cross_validation import (
+    FoldResult,
+    Setting,
+    describe_folds,
+    fit_folds,
+)
 from fewround.programs.selection.folds import add_fold_factor
-from fewround.programs.selection.submodels import ROUND_LIMIT, SubmodelSource, share_estimates
+from fewround.programs.selection.submodels import (
+    ROUND_LIMIT,
+    SubmodelSource,
+    share_estimates,
+    split_submodels,
+)
 from fewround.protocol.exchange import Steps
 from fewround.protocol.results import CrossValidation, PathPoint
 
@@ -40,13 +50,18 @@ def select_alpha(
     null = yield from _fit_unpenalized_terms(objective, penalty)
     alphas = _list_alphas(specification.alpha, penalty, null)
     penalties = [replace(penalty, alpha=alpha) for alpha in alphas]
-    settings = yield from _find_starts(objective, penalties, null.sums)
-    fits = yield from fit_folds(design, settings, tolerance, fits_all_rows=True)
+    settings: list[Setting] = []
+    for batch in split_submodels(design, penalties):
+        settings += yield from _find_starts(objective, batch, null.sums)
+    fits = yield from fit_folds(
+        design, settings, tolerance, [*range(specification.folds or 0), None]
+    )
     path = list(map(_describe_point, alphas, fits))
     index = int(np.argmin([point.held_out_deviance for point in path]))
     specification = structs.replace(specification, alpha=alphas[index])
     design = structs.replace(objective.design, specification=specification)
-    validation = structs.replace(describe_folds(fits[index]), path=path)
+    folds = describe_folds(design, fits[index][:-1], objective.totals.saturated_log_likelihood)
+    validation = structs.replace(folds, path=path)
     return replace(objective, design=design, penalty=penalties[index]), validation
 
 
@@ -81,7 +96,10 @@ def _find_starts(
 ) -> Steps[list[Setting]]:
     """Bring every penalty's estimate near its fit to all rows, from the `sums` of one round."""
     objectives = [replace(objective, penalty=penalty) for penalty in penalties]
-    iterations = [Iteration(item, sums.estimate) for item in objectives]
+    # Each iteration has a copy of its penalty, so that the settings keep no cached matrix.
+    iterations = [
+        Iteration(replace(objective, penalty=replace(x)), sums.estimate) for x in penalties
+    ]
     source = SubmodelSource("path", is_path=True, first_sums=sums)
     yield from run_newton(source, iterations, _assess_start_step, ROUND_LIMIT)
     dispersions = [
@@ -108,14 +126,13 @@ def _assess_start_step(iteration: Iteration, step: NewtonStep) -> Verdict:
     return Verdict(error <= _START_ERROR * math.sqrt(dispersion))
 
 
-def _describe_point(alpha: float, fits: Sequence[FoldFit]) -> PathPoint:
-    *folds, full = fits
-    assert full.step is not None
+def _describe_point(alpha: float, results: Sequence[FoldResult]) -> PathPoint:
+    *fold_deviances, deviance = (result.figures.deviance for result in results)
     return PathPoint(
         alpha=alpha,
-        deviance=full.deviance,
-        held_out_deviance=sum(fit.deviance for fit in folds),
-        fold_deviances=[fit.deviance for fit in folds],
-        drift_bound=max(fit.drift_bound for fit in fits),
-        coefficients=full.step.compute_coefficients().tolist(),
+        deviance=deviance,
+        held_out_deviance=sum(fold_deviances),
+        fold_deviances=fold_deviances,
+        drift_bound=max(result.figures.drift_bound for result in results),
+        coefficients=results[-1].coefficients.tolist(),
     )

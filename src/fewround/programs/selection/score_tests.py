@@ -1,21 +1,25 @@
 """Score tests of terms that a fit lacks, from rounds of the model with many of them at zero."""
 
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 from msgspec.structs import replace
 
-from fewround.errors import RefusalError
+from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.syntax import refuse_text
 from fewround.model.design.design import Design, Factor, Input, Term, Variable
 from fewround.model.formula.combinations import Feature, check_combination
 from fewround.model.formula.consistency import check_response_is_not_predictor
 from fewround.model.formula.parser import FormulaTerm, ParsedModel, parse_model
-from fewround.model.matrices import Decomposition
+from fewround.model.matrices import Decomposition, compute_column_norms
 from fewround.passes.newton.sums import Query
 from fewround.programs.binding.binding import BoundOperands, bind_operands, code_operands
 from fewround.programs.binding.variables import VariablePlan
+from fewround.programs.newton.objective import Objective
+from fewround.programs.newton.round_sums import RoundSums
+from fewround.programs.newton.rounding import bound_relative_error
 from fewround.programs.selection.submodels import run_queries
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
@@ -26,8 +30,9 @@ MAXIMUM_CANDIDATE_COUNT = 200
 # model has.
 _PASS_TERM_COUNT = 20
 _PASS_PARAMETER_COUNT = 300
-# A combination of a candidate's columns is aliased if the model leaves less of its square.
-_ALIASED_SHARE = 1e-9
+# A combination of a candidate's columns is aliased if the model leaves of its square no more than
+# the bound on its rounding error, and is tested from this multiple of that bound on.
+_SIGNIFICANT_ERROR_RATIO = 50.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,6 +57,7 @@ class Scores:
     tests: list[tuple[str, float, int]] = field(default_factory=list)
     own_decrease: float = 0.0  # that of the model's own terms, which is zero at its estimate
     pearson: float = 0.0
+    unresolved_names: list[str] = field(default_factory=list)  # neither aliased nor measurable
 
 
 def bind_candidates(design: Design, texts: Sequence[str]) -> Steps[list[Candidate]]:
@@ -89,7 +95,7 @@ def _parse_addition(
 def _code_candidate(
     name: str, terms: Sequence[FormulaTerm], added: Sequence[FormulaTerm], operands: BoundOperands
 ) -> Candidate:
-    coded_terms, names, plans = code_operands((*terms, *added), operands)
+    coded_terms, names, plans = code_operands((*terms, *added), operands, allows_overlap=True)
     added_names = {term.name for term in added}
     pairs = [pair for pair in zip(coded_terms, plans, strict=True) if pair[0].name in added_names]
     indices = [index for term, _ in pairs for index in term.parameter_indices if index >= 0]
@@ -110,35 +116,68 @@ def _create_variable(plan: VariablePlan, operands: BoundOperands) -> Variable:
     item, numbers = plan.input, operands.statistics.numbers
     if item.expression in numbers:
         return plan.create_variable(numbers)
-    limits = dict.fromkeys(("minimum", "maximum", "center"), 0.0)
-    return Variable(name=item.name, scale=1.0, expression=item.expression, powers=(), **limits)
+    # Any centre gives the same span. One near the mean keeps the digits of the product's variation.
+    means = ((numbers[x.expression].mean if x.expression in numbers else 0.0) for x in plan.powers)
+    factors = ((mean - x.shift) ** x.exponent for mean, x in zip(means, plan.powers, strict=True))
+    center = plan.multiplier * math.prod(factors) if plan.is_centered else 0.0
+    return Variable(
+        name=item.name,
+        minimum=0.0,
+        maximum=0.0,
+        center=center,
+        scale=1.0,
+        expression=item.expression,
+    )
 
 
 def compute_scores(
-    design: Design, estimate: FloatArray, candidates: Sequence[Candidate]
+    objective: Objective, estimate: FloatArray, candidates: Sequence[Candidate]
 ) -> Steps[Scores]:
     """Return Rao's statistics at unit dispersion, with the expected information, as R's `add1`."""
-    scores, size = Scores(), len(estimate)
+    scores, design = Scores(), objective.design
     for group in _group_candidates(design, candidates):
         extended = _extend_design(design, group)
-        point = np.pad(estimate, (0, len(extended.parameter_names) - size))
-        (sums,) = (yield from run_queries("scores", extended, [Query(point)])).list_sums()
-        if sums is None:
-            message = "The sums of an added term overflow. Cap its columns with clip()."
-            raise RefusalError("invalid_value", message, [item.name for item in group])
-        information = sums.expected_hessian
-        root = Decomposition(information[:size, :size]).inverse_root
-        own_score, start = sums.gradient[:size] @ root, size
-        scores.own_decrease, scores.pearson = float(own_score @ own_score), sums.pearson
-        for candidate in group:
-            part = slice(start, start := start + candidate.parameter_count)
-            overlap, own = information[part, :size] @ root, information[part, part]
-            score = sums.gradient[part] - overlap @ own_score
-            scales = np.sqrt(np.where(own.diagonal() > 0, own.diagonal(), 1.0))
-            values, vectors = np.linalg.eigh((own - overlap @ overlap.T) / np.outer(scales, scales))
-            is_kept = values > _ALIASED_SHARE
-            decrease = np.sum(((score / scales) @ vectors[:, is_kept]) ** 2 / values[is_kept])
-            scores.tests.append((candidate.name, float(decrease), int(is_kept.sum())))
+        point = np.pad(estimate, (0, len(extended.parameter_names) - len(estimate)))
+        for is_precise in (False, True):  # only precise sums can show that a column is aliased
+            query = Query(point, is_precise=is_precise)
+            (sums,) = (yield from run_queries("scores", extended, [query])).list_sums()
+            if sums is None:
+                message = "The sums of an added term overflow. Cap its columns with clip()."
+                raise RefusalError("invalid_value", message, [item.name for item in group])
+            part = _test_candidates(objective, sums, group)
+            column_count = np.count_nonzero(sums.expected_hessian.diagonal()[len(estimate) :])
+            if sum(rank for *_, rank in part.tests) == column_count:
+                break
+        if names := part.unresolved_names:
+            message = (
+                f"The model nearly spans a column of {abbreviate_names(names)}, so rounding would"
+                " decide its test. Use poly() for powers, or centre numbers, as in I(year - 2020)."
+            )
+            raise RefusalError("ill_conditioned", message, names)
+        scores = Scores(scores.tests + part.tests, part.own_decrease, part.pearson)
+    return scores
+
+
+def _test_candidates(objective: Objective, sums: RoundSums, group: Sequence[Candidate]) -> Scores:
+    information, size = sums.expected_hessian, len(objective.design.parameter_names)
+    root = Decomposition(information[:size, :size]).inverse_root
+    norms, error = compute_column_norms(information), bound_relative_error(objective, sums)
+    own_score, start = sums.gradient[:size] @ root, size
+    scores = Scores([], float(own_score @ own_score), sums.pearson)
+    for candidate in group:
+        part = slice(start, start := start + candidate.parameter_count)
+        overlap, own = information[part, :size] @ root, information[part, part]
+        scales = np.where(norms[part] > 0, norms[part], 1.0)
+        values, vectors = np.linalg.eigh((own - overlap @ overlap.T) / np.outer(scales, scales))
+        directions = vectors / scales[:, None]
+        # Each value is the square of a difference of columns, and these are the norms that cancel.
+        sizes = np.abs(vectors).sum(axis=0) + norms[:size] @ np.abs(root @ (overlap.T @ directions))
+        ratios = values / (error * sizes**2)
+        is_kept = ratios >= _SIGNIFICANT_ERROR_RATIO
+        if (ratios[~is_kept] > 1).any():
+            scores.unresolved_names.append(candidate.name)
+        score = (sums.gradient[part] - overlap @ own_score) @ directions[:, is_kept]
+        scores.tests.append((candidate.name, float(np.sum(score**2 / values[is_kept])), len(score)))
     return scores
 
 

@@ -6,6 +6,7 @@ fold, or at another penalty. Each has the certificate of a fit (docs/method.md).
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import TypeVar
 
 from fewround.model.design.design import Design
 from fewround.passes.newton.sums import Query, QueryResult, SumsRequest
@@ -20,6 +21,19 @@ _EXCHANGE_QUERY_COUNT = 100
 _EXCHANGE_BYTES = 2**24
 # A submodel uses the round of another whose estimate is within this share of its own step.
 _SHARED_STEP_SHARE = 0.2
+# The coordinator's memory for submodels that iterate together, and the matrices that each holds.
+_BATCH_BYTES, _SUBMODEL_MATRIX_COUNT = 2**28, 16
+
+Item = TypeVar("Item")
+
+
+def split_submodels(
+    design: Design, items: Sequence[Item], submodels_per_item: int = 1
+) -> list[Sequence[Item]]:
+    """Return consecutive batches of `items` that fit into `_BATCH_BYTES`, or have one item."""
+    item_bytes = 8 * len(design.parameter_names) ** 2 * _SUBMODEL_MATRIX_COUNT * submodels_per_item
+    size = max(_BATCH_BYTES // item_bytes, 1)
+    return [items[start : start + size] for start in range(0, len(items), size)]
 
 
 class SubmodelSource(SumsSource[Iteration]):
@@ -35,7 +49,9 @@ class SubmodelSource(SumsSource[Iteration]):
             return [self._first_sums] * len(iterations)
         points = share_estimates(iterations) if self._is_path else [x.estimate for x in iterations]
         design = iterations[0].objective.design
-        shared = yield from run_queries(self._name, design, list(map(Query, points)))
+        is_precise = any(item.needs_precision for item in iterations)
+        queries = [Query(point, is_precise=is_precise) for point in points]
+        shared = yield from run_queries(self._name, design, queries)
         # Dropping a strong term moves the mean predictor, and that part needs no further round.
         return list(map(correct_intercept, (x.objective for x in iterations), shared.list_sums()))
 
@@ -70,14 +86,14 @@ class SharedSums:
 
     def list_sums(self) -> list[RoundSums | None]:
         """Return the sums of queries that all have a Hessian; None where a sum overflows."""
-        return list(map(convert_sums, (query.estimate for query in self.queries), self.results))
+        return list(map(convert_sums, self.queries, self.results))
 
 
 def run_queries(
     name: str, design: Design, queries: Sequence[Query], fold_count: int = 1
 ) -> Steps[SharedSums]:
     """Queries that have the same estimate object, rows and options are computed once."""
-    keys = [(id(query.estimate), query.rows, query.has_hessian) for query in queries]
+    keys = [(id(x.estimate), x.rows, x.has_hessian, x.is_precise) for x in queries]
     distinct = list(dict(zip(keys, queries, strict=True)).items())
     hessian_bytes = 8 * len(design.parameter_names) ** 2
     size = max(min(_EXCHANGE_BYTES // hessian_bytes, _EXCHANGE_QUERY_COUNT), 1)

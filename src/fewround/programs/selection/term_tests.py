@@ -14,6 +14,7 @@ from fewround.model.design.design import Design
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.formula.combinations import Feature, check_combination, find_conflict
 from fewround.model.formula.parser import parse_model
+from fewround.model.matrices import compute_restriction
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.binding.binding import rebind_design
 from fewround.programs.newton.driver import Iteration, State, Verdict, run_newton
@@ -22,7 +23,7 @@ from fewround.programs.newton.objective import Objective
 from fewround.programs.pilot.sampling_interval import choose_sampling
 from fewround.programs.pilot.summary import bind_objective
 from fewround.programs.selection.score_tests import bind_candidates, compute_scores
-from fewround.programs.selection.submodels import ROUND_LIMIT, SubmodelSource
+from fewround.programs.selection.submodels import ROUND_LIMIT, SubmodelSource, split_submodels
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps
 from fewround.protocol.results import Manifest, create_manifest
@@ -55,26 +56,24 @@ def compute_term_changes(fit: SavedFit, additions: Sequence[str]) -> Program:
     describe_change = partial(_describe_change, not find_conflict(features | Feature.DEVIANCE_TEST))
     untested: list[str] = []
     if candidates:
-        scores = yield from compute_scores(design, estimate, candidates)
+        scores = yield from compute_scores(objective, estimate, candidates)
         dispersion = _estimate_dispersion(objective, scores.pearson)
         if not scores.own_decrease <= _STATIONARY_DECREASE * dispersion:
             estimate = (yield from _refine_estimate(objective, estimate)).estimate
-            scores = yield from compute_scores(design, estimate, candidates)
+            scores = yield from compute_scores(objective, estimate, candidates)
             dispersion = _estimate_dispersion(objective, scores.pearson)
         changes = [describe_change(*item, None, dispersion) for item in scores.tests]
     else:
         full = yield from _refine_estimate(objective, estimate)
         dispersion = _estimate_dispersion(objective, full.sums.pearson)
         indices, untested = _list_droppable_terms(design)
-        bases = {name: _find_subspace(objective.transform, item) for name, item in indices.items()}
-        steps = yield from _fit_subspaces(objective, full, bases, dispersion)
-        full_deviance, full_error = full.predict_deviance(full.sums)
         changes = []
-        for name in bases:
-            deviance, error = steps[name].predict_deviance(steps[name].sums)
-            error += full_error + _SUM_ROUNDING * (steps[name].sums.magnitude + full_deviance)
-            change = max(deviance - full_deviance, 0.0)
-            changes.append(describe_change(name, change, len(indices[name]), error, dispersion))
+        for names in split_submodels(design, list(indices)):
+            bases = {name: _find_subspace(objective.transform, indices[name]) for name in names}
+            for name, change, error in (
+                yield from _fit_subspaces(objective, full, bases, dispersion)
+            ):
+                changes.append(describe_change(name, change, len(indices[name]), error, dispersion))
     return TermsResult(
         fit_job_id=fit.job_id,
         test="score" if candidates else "deviance",
@@ -126,8 +125,8 @@ def _list_droppable_terms(design: Design) -> tuple[dict[str, list[int]], list[st
 
 def _find_subspace(transform: FloatArray, indices: Sequence[int]) -> FloatArray:
     """Return an orthonormal basis of the working parameters whose coefficients `indices` are 0."""
-    rows = transform[indices] / np.abs(transform[indices]).max(axis=1, keepdims=True)
-    is_involved = (np.abs(rows) > 1e-14).any(axis=0)
+    rows = compute_restriction(transform, indices)
+    is_involved = np.count_nonzero(rows, axis=0) > 0
     identity = np.eye(len(transform))
     coupled = identity[:, is_involved] @ null_space(rows[:, is_involved], rcond=0.0)
     return np.hstack([identity[:, ~is_involved], coupled])
@@ -151,8 +150,11 @@ def _refine_estimate(objective: Objective, estimate: FloatArray) -> Steps[Newton
 
 def _fit_subspaces(
     objective: Objective, full: NewtonStep, bases: Mapping[str, FloatArray], dispersion: float
-) -> Steps[dict[str, NewtonStep]]:
-    """Start each submodel from the full model's quadratic, and iterate all in shared passes."""
+) -> Steps[list[tuple[str, float, float]]]:
+    """Return each submodel's name, its change of the deviance, and the error of that change.
+
+    Each starts from the full model's quadratic, and all iterate in shared passes.
+    """
 
     def assess_step(iteration: Iteration, step: NewtonStep) -> Verdict:
         if step.certificate is None:
@@ -173,4 +175,12 @@ def _fit_subspaces(
             " numeric columns with clip() or take their logarithm."
         )
         raise RefusalError("not_converged", message, names)
-    return {name: item.step for name, item in iterations.items() if item.step}
+    return [(name, *_compute_change(full, x.step)) for name, x in iterations.items() if x.step]
+
+
+def _compute_change(full: NewtonStep, submodel: NewtonStep) -> tuple[float, float]:
+    (deviance, error), (full_deviance, full_error) = (
+        x.predict_deviance(x.sums) for x in (submodel, full)
+    )
+    error += full_error + _SUM_ROUNDING * (submodel.sums.magnitude + full_deviance)
+    return max(deviance - full_deviance, 0.0), error

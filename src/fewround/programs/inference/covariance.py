@@ -1,0 +1,32 @@
+"""A covariance that is kept as a root, so that rounding makes no variance negative."""
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.model.matrices import multiply_nearly_diagonal
+from fewround.protocol.aggregate import FloatArray
+
+
+@dataclass(frozen=True)
+class Covariance:
+    transform: FloatArray  # coefficients = transform @ working parameters
+    root: FloatArray  # R such that R Rᵀ is the covariance of the working parameters
+    # The largest relative standard deviation that a sketch gives a standard error.
+    sketch_error: float | None = None
+    cluster_count: int | None = None
+    is_kept: NDArray[np.bool_] | None = None  # of each coefficient; None keeps all
+
+    @cached_property
+    def matrix(self) -> FloatArray:
+        """Of the user's coefficients, with NaN in the row and column of a withheld one."""
+        root = multiply_nearly_diagonal(self.transform, self.root)
+        matrix = root @ root.T
+        if self.is_kept is not None:
+            matrix[~self.is_kept] = matrix[:, ~self.is_kept] = np.nan
+        return matrix
+
+    def select_coefficients(self, is_kept: NDArray[np.bool_]) -> "Covariance":
+        return replace(self, is_kept=is_kept)

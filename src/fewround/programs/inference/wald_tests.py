@@ -1,0 +1,50 @@
+"""The Wald test of each term, in working parameters."""
+
+import numpy as np
+from scipy.special import chdtrc, fdtrc
+
+from fewround.model.design.design import Design
+from fewround.model.matrices import Decomposition, compute_restriction
+from fewround.programs.inference.covariance import Covariance
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.results import TermTest
+
+
+def compute_term_tests(
+    design: Design, estimate: FloatArray, covariance: Covariance
+) -> list[TermTest]:
+    """Return, for each term of the formula, the test that all its coefficients are zero."""
+    indices_by_term: dict[str, list[int]] = {}
+    for term in design.terms:
+        indices = indices_by_term.setdefault(term.name, [])
+        indices += [index for index in term.parameter_indices if index >= 0]
+    tests = []
+    for name, indices in indices_by_term.items():
+        if size := len(indices):
+            statistic, p_value = _test_coefficients(design, estimate, covariance, indices)
+            tests.append(
+                TermTest(term=name, statistic=statistic, degrees_of_freedom=size, p_value=p_value)
+            )
+    return tests
+
+
+def _test_coefficients(
+    design: Design, estimate: FloatArray, covariance: Covariance, indices: list[int]
+) -> tuple[float | None, float | None]:
+    """Return the statistic and its p-value, or None if an error is withheld or a sandwich singular.
+
+    A sketch of m buckets is a Wishart matrix, so its statistic has Hotelling's distribution.
+    """
+    restriction, size = compute_restriction(covariance.transform, indices), len(indices)
+    values, root = restriction @ estimate, restriction @ covariance.root
+    if not root.any() or np.isnan(covariance.matrix.diagonal()[indices]).any():
+        return None, None
+    block = Decomposition(root @ root.T)
+    if design.specification.covariance == "robust" and not block.is_well_conditioned:
+        return None, None
+    statistic = float(values @ block.solve(values))
+    if not covariance.sketch_error:
+        return statistic, float(chdtrc(size, statistic))
+    bucket_count = 0.5 / covariance.sketch_error**2
+    remainder = bucket_count - size + 1
+    return statistic, float(fdtrc(size, remainder, statistic * remainder / (bucket_count * size)))

@@ -1,0 +1,93 @@
+"""The certificate of a penalized step, which leaves out the zeros that are proven to stay zero."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+
+from fewround.model.design.penalty import Mask
+from fewround.model.matrices import (
+    MAXIMUM_CONDITION,
+    compute_column_norms,
+    multiply_nearly_diagonal,
+    transform_symmetric,
+)
+from fewround.programs.newton.certificate import Certificate
+from fewround.programs.newton.curvature import certify_within_range
+from fewround.programs.newton.objective import Objective
+from fewround.programs.newton.penalized_step import PenalizedStep, SubspaceDecomposition
+from fewround.programs.newton.round_sums import RoundSums
+from fewround.protocol.aggregate import FloatArray
+
+# In standard deviations of its score: a zero with less slack is presumed able to leave zero.
+_INITIAL_SLACK = 1e-7
+_SLACK_ATTEMPT_LIMIT = 3
+_CONE_SHARES = (0.1, 1e-3, 1e-5)  # see `_decompose_on_cone`
+
+
+def certify_penalized_step(
+    objective: Objective, sums: RoundSums, step: PenalizedStep
+) -> tuple[Certificate | None, SubspaceDecomposition]:
+    """Bound the distance to the pooled penalized fit, in the norm of the returned decomposition.
+
+    The certificate is that of the problem in which a zero cannot take a sign with enough slack. It
+    holds for the whole problem because no score can change by that slack within its distance.
+    """
+    penalty, model, score = step.penalty, step.model, step.smooth_score
+    upper = np.where(step.point < 0, -penalty.negative_slopes, penalty.positive_slopes)
+    lower = np.where(step.point > 0, penalty.positive_slopes, -penalty.negative_slopes)
+    residual = score - np.clip(score, lower, upper)  # the solver's rounding error
+    slack, opposite_slack = np.sort([upper - score, score - lower], axis=0)
+    deviations = compute_column_norms(model.information)
+    couplings = np.sqrt(penalty.matrix.diagonal()) * (penalty.directions != 0)
+    required = _INITIAL_SLACK * deviations
+    for _ in range(_SLACK_ATTEMPT_LIMIT):
+        is_free, signs = step.is_active | (slack <= required), np.zeros(len(score))
+        decomposition = step.decomposition
+        if (is_free != step.is_active).any():
+            decomposition = SubspaceDecomposition(penalty, model, is_free)
+        if not decomposition.is_well_conditioned:
+            signs = np.where(upper - score == slack, 1.0, -1.0) * (opposite_slack > required)
+            decomposition = _decompose_on_cone(step, is_free, signs * is_free) or decomposition
+        if not decomposition.is_well_conditioned:
+            break
+        root = multiply_nearly_diagonal(model.basis, decomposition.coordinate_root)
+        error = float(np.linalg.norm(residual @ decomposition.coordinate_root))
+        certificate = certify_within_range(objective, sums, root, step.independent_step, error)
+        if certificate is None:
+            break
+        growth = math.exp(certificate.log_weight_change)
+        change = (certificate.score_norm + growth * certificate.distance) * deviations
+        change += certificate.distance * couplings
+        if np.where(is_free, (signs == 0) | (opposite_slack >= change), slack >= change).all():
+            return certificate, decomposition
+        required = 2 * change
+    return None, decomposition
+
+
+def _decompose_on_cone(
+    step: PenalizedStep, is_free: Mask, signs: FloatArray
+) -> SubspaceDecomposition | None:
+    """Decompose an M with d'M d <= d'H d for every d that has the nonzero `signs`, or return None.
+
+    Two equal columns make H singular. But if both are 0 and can only rise, one cannot replace the
+    other, and the minimum is unique. M lowers the products of columns that would have to cancel.
+    """
+    if np.count_nonzero(signs) < 2:
+        return None
+    penalty, model, block = step.penalty, step.model, np.ix_(is_free, is_free)
+    norms = compute_column_norms(matrix := (model.information + penalty.matrix)[block])
+    if not norms.all():
+        return None
+    values, vectors = np.linalg.eigh(matrix / np.outer(norms, norms))
+    aliases = vectors[:, values * MAXIMUM_CONDITION <= values[-1]] * norms[:, None]
+    products, reduction = np.outer(signs, signs)[block], np.zeros_like(model.hessian)
+    reduction[block] = products * np.maximum(-products * (aliases @ aliases.T), 0.0)
+    reduction = transform_symmetric(reduction, penalty.to_coordinates)
+    for share in _CONE_SHARES:
+        lowered = replace(
+            model, hessian=model.hessian - share * reduction, basis=penalty.to_parameters
+        )
+        if (decomposition := SubspaceDecomposition(penalty, lowered, is_free)).is_well_conditioned:
+            return decomposition
+    return None
