@@ -15,11 +15,13 @@ import msgspec
 import psutil
 import pytest
 
+from fewround.cli.node_commands import load_coordinator_configuration
 from fewround.cluster import launcher
 from fewround.cluster.launcher import select_worker_cores
 from fewround.cluster.local import create_layout, stop_cluster
 from fewround.cluster.ports import bind_free_port, reserve_ports
-from fewround.cluster.state import LocalNode
+from fewround.cluster.processes import stop_nodes
+from fewround.cluster.state import LocalNode, load_cluster
 from fewround.tls import create_client_context
 from tests.end_to_end.portfolio import (
     FIT,
@@ -192,17 +194,62 @@ def test_local_etcd_requires_the_private_certificate(tmp_path, state):
         assert json.loads(backup.stdout)["dataset_count"] == 1
 
 
-def test_layout_without_etcd_scheme_keeps_its_http_members(tmp_path, state):
+def test_layout_without_etcd_scheme_starts_no_open_etcd(tmp_path, state):
     write_blocks(TABLE, tmp_path / "data")
     state.mkdir()
     with reserve_ports(9) as ports:
         layout = msgspec.structs.asdict(create_layout(3, ports))
         del layout["etcd_scheme"]
         (state / "layout.json").write_text(json.dumps(layout))
-        run_cluster_up(state)
-    cluster = RunningCluster(state)
-    assert cluster.local.get_etcd_member("etcd-1").peer_url.startswith("http://")
-    assert_matches_pooled_fit(cluster.run_json(*FIT), TABLE)
+        assert "store backup" in run_cluster_up(state, exit_code=1)["error"]["message"]
+    assert stop_cluster(state) == []
+
+
+def test_declared_dataset_is_neither_changed_nor_committed(tmp_path, state):
+    (tmp_path / "data/w0").mkdir(parents=True)
+    run_cluster_up(state)
+    client = RunningCluster(state).client
+    client.create_dataset("claims", 3, 2)
+    write_table(TABLE, tmp_path / "data/w0/claims/part.parquet")
+    assert run_cluster_up(state)["commits"] == {}
+    description = client.get_dataset("claims")
+    assert [description[x] for x in ("worker_count", "replica_count", "snapshot")] == [3, 2, None]
+    (tmp_path / "copy").mkdir()
+    copied = load_coordinator_configuration(
+        shutil.copy(state / "coordinator.toml", tmp_path / "copy")
+    )
+    assert Path(copied.state_directory).is_relative_to(tmp_path / "copy")
+
+
+def test_worker_behind_a_broken_link_is_awaited(tmp_path, state):
+    write_table(TABLE[:6000], tmp_path / "data/w0/claims/_batch=1/part.parquet")
+    (tmp_path / "data/w1").symlink_to(tmp_path / "volume")
+    assert run_cluster_up(state, exit_code=3)["commits"]["claims"]["status"] == "refused"
+    write_table(TABLE[6000:], tmp_path / "volume/claims/_batch=2/part.parquet")
+    assert run_cluster_up(state)["commits"]["claims"]["row_count"] == len(TABLE)
+
+
+def test_printed_remedies_replace_a_damaged_member_and_restore_a_lost_quorum(tmp_path, state):
+    write_blocks(TABLE, tmp_path / "data")
+    snapshot = run_cluster_up(state, "--coordinators", 3)["commits"]["claims"]["snapshot"]
+    options = (tmp_path / "backup.zip", "--config", state / "coordinator.toml")
+    run_command("store", "backup", *options)
+    RunningCluster(state).kill("etcd-1")
+    (state / "etcd/etcd-1/member/snap/db").write_bytes(b"damaged" * 10_000)
+    assert f"move {state}/etcd/etcd-1 " in run_cluster_up(state, exit_code=1)["error"]["message"]
+    shutil.rmtree(state / "etcd/etcd-1")
+    run_cluster_up(state)
+
+    stop_cluster(state)
+    for name in ("etcd-2", "etcd-3"):
+        shutil.rmtree(state / "etcd" / name)
+    assert f"{state}/etcd away" in run_cluster_up(state, exit_code=1)["error"]["message"]
+    shutil.rmtree(state / "etcd")
+    assert run_cluster_up(state, exit_code=1)["error"]["code"] == "store_behind"
+    stop_nodes(load_cluster(state).list_nodes("coordinator"))
+    run_command("store", "restore", *options, "--overwrite")
+    assert run_cluster_up(state)["commits"] == {}
+    assert RunningCluster(state).client.get_dataset("claims")["snapshot"] == snapshot
 
 
 def test_unusable_directories_are_named(tmp_path, state):

@@ -1,5 +1,9 @@
 import asyncio
 
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
 from fewround.store import etcd_gateway
 from fewround.store.interface import StoreUnavailableError
 from tests.support.stores import run_in_event_loop
@@ -25,3 +29,23 @@ async def test_burst_uses_few_connections_and_leaves_a_failed_member_once(monkey
     assert replies == [b"[%d]" % index for index in range(50)]
     limit = etcd_gateway._MAXIMUM_ATTEMPT_COUNT
     assert (max(open_counts), urls.count("failed/v3/kv/range")) == (limit, limit)
+
+
+@pytest.mark.parametrize("direction", ["upload", "download"])
+@run_in_event_loop
+async def test_transfer_may_take_longer_than_the_timeout_of_its_call(direction):
+    async def answer_slowly(request):
+        await request.read()
+        await asyncio.sleep(0.8 * (direction == "upload"))
+        await (response := web.StreamResponse()).prepare(request)
+        for _ in range(16):
+            await response.write(b" ")
+            await asyncio.sleep(0.05 * (direction == "download"))
+        await response.write(b"{}")
+        return response
+
+    async with RawTestServer(answer_slowly) as server:
+        gateway = etcd_gateway.EtcdGateway([str(server.make_url(""))], None)
+        request = {"value": bytes(500_000 * (direction == "upload"))}
+        assert await gateway.call_method("kv/put", request, timeout=0.4) == {}
+        await gateway.close()

@@ -143,3 +143,17 @@ def test_reserve_releases_only_the_space_that_an_operation_needs(tmp_path):
         reserve.run_operation(partial(write_log, path.stat().st_size))
     with pytest.raises(sqlite3.OperationalError):
         reserve.run_operation(partial(write_log, path.stat().st_size))
+
+
+@run_in_event_loop
+async def test_rejected_writes_do_not_end_a_read_of_a_full_etcd(tmp_path):
+    async def retry_write():
+        with pytest.raises(StoreFullError):
+            await store.write(store.leadership_number, {"large": bytes(2**20)})
+
+    with run_etcd(tmp_path, quota_backend_bytes=2**20) as cluster:
+        async with open_repository(store := EtcdStore(cluster.endpoints)) as repository:
+            await repository.finish_job(create_status("job"), b"{}")
+            await retry_write()
+            pages = [await retry_write() async for _ in store.iterate_range("", "~", 1)]
+            assert len(pages) == 3

@@ -6,9 +6,10 @@ from pathlib import Path
 
 from fewround.cli.arguments import UsageError
 from fewround.cli.output import print_document
-from fewround.cluster import deployment
+from fewround.cluster import deployment, tokens
 from fewround.cluster.certificates import get_expiry
 from fewround.cluster.deployment import Server
+from fewround.cluster.state import lock_directory
 from fewround.configuration import ROLES
 
 COORDINATOR_PORTS = (7420,)
@@ -24,13 +25,13 @@ RENEWALS = {
         "Copy each server's directory to its machine, and restart the servers one at a time.",
     ),
     "--renew-tokens": (
-        deployment.renew_tokens,
+        tokens.renew_tokens,
         "add new tokens; the old ones stay valid",
         f"{_RESTART_COORDINATORS} Then update the workers and clients, and finish with "
         "--revoke-old-tokens.",
     ),
     "--revoke-old-tokens": (
-        deployment.revoke_old_tokens,
+        tokens.revoke_old_tokens,
         "keep only the newest tokens",
         _RESTART_COORDINATORS,
     ),
@@ -62,22 +63,31 @@ def add_init_arguments(parser: ArgumentParser) -> None:
 
 
 def run_init(arguments: Namespace) -> int:
-    root = arguments.directory
     if (arguments.issue_token is None) != (arguments.role is None):
         raise UsageError("--issue-token and --role must be used together")
-    next_step = _RESTART_COORDINATORS
+    if arguments.coordinator:
+        parse_servers(arguments.coordinator, arguments.etcd)  # a usage error creates nothing
+        arguments.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    elif arguments.etcd is not None:
+        raise UsageError("--etcd can be combined only with --coordinator")
+    with lock_directory(arguments.directory):
+        return update_deployment(arguments)
+
+
+def update_deployment(arguments: Namespace) -> int:
+    root, next_step = arguments.directory, _RESTART_COORDINATORS
     if arguments.coordinator:
         deployment.create_deployment(root, *parse_servers(arguments.coordinator, arguments.etcd))
         next_step = "Copy each directory to its machines, and keep `authority` on this one."
-    elif arguments.etcd is not None:
-        raise UsageError("--etcd can be combined only with --coordinator")
+        if any(root.glob(pattern := f"etcd-*/{deployment.EMPTY_START_NAME}")):
+            next_step += f" Then delete {root / pattern}."
     elif arguments.issue_token is not None:
         try:
-            deployment.issue_token(root, arguments.issue_token, arguments.role)
+            tokens.issue_token(root, arguments.issue_token, arguments.role)
         except ValueError as error:
             raise UsageError(f"--issue-token: {error}") from error
     elif arguments.revoke_token is not None:
-        deployment.revoke_token(root, arguments.revoke_token)
+        tokens.revoke_token(root, arguments.revoke_token)
     else:
         renew, _, next_step = RENEWALS[arguments.renewal]
         renew(root)

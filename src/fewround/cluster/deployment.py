@@ -2,14 +2,11 @@
 
 import re
 import secrets
-from collections.abc import Mapping
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
 
 from fewround.addresses import format_authority, is_loopback
 from fewround.cluster import certificates
@@ -17,18 +14,19 @@ from fewround.cluster.etcd import EtcdMember, TlsFiles, create_etcd_settings
 from fewround.cluster.formats import (
     format_json,
     format_toml,
-    format_toml_value,
     write_missing_file,
     write_private_file,
     write_sketch_key,
 )
 from fewround.cluster.state import ClusterError
-from fewround.configuration import NamedToken, Role
+from fewround.configuration import NamedToken
 
 STATE_ROOT = "/var/lib/fewround"
 DATA_DIRECTORY = "/srv/fewround"
 AUTHORITY_KEY = "authority/ca.key"
 RECORD = "authority/deployment.json"
+SKETCH_KEY = "authority/sketch.key"
+EMPTY_START_NAME = "allow-empty-start"  # deploy/fewround-etcd.service deletes it at each start
 
 
 class Server(Struct, frozen=True):
@@ -76,25 +74,42 @@ def format_client_directory(token_name: str) -> str:
 def create_deployment(root: Path, coordinators: list[Server], etcd_members: list[Server]) -> None:
     """Write the files that are missing from `root`, and `sketch_key_file` if it is not set."""
     if not (root / RECORD).exists():
-        if root.exists() and any(path.is_file() for path in root.rglob("*")):
+        files = {path for path in root.rglob("*") if path.is_file()}
+        if files - {root / AUTHORITY_KEY, root / SKETCH_KEY}:
             raise ClusterError(f"{root} has other files; choose a new or empty directory")
-        root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_missing_file(root / AUTHORITY_KEY, certificates.create_key)
+        write_sketch_key((root / SKETCH_KEY).parent)
         tokens = [secrets.token_hex(32)], [secrets.token_hex(32)]
         record = Deployment(coordinators, etcd_members, *tokens)
         write_missing_file(root / RECORD, partial(format_json, record))
+        for member in etcd_members:
+            write_missing_file(root / member.name / EMPTY_START_NAME, bytes)
     deployment = load_deployment(root)
     if (deployment.coordinators, deployment.etcd_members) != (coordinators, etcd_members):
         raise ClusterError(
             f"{root} already describes a deployment with other addresses "
             f"({', '.join(deployment.coordinator_urls)}); choose a new directory"
         )
+    sketch_key = write_missing_file(root / SKETCH_KEY, partial(read_earlier_sketch_key, root))
     write_certificates(root, deployment)
     for path, content in create_configuration_files(deployment).items():
         write_missing_file(root / path, partial(bytes, content))
-    key_name = write_sketch_key(root / "worker").name
-    settings = (worker_path := root / "worker/worker.toml").read_bytes()
-    if not re.search(rb"^[^#\n]*sketch_key_file", settings, re.MULTILINE):
-        write_private_file(worker_path, format_toml({"sketch_key_file": key_name}) + settings)
+    write_missing_file(root / "worker/sketch.key", partial(bytes, sketch_key))
+    if lacks_sketch_key_setting(worker_path := root / "worker/worker.toml"):
+        setting = format_toml({"sketch_key_file": "sketch.key"})
+        write_private_file(worker_path, setting + worker_path.read_bytes())
+
+
+def lacks_sketch_key_setting(path: Path) -> bool:
+    return path.exists() and not re.search(rb"(?m)^[^#\n]*sketch_key_file", path.read_bytes())
+
+
+def read_earlier_sketch_key(root: Path) -> bytes:
+    """Return the key of a deployment of release 0.4.0. Earlier releases had none, and get one."""
+    directory = root / "worker"
+    if (directory / "sketch.key").exists() or lacks_sketch_key_setting(directory / "worker.toml"):
+        return write_sketch_key(directory).read_bytes()
+    raise ClusterError(f"{root / SKETCH_KEY} is missing; copy a worker's sketch.key there")
 
 
 def load_deployment(root: Path) -> Deployment:
@@ -105,21 +120,30 @@ def load_deployment(root: Path) -> Deployment:
 
 
 def write_certificates(root: Path, deployment: Deployment) -> None:
-    if not (root / "ca.pem").exists():
-        key = write_missing_file(root / AUTHORITY_KEY, certificates.create_key)
-        write_missing_file(root / "ca.pem", partial(certificates.create_authority_certificate, key))
-    server_names = [server.name for server in deployment.servers]
-    for name in ["worker", *server_names, *deployment.current_named_tokens]:
-        write_missing_file(root / name / "ca.pem", (root / "ca.pem").read_bytes)
+    names = [
+        "worker",
+        *(server.name for server in deployment.servers),
+        *deployment.current_named_tokens,
+    ]
+    paths = [root / name / "ca.pem" for name in ("", *names)]
+    if existing := next(filter(Path.exists, paths), None):
+        authority = existing.read_bytes()
+    else:
+        authority = certificates.create_authority_certificate((root / AUTHORITY_KEY).read_bytes())
+    for path in paths:
+        write_missing_file(path, partial(bytes, authority))
     for server in deployment.servers:
-        path = root / server.name / "certificate.pem"
-        write_missing_file(path, partial(issue_certificate, root, server))
+        if not all((root / server.name / name).exists() for name in ("key.pem", "certificate.pem")):
+            issue_certificate(root, server)
 
 
-def issue_certificate(root: Path, server: Server) -> bytes:
-    key = write_missing_file(root / server.name / "key.pem", certificates.create_key)
-    authority_key = (root / AUTHORITY_KEY).read_bytes()
-    return certificates.create_node_certificate(server.name, server.host, key, authority_key)
+def issue_certificate(root: Path, server: Server) -> None:
+    authority_key, directory = (root / AUTHORITY_KEY).read_bytes(), root / server.name
+    if not (directory / "key.pem").exists():  # a certificate is valid only with its own key
+        (directory / "certificate.pem").unlink(missing_ok=True)
+    key = write_missing_file(directory / "key.pem", certificates.create_key)
+    certificate = certificates.create_node_certificate(server.name, server.host, key, authority_key)
+    write_private_file(directory / "certificate.pem", certificate)
 
 
 def create_configuration_files(deployment: Deployment) -> dict[str, bytes]:
@@ -176,97 +200,4 @@ def format_etcd_file(deployment: Deployment, server: Server) -> bytes:
 def renew_certificates(root: Path) -> None:
     """The authority and the keys stay, so old and new certificates are valid together."""
     for server in load_deployment(root).servers:
-        certificate = issue_certificate(root, server)
-        write_private_file(root / server.name / "certificate.pem", certificate)
-
-
-def renew_tokens(root: Path) -> None:
-    """Coordinators accept the earlier tokens too, until `revoke_old_tokens`."""
-    previous = load_deployment(root)
-    renewed = [
-        replace(x, token=secrets.token_hex(32)) for x in previous.current_named_tokens.values()
-    ]
-    update_tokens(
-        root,
-        client_tokens=[secrets.token_hex(32), *previous.client_tokens],
-        worker_tokens=[secrets.token_hex(32), *previous.worker_tokens],
-        named_tokens=renewed + previous.named_tokens,
-    )
-
-
-def revoke_old_tokens(root: Path) -> None:
-    previous = load_deployment(root)
-    update_tokens(
-        root,
-        client_tokens=previous.client_tokens[:1],
-        worker_tokens=previous.worker_tokens[:1],
-        named_tokens=list(previous.current_named_tokens.values()),
-    )
-
-
-def issue_token(root: Path, name: str, role: Role) -> None:
-    """Raise `ValueError` if `name` is invalid."""
-    issued = NamedToken(name, role, secrets.token_hex(32))
-    tokens = load_deployment(root).named_tokens
-    if any(named.name == name for named in tokens):
-        raise ClusterError(f"token {name!r} exists; to replace it, use --revoke-token first")
-    update_tokens(root, named_tokens=[*tokens, issued])
-    authority_path = root / format_client_directory(name) / "ca.pem"
-    write_private_file(authority_path, (root / "ca.pem").read_bytes())
-
-
-def revoke_token(root: Path, name: str) -> None:
-    """Remove every token with `name`, and its client files."""
-    tokens = load_deployment(root).named_tokens
-    if not any(named.name == name for named in tokens):
-        names = ", ".join(sorted({named.name for named in tokens})) or "none"
-        raise ClusterError(f"no token has the name {name!r}; the names are: {names}")
-    update_tokens(root, named_tokens=[named for named in tokens if named.name != name])
-    directory = root / format_client_directory(name)
-    for file_name in ("cluster.json", "ca.pem"):
-        (directory / file_name).unlink(missing_ok=True)
-    with suppress(OSError):  # it is missing, or has other files
-        directory.rmdir()
-
-
-def update_tokens(root: Path, **tokens: list[str] | list[NamedToken]) -> None:
-    """Set the lists of `Deployment` in `tokens` in every file, and keep the operator's other edits.
-
-    The record is written last, so an interrupted command can be repeated.
-    """
-    previous = load_deployment(root)
-    deployment = replace(previous, **tokens)
-    contents: dict[str, str] = {}
-    if not (previous.named_tokens or deployment.named_tokens):
-        del tokens["named_tokens"]
-    for server in deployment.coordinators:
-        path = f"{server.name}/coordinator.toml"
-        text = (root / path).read_text()
-        if "named_tokens" in tokens and not re.search(r"^[^#\n]*named_tokens", text, re.MULTILINE):
-            text = f"named_tokens = []\n{text}"
-        contents[path] = replace_values(root / path, text, tokens)
-    current_tokens = {
-        f"{directory}/cluster.json": named.token
-        for directory, named in deployment.current_named_tokens.items()
-    }
-    current_tokens["worker/worker.toml"] = deployment.worker_tokens[0]
-    current_tokens["cluster.json"] = deployment.client_tokens[0]
-    defaults = create_configuration_files(deployment)
-    for path, token in current_tokens.items():
-        is_new = path.startswith(format_client_directory("")) and not (root / path).exists()
-        text = defaults[path].decode() if is_new else (root / path).read_text()
-        contents[path] = replace_values(root / path, text, {"token": token})
-    for path, text in contents.items():
-        (root / path).parent.mkdir(mode=0o700, exist_ok=True)
-        write_private_file(root / path, text.encode())
-    write_private_file(root / RECORD, format_json(deployment))
-
-
-def replace_values(path: Path, text: str, values: Mapping[str, object]) -> str:
-    """Return `text`, of the TOML or JSON file `path`, with new strings or lists at some keys."""
-    for key, value in values.items():
-        pattern = rf'(^{key}\s*=\s*|"{key}"\s*:\s*)(\[[^]]*]|"[^"]*")'
-        text, count = re.subn(pattern, rf"\g<1>{format_toml_value(value)}", text, flags=re.M)
-        if count != 1:
-            raise ClusterError(f"{path} must set {key} exactly once; no file was changed")
-    return text
+        issue_certificate(root, server)

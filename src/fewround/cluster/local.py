@@ -1,13 +1,11 @@
 """A cluster on one machine, with one worker process per subdirectory of a data root."""
 
-import fcntl
-import os
 import secrets
 import shutil
 import signal
 from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -22,7 +20,14 @@ from fewround.cluster.formats import write_private_file
 from fewround.cluster.ports import reserve_ports
 from fewround.cluster.processes import is_paused, send_signal, stop_nodes
 from fewround.cluster.readiness import start_stopped_nodes
-from fewround.cluster.state import HOST, ClusterError, Layout, LocalCluster, load_cluster
+from fewround.cluster.state import (
+    HOST,
+    ClusterError,
+    Layout,
+    LocalCluster,
+    load_cluster,
+    lock_directory,
+)
 from fewround.protocol.schema import DatasetName
 
 
@@ -87,21 +92,10 @@ def stop_cluster(state_directory: str | Path) -> list[str]:
     return running
 
 
-@contextmanager
-def lock_directory(root: Path) -> Iterator[None]:
-    """Serialize concurrent commands on one state directory."""
-    descriptor = os.open(root, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)
-
-
 def list_subdirectories(directory: Path) -> list[Path]:
-    return sorted(
-        path for path in directory.iterdir() if path.is_dir() and path.name[0] not in "._"
-    )
+    """Include each broken link, which may lead to a volume that is not mounted."""
+    paths = (path for path in directory.iterdir() if path.name[0] not in "._")
+    return sorted(path for path in paths if path.is_dir() or not path.exists())
 
 
 def list_worker_names(data_root: Path, root: Path) -> list[str]:
@@ -159,6 +153,12 @@ def check_compatibility(
             f"{cluster.root} was created with --coordinators {existing_count}, which selects its "
             f"store. Use another state directory for --coordinators {coordinator_count}."
         )
+    if cluster.layout.etcd_ports and cluster.etcd_tls_files is None:
+        raise ClusterError(
+            f"{cluster.root} was created by release 0.1.0, so any user could read and write its "
+            "etcd. Run `cluster up` and `store backup` with release 0.4.0. Then start this release "
+            "in a new state directory, stop its coordinators, and run `store restore --overwrite`."
+        )
     is_running = any(node.is_running() for node in cluster.list_nodes("worker"))
     if is_running and cluster.layout.data_root != str(data_root):
         raise ClusterError(
@@ -167,14 +167,21 @@ def check_compatibility(
         )
 
 
-def count_dataset_workers(cluster: LocalCluster) -> Counter[str]:
-    """Return, for each dataset, the number of workers whose directory for it is not empty."""
-    return Counter(
-        directory.name
-        for name in cluster.layout.worker_names
-        for directory in list_subdirectories(Path(cluster.layout.data_root) / name)
-        if any(path.name[0] not in "._" for path in directory.iterdir())
-    )
+def count_dataset_workers(cluster: LocalCluster, on_notice: Callable[[str], None]) -> Counter[str]:
+    """Return, for each dataset, the number of workers that have or may have files of it."""
+    counts, unknown_count = Counter[str](), 0
+    for name in cluster.layout.worker_names:
+        root = Path(cluster.layout.data_root) / name
+        for directory in list_subdirectories(root) if root.exists() else [root]:
+            if not directory.exists():
+                on_notice(f"{directory} is a broken link, so its files are unknown")
+            elif all(x.name[0] in "._" and not x.match("_*=*") for x in directory.iterdir()):
+                continue
+            if directory == root:
+                unknown_count += 1
+            else:
+                counts[directory.name] += 1
+    return Counter({name: count + unknown_count for name, count in counts.items()})
 
 
 def commit_new_datasets(
@@ -183,19 +190,27 @@ def commit_new_datasets(
     worker_local_paths: bool,
     on_notice: Callable[[str], None],
 ) -> dict[str, dict[str, Any]]:
-    """Commit each dataset that has no snapshot. Later changes need `dataset commit`."""
+    """Create and commit each dataset that has no snapshot, unless a user has declared it."""
     client = Client(cluster.configuration_path, on_notice=on_notice)
     existing = client.list_datasets()
     outcomes = {}
-    for name, worker_count in sorted(count_dataset_workers(cluster).items()):
-        if name in existing and client.get_dataset(name)["snapshot"] is not None:
-            continue
+    created = dict(cluster.layout.dataset_settings)
+    for name, worker_count in sorted(count_dataset_workers(cluster, on_notice).items()):
+        if name in existing:
+            description = client.get_dataset(name)
+            if description["snapshot"] is not None:
+                continue
+            keys = ("worker_count", "replica_count", "worker_local_paths")
+            if created.get(name) != tuple(description[key] for key in keys):
+                on_notice(f"{name} has no snapshot; `fewround dataset commit {name}` makes one")
+                continue
         try:
             msgspec.convert(name, DatasetName)
             # With too few holders, the commit is refused and names them.
-            client.create_dataset(
-                name, max(worker_count, replica_count), replica_count, worker_local_paths
-            )
+            created[name] = max(worker_count, replica_count), replica_count, worker_local_paths
+            layout = replace(cluster.layout, dataset_settings=created)
+            LocalCluster(cluster.root, layout).save_layout()
+            client.create_dataset(name, *created[name])
             outcomes[name] = client.commit_dataset(name)
         except msgspec.ValidationError:
             on_notice(

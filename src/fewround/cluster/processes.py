@@ -39,7 +39,12 @@ def start_nodes(
     if len(emptied) > len(members) // 2:
         raise ClusterError(
             f"the etcd members {', '.join(node.name for node in emptied)} have lost their data, "
-            "so the others have no quorum. Restore a backup with `fewround store restore`."
+            "so the other has no quorum. To restore a backup:\n"
+            f"  1. Run `cluster down`, and move all three members' {cluster.root}/etcd away.\n"
+            "  2. Run `cluster up`, which starts the nodes and reports that the store is old.\n"
+            f"  3. Stop the coordinators, whose pids are in {cluster.root / 'pids/coordinator'}.\n"
+            f"  4. Run `store restore FILE --overwrite --config {cluster.root}/coordinator.toml`.\n"
+            "  5. Run `cluster up`."
         )
     try:
         run_launcher(cluster, [node for node in nodes if node not in emptied], on_notice)

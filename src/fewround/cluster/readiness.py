@@ -64,8 +64,13 @@ def check_paused_servers(cluster: LocalCluster) -> None:
 
 def check_started_nodes(cluster: LocalCluster, exited: list[LocalNode]) -> None:
     if exited:
+        remedy = (
+            f"If its data is old or damaged, move {exited[0].state_directory} away and run "
+            "`cluster up` again, which replaces the member.\n"
+        )
         raise ClusterError(
             f"{exited[0].role} {exited[0].name} exited. {exited[0].describe_log()}\n"
+            f"{remedy if exited[0].role == 'etcd' else ''}"
             f"`fewround cluster down --state-dir {cluster.root}` stops the other nodes."
         )
 

@@ -1,6 +1,9 @@
 """The state directory of a local cluster: its layout, and which of its nodes are running."""
 
 import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -30,7 +33,9 @@ class Layout(Struct, frozen=True, kw_only=True):
     coordinator_ports: dict[str, int]
     etcd_ports: dict[str, tuple[int, int]]  # the client port and the peer port
     worker_names: list[str]
-    etcd_scheme: Literal["http", "https"] = "http"  # release 0.1.0 registered http peer URLs
+    etcd_scheme: Literal["http", "https"] = "http"  # as in release 0.1.0, which is refused
+    # By dataset that `cluster up` created: its worker count, replica count and worker-local paths.
+    dataset_settings: dict[str, tuple[int, int, bool]] = {}
 
     @property
     def coordinator_urls(self) -> list[str]:
@@ -139,7 +144,12 @@ class LocalCluster:
         """Also write coordinator.toml, which `store backup` and `store restore` read."""
         write_private_file(self.root / "layout.json", format_json(self.layout))
         configuration = self.create_coordinator_configuration(self.list_nodes("coordinator")[0])
-        settings = msgspec.structs.asdict(configuration)
+        settings = {  # with relative paths, the file in a copy of `root` names the copy's store
+            key: os.path.relpath(value, self.root)
+            if value and key.endswith(("_file", "_directory"))
+            else value
+            for key, value in msgspec.structs.asdict(configuration).items()
+        }
         write_private_file(self.root / "coordinator.toml", format_toml(settings))
 
     def save_client_configuration(self) -> None:
@@ -163,3 +173,14 @@ def load_cluster(root: Path) -> LocalCluster | None:
         return None
     except msgspec.DecodeError as error:
         raise ClusterError(f"{path} is not a valid layout: {error}") from error
+
+
+@contextmanager
+def lock_directory(root: Path) -> Iterator[None]:
+    """Serialize concurrent commands on one directory."""
+    descriptor = os.open(root, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)

@@ -18,6 +18,7 @@ from fewround.store.entries import (
     is_overflow_key,
     split_blobs,
 )
+from fewround.store.etcd_gateway import EtcdRejectionError
 from fewround.store.fenced_store import (
     BLOB_PAGE_SIZE,
     create_head,
@@ -61,8 +62,7 @@ class StoreContent(Struct, frozen=True):
 
 async def write_backup(store: Store, path: Path) -> StoreContent:
     """Copy one verified point in the store's history to `path`. Coordinators can keep running."""
-    pages = store.iterate_range("", get_prefix_stop(""), BLOB_PAGE_SIZE)
-    entries = {key: value async for page in pages for key, value in page}
+    entries = await _read_entries(store)
     if HEAD_KEY not in entries or (head := decode_head(entries[HEAD_KEY])).is_restoring:
         raise StoreFormatError("The store is empty or partly restored. No backup was written.")
     try:
@@ -142,6 +142,16 @@ async def accept_current_content(store: Store) -> StoreContent:
     return _count_content(
         await list_keys(store, DATASET_PREFIX) + await list_keys(store, JOB_PREFIX)
     )
+
+
+async def _read_entries(store: Store, attempt_count: int = 10) -> dict[str, bytes]:
+    try:
+        pages = store.iterate_range("", get_prefix_stop(""), BLOB_PAGE_SIZE)
+        return {key: value async for page in pages for key, value in page}
+    except EtcdRejectionError:  # the leader of a full store has compacted the revision
+        if attempt_count == 1:
+            raise
+    return await _read_entries(store, attempt_count - 1)
 
 
 def _check_replacement(path: Path, head: Head, entries: Mapping[str, bytes]) -> None:

@@ -5,6 +5,7 @@ zero, false or empty.
 """
 
 import asyncio
+import re
 from collections.abc import Sequence
 from copy import copy
 from typing import Any
@@ -12,7 +13,12 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from fewround.store.interface import StoreError, StoreFullError, StoreUnavailableError
+from fewround.store.interface import (
+    ConflictError,
+    StoreError,
+    StoreFullError,
+    StoreUnavailableError,
+)
 from fewround.tls import create_client_context
 
 TlsFiles = tuple[str | None, str | None, str | None]  # the arguments of `create_client_context`
@@ -20,6 +26,9 @@ TlsFiles = tuple[str | None, str | None, str | None]  # the arguments of `create
 CALL_TIMEOUT_SECONDS = 15.0  # includes an election, and the retries on a slow disk
 _FIRST_ATTEMPT_SECONDS = 0.5
 _RETRY_DELAY_SECONDS = 0.05
+# Buffers hide the progress of an upload, so a large request gets time in proportion to its size.
+_LARGE_REQUEST_BYTES = 2**14
+_MINIMUM_UPLOAD_BYTES_PER_SECOND = 10_000
 # Otherwise a new leader opens a connection for each job and client, and the handshakes time out.
 _MAXIMUM_ATTEMPT_COUNT = 4  # at once
 
@@ -42,7 +51,7 @@ class EtcdGateway:
         self._tls_context = create_client_context(*tls_files) if tls_files else None
         self._index = 0
         self._attempts = asyncio.Semaphore(_MAXIMUM_ATTEMPT_COUNT)
-        self._latencies: dict[str, float] = {}  # of the last successful attempt, by path
+        self._latencies: dict[tuple[str, int], float] = {}  # the last, by path and size class
         self._session: aiohttp.ClientSession | None = None
 
     def clone(self) -> "EtcdGateway":
@@ -73,27 +82,32 @@ class EtcdGateway:
 
     async def _retry_request(self, path: str, body: bytes | None, timeout: float) -> Any:
         loop = asyncio.get_running_loop()
+        size_class = (len(body or b"") // _LARGE_REQUEST_BYTES).bit_length()
         deadline = loop.time() + timeout
+        upload_deadline = deadline + len(body or b"") / _MINIMUM_UPLOAD_BYTES_PER_SECOND
         # On slow disks, a fixed timeout would make every write wait for its own duplicates.
-        attempt_seconds = max(_FIRST_ATTEMPT_SECONDS, 2 * self._latencies.get(path, 0))
+        attempt_seconds = max(
+            _FIRST_ATTEMPT_SECONDS, 2 * self._latencies.get((path, size_class), 0)
+        )
         while True:
             try:
                 async with self._attempts:
                     index, started_at = self._index, loop.time()
                     url = self.endpoints[index] + path
                     response = await self._send_request(url, body, attempt_seconds)
-                self._latencies[path] = loop.time() - started_at
+                self._latencies[path, size_class] = loop.time() - started_at
                 return response
             except EtcdRejectionError:
                 raise
-            except StoreUnavailableError:
+            except StoreUnavailableError as error:
                 self.failure_count += 1
                 if self._index == index:
                     self._index = (index + 1) % len(self.endpoints)
-                if loop.time() >= deadline:
+                has_timed_out = isinstance(error.__cause__, TimeoutError)
+                if loop.time() >= (upload_deadline if has_timed_out else deadline):
                     raise
-            if loop.time() - started_at >= attempt_seconds:
-                attempt_seconds *= 1.3  # all members may be slow, rather than this one paused
+            if has_timed_out:  # all members or links may be slow, rather than this one paused
+                attempt_seconds *= 2 if size_class else 1.3
             else:
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
@@ -108,8 +122,11 @@ class EtcdGateway:
         try:
             async with asyncio.timeout(timeout):
                 response = await self._session.request(method, url, data=body)
-            async with response, asyncio.timeout(timeout):
-                content = await response.read()
+            async with response:
+                chunks = []  # `timeout` limits the time without progress
+                while chunk := await _read_chunk(response, timeout):
+                    chunks.append(chunk)
+            content = b"".join(chunks)
         except (aiohttp.ClientError, OSError) as error:
             cause = str(error) or f"no answer in {timeout:.1f} s"
             raise StoreUnavailableError(f"etcd at {url} is unavailable: {cause}") from error
@@ -123,10 +140,17 @@ class EtcdGateway:
         return document
 
 
+async def _read_chunk(response: aiohttp.ClientResponse, timeout: float) -> bytes:
+    async with asyncio.timeout(timeout):
+        return await response.content.readany()
+
+
 def _convert_error(url: str, content: bytes) -> StoreError:
     message = f"etcd at {url} answered: {content.decode(errors='replace').strip()[:300]}"
     if b"database space exceeded" in content:
         return StoreFullError(message)
+    if re.search(rb"request is too large|too many operations|message larger than max", content):
+        return ConflictError(f"{message}. Nothing was written.")
     try:
         code = msgspec.json.decode(content, type=dict).get("code")
     except msgspec.DecodeError:

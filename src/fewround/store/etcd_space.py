@@ -28,6 +28,7 @@ class EtcdSpace:
     def __init__(self, gateway: EtcdGateway) -> None:
         self._gateway = gateway
         self._allowance = 0  # bytes that can be written before the next measurement
+        self._released_revision = 0  # the last that `_release_deleted_space` has compacted
 
     def reset_allowance(self) -> None:
         self._allowance = 0
@@ -77,10 +78,14 @@ class EtcdSpace:
 
     async def _release_deleted_space(self) -> None:
         """etcd counts the pages that a compaction frees only after a later write to its file."""
-        await self._compact_history(await self._read_revision())
+        # A compaction ends every read of an earlier revision, such as that of a backup.
+        if (revision := await self._read_revision()) == self._released_revision:
+            return
+        await self._compact_history(revision)
         try:
             response = await self._gateway.call_method("kv/put", {"key": _SCRATCH_KEY})
-            await self._compact_history(int(response["header"]["revision"]))
+            await self._compact_history(revision := int(response["header"]["revision"]))
+            self._released_revision = revision
         except StoreFullError:
             await self.clear_alarm()
 

@@ -1,0 +1,104 @@
+"""A repeated `init` keeps every secret and edit, and the units start only what is safe."""
+
+import shutil
+import ssl
+import subprocess
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from fewround.cli.main import main
+
+DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
+ADDRESSES = [f"--coordinator={name}.invalid" for name in "abc"]
+
+
+def run_init(root, *options):
+    return main(["init", str(root), *(options or ADDRESSES)])
+
+
+def read_tokens(root, key="named_tokens"):
+    return tomllib.loads((root / "coordinator-1/coordinator.toml").read_text())[key]
+
+
+@pytest.fixture
+def root(tmp_path):
+    assert run_init(tmp_path) == 0
+    return tmp_path
+
+
+def test_renewal_keeps_edited_tokens_and_roles(root):
+    for name in ("alice", "bob"):
+        assert run_init(root, f"--issue-token={name}", "--role=administer") == 0
+    path, old_token = root / "coordinator-1/coordinator.toml", read_tokens(root)[0]["token"]
+    settings = path.read_text().partition("\n")[2]
+    path.write_text(
+        "named_tokens = [  # [bob] has left\n"
+        f'{{name = "alice", role = "read", token = "{old_token}"}},\n'
+        '{name = "metrics", role = "read", token = "a]b"}]\n'
+        + settings.replace("client_tokens = [", 'client_tokens = [ # ]\n"own", ')
+    )
+    assert run_init(root, "--issue-token=metrics", "--role=administer") == 1
+    assert run_init(root, "--renew-tokens") == run_init(root, "--revoke-old-tokens") == 0
+    alice, metrics = read_tokens(root)
+    assert (alice["name"], alice["role"], metrics["token"]) == ("alice", "read", "a]b")
+    assert old_token != alice["token"] in (root / "client-alice/cluster.json").read_text()
+    renewed, kept = read_tokens(root, "client_tokens")
+    assert kept == "own" and renewed in (root / "cluster.json").read_text()
+
+
+def test_concurrent_revocations_all_take_effect(root):
+    for name in "abcdefgh":
+        assert run_init(root, f"--issue-token={name}", "--role=read") == 0
+    with ThreadPoolExecutor(8) as executor:
+        assert not any(executor.map(lambda x: run_init(root, f"--revoke-token={x}"), "abcdefgh"))
+    assert read_tokens(root) == []
+
+
+@pytest.mark.parametrize(
+    "names", [("worker/sketch.key",), ("authority/sketch.key",), ("ca.pem", "authority/ca.key")]
+)
+def test_missing_secret_is_written_again_unchanged(root, names):
+    expected = (root / names[0]).read_bytes()
+    for name in names:
+        (root / name).unlink()
+    assert run_init(root) == 0
+    assert (root / names[0]).read_bytes() == expected
+
+
+def test_sketch_key_without_any_copy_is_not_generated_again(root):
+    shutil.rmtree(root / "worker")
+    (root / "authority/sketch.key").unlink()
+    assert (run_init(root), run_init(root), list(root.rglob("sketch.key"))) == (1, 1, [])
+
+
+def test_missing_server_key_gets_a_matching_certificate(root):
+    (root / "etcd-1/key.pem").unlink()
+    assert run_init(root) == 0
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(root / "etcd-1/certificate.pem", root / "etcd-1/key.pem")
+
+
+def test_etcd_unit_starts_a_member_without_data_only_once(root):
+    lines = (DEPLOY_DIRECTORY / "fewround-etcd.service").read_text().splitlines()
+    commands = [line.partition("=")[2] for line in lines if line.startswith("ExecStartPre=")]
+    script = " && ".join(commands).replace("/var/lib/fewround/etcd", str(root / "data"))
+
+    def may_start():
+        return subprocess.run(["sh", "-c", script], cwd=root / "etcd-1").returncode == 0
+
+    assert may_start()
+    assert run_init(root) == 0
+    assert not may_start()
+    (root / "data/member/wal").mkdir(parents=True)
+    assert may_start()
+
+
+@pytest.mark.parametrize("role", ["coordinator", "etcd", "worker"])
+def test_unit_restarts_without_a_limit_and_waits_for_its_volume(root, role):
+    section = (DEPLOY_DIRECTORY / f"fewround-{role}.service").read_text().partition("[Service]")[0]
+    directory = tomllib.loads((root / "worker/worker.toml").read_text())["data_directory"]
+    assert "\nStartLimitIntervalSec=0\n" in section
+    assert (f"\nRequiresMountsFor={directory}\n" in section) == (role == "worker")
