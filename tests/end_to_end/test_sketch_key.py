@@ -2,6 +2,7 @@
 
 import hashlib
 import subprocess
+from pathlib import Path
 
 import pyarrow as pa
 import pytest
@@ -58,6 +59,7 @@ def test_missing_and_different_keys_are_refused_until_the_remedy(tmp_path, start
         init_words = ["init", str(root), f"--coordinator=localhost:{ports[0]}"]
         assert main(init_words) == 0
         key_path.unlink()  # the files of release 0.3.0, with an operator's edit
+        (root / "authority/sketch.key").unlink()
         settings = settings_path.read_text().replace('sketch_key_file = "sketch.key"\n', "")
         settings_path.write_text(settings := settings + "thread_count = 2")
         copy_worker_files()
@@ -93,5 +95,6 @@ def test_missing_and_different_keys_are_refused_until_the_remedy(tmp_path, start
 
     texts = [*messages, str(fit.document)]
     paths = [*tmp_path.glob("*.log"), *(tmp_path / "c").rglob("*"), *root.rglob("*")]
-    texts += [path.read_text("latin-1") for path in paths if path.is_file() and path != key_path]
+    paths = set(filter(Path.is_file, paths)) - {key_path, root / "authority/sketch.key"}
+    texts += [path.read_text("latin-1") for path in paths]
     assert not any(key.strip() in text for text in texts)

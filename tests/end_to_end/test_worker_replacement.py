@@ -84,7 +84,8 @@ def test_a_worker_that_missed_a_correction_of_the_same_size_and_time(cluster):
     cluster.kill("w0")
     new.write_bytes(old.read_bytes().replace(b"parquet-cpp", b"parquet-CPP"))
     os.utime(new, ns=(0, old.stat().st_mtime_ns))
-    cluster.client.commit_dataset("claims", expect_rows=len(TABLE))
+    (block,) = cluster.client.get_dataset("claims")["uncommitted"]
+    cluster.client.commit_dataset("claims", files={block["path"]: block["id"]}, incremental=True)
     cluster.recover()
     assert cluster.run_command("dataset", "missing", "claims", "w0").stdout == "w1\t#a.parquet\n"
     run_documented_steps(cluster, "w0", old.parent)
