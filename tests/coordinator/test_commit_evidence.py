@@ -125,6 +125,16 @@ def test_spare_copy_does_not_stand_for_its_original(dataset, prefix):
     dataset.expect_blocks(NEXT, JANUARY)
 
 
+@pytest.mark.parametrize("prefix", ["", "a:"])
+def test_listed_hash_selects_the_pieces_of_a_new_file(dataset, prefix):
+    dataset.create(1, worker_local_paths=bool(prefix))
+    files = {f"{prefix}january": JANUARY.block_id}
+    assert "missing_listed_files" in list_codes(dataset, {"a": PIECES[:1]}, files=files)
+    for status in ("committed", "unchanged"):
+        dataset.commit({"a": PIECES}, status, files=files)
+    dataset.expect_blocks(JANUARY)
+
+
 def test_one_file_replaces_at_most_one_block(dataset):
     dataset.create_and_commit({"a": [CURRENT], "b": [NEXT]}, worker_local_paths=True)
     corrected = create_file("current", "corrected", 5000)

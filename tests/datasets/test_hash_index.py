@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fewround import mapped_arrays
-from fewround.datasets import hash_index, hash_runs
+from fewround.datasets import hash_index, hash_runs, repeats
 from fewround.datasets.hash_index import MAXIMUM_COPIES, HashIndex, RepeatStatistics
 from fewround.datasets.repeats import find_repeats
 from fewround.protocol.hash_samples import HASH_LIMIT
@@ -71,7 +71,9 @@ def compare_all_files(blocks, committed, new, salt, kind, has_key):
 
 @pytest.mark.parametrize("delivery", CORRECT_DELIVERIES)
 @pytest.mark.parametrize("seed", range(8))
-def test_every_night_finds_the_repeats_of_the_full_comparison(delivery, seed):
+def test_every_night_finds_the_repeats_of_the_full_comparison(delivery, seed, monkeypatch):
+    # `full_comparison` searches only committed inputs. test_repeats.py tests the others.
+    monkeypatch.setattr(repeats, "find_uncommitted_compactions", lambda _: ())
     generator = np.random.default_rng([seed, len(delivery)])
     fresh = CORRECT_DELIVERIES[delivery](generator, 4 * NIGHT_COUNT, 600)[::-1]
     has_key, kind = seed % 4 == 3, "integer" if seed % 4 == 2 else "float"

@@ -84,6 +84,26 @@ def test_file_that_repeats_its_own_rows_is_found_among_distinct_rows():
     assert find_repeated_files([], [np.r_[new, new[:1]]], 0, has_key=True) == [0]
 
 
+@pytest.mark.parametrize("kind", ["float", "integer"])
+@pytest.mark.parametrize("kept_count", [0, 3])
+def test_few_duplicates_disable_no_check(kind, kept_count):
+    files = [np.r_[x, x[:2]] for x in draw_distinct(np.random.default_rng(0), 4, 4000)]
+    kept, (*others, last) = files[:kept_count], files[kept_count:]
+    assert find_repeated_files(kept, [*others, last], 0, kind=kind) == []
+    for repeated in (last, files[0][:2000]):
+        new = [*others, np.r_[last, repeated]]
+        assert len(others) in find_repeated_files(kept, new, 0, kind=kind)
+
+
+@pytest.mark.parametrize("kept_count", [0, 3, 4])
+def test_compaction_of_common_values_is_found_beside_new_inputs(kept_count):
+    files = CORRECT_DELIVERIES["1e+02_values"](np.random.default_rng(0), 5, 3000)
+    kept, new = files[:kept_count], files[kept_count:]
+    merged = np.concatenate([*new, *kept[:2]] if kept else new[2:])  # adjacent by path
+    assert find_repeated_files(kept, [*new, merged], 0) == [len(new)]
+    assert find_repeated_files(kept, [*new, (merged + 1) % 100], 0) == []
+
+
 def test_reshuffle_of_many_files_is_found_in_a_first_commit():
     generator = np.random.default_rng(0)
     files = draw_distinct(generator, 2000, 100)

@@ -195,6 +195,72 @@ def test_single_row_file_is_found_inside_a_file_that_an_earlier_commit_sampled(s
     assert site.expect_refusal()["paths"] == ["large", "small"]
 
 
+def test_small_new_file_is_found_inside_a_committed_one(site):
+    """One row in 12 is sampled."""
+    identifiers = pa.table({"policy_id": np.arange(4_000_000)})
+    site.commit_tables([identifiers, pa.table({"policy_id": [-1]})], key="policy_id")
+    for row in range(4):
+        site.write_file("small", identifiers.slice(row, 1), "w1")
+        assert site.expect_refusal()["paths"] == ["part-0", "small"]
+    site.write_file("small", pa.table({"policy_id": [-2]}), "w1")
+    assert site.commit() == 4_000_002
+
+
+@pytest.mark.parametrize(
+    ("path", "loaded_at"), [("retry", 120), ("month=1/copy", 60)], ids=["time", "partition"]
+)
+def test_keyless_copy_with_another_load_time_or_partition_is_found(site, path, loaded_at):
+    total = site.commit_tables([create_policies(seed, loaded_at=60) for seed in range(2)])
+    site.write_file(path, create_policies(1, loaded_at).sort_by("exposure"))
+    assert set(site.expect_refusal()["paths"]) == {"part-1", path}
+    assert site.commit(allow_repeats=path, dry_run=True) == total + ROW_COUNT
+    site.write_file(path, create_policies(2, loaded_at))
+    assert site.commit() == total + ROW_COUNT
+
+
+def test_equal_periods_commit_if_a_date_or_a_partition_tells_them_apart(site):
+    total = site.commit_tables([create_policies(0, 86_400 * day) for day in (1, 2)])
+    for month in (1, 2):
+        site.write_file(f"month={month}/branch", POLICIES[1][:40])
+    assert site.commit() == total + 80
+
+
+def test_inferred_type_does_not_merge_the_distinct_keys_of_a_file(site):
+    tables = [pa.table({"policy_id": ["42", "042"]}), pa.table({"policy_id": [7]})]
+    with pytest.raises(CommitRefusedError, match="--column-type policy_id=TYPE"):
+        site.commit_tables(tables, key="policy_id")
+    assert site.commit(column_types={"policy_id": "text"}) == 3
+
+
+def test_type_check_that_cannot_run_refuses_the_commit(site):
+    site.commit_tables(POLICIES)
+    site.cluster.client.create_dataset(site.name, 2, key="absent")
+    site.expect_refusal("comparison_failed", column_types={"area": "number"})
+    site.cluster.client.create_dataset(site.name, 2, key="policy_id")
+    site.expect_refusal("column_type", column_types={"area": "number"})
+
+
+def test_stale_parent_changes_no_column_type(site):
+    site.commit_tables(POLICIES)
+    site.commit(column_types={"claims": "text"})
+    obstacle = site.expect_refusal("stale_parent", parent="none", column_types={"claims": "number"})
+    assert obstacle["columns"] == ["claims"]
+    site.commit(parent="none", column_types={"claims": "text"})
+
+
+@pytest.mark.xfail(raises=CommitRefusedError, strict=True, reason="Equal bytes are one block.")
+def test_allow_repeats_accepts_a_file_with_the_bytes_of_another(site):
+    total = site.commit_tables([POLICIES[0], POLICIES[1][:40]])
+    site.write_file("february", POLICIES[1][:40])
+    site.commit(allow_repeats="february", expect_rows=total + 40)
+
+
+@pytest.mark.xfail(raises=CommitRefusedError, strict=False, reason="A retry leaves the same files.")
+def test_small_equal_months_without_a_month_column_need_no_option(site):
+    month = POLICIES[0].select(["claims", "exposure"])[:24]
+    site.commit_tables([month.replace_schema_metadata({"month": str(x)}) for x in range(24)])
+
+
 def test_removed_file_that_is_delivered_again_refuses_a_fit(site):
     site.commit_tables(POLICIES)
     site.get_path("part-0").unlink()

@@ -419,6 +419,8 @@ def find_repeats(
     digests = {**committed.digests, **new.digests}
     pairs = list(find_equal_files(blocks, digests, new.block_ids, has_key))
     is_unique = bool((new.counts == 1).all()) and not committed.statistics.value_counts.any()
+    duplicate_count = (new.counts > 1).sum() + committed.statistics.value_counts.sum()
+    is_distinct = duplicate_count <= 0.005 * (len(new.hashes) + len(committed.hashes))
     shared_share = 0.0
     if len(new.hashes):
         pairs += _find_doubled_files(committed, new, has_key)
@@ -430,11 +432,11 @@ def find_repeats(
             if not has_key:
                 shared_pairs += find_overlapping_files(blocks, committed, new)
                 if shared_pairs and not _has_identifier(digests.values()):
-                    shared_pairs = _select_copies(matches, shared_pairs, is_unique)
+                    shared_pairs = _select_copies(matches, shared_pairs, is_distinct)
                 pairs += _find_contained_files(matches)
             pairs += shared_pairs
-    if has_key or (is_unique and shared_share < _RARE_SHARE):
-        is_identified = has_key or _has_identifier(digests.values())
+    if has_key or (is_distinct and shared_share < _RARE_SHARE):
+        is_identified = has_key or (is_unique and _has_identifier(digests.values()))
         minimum_count = 1 if is_identified else _MINIMUM_MATCH_COUNT
         pairs += find_contained_small_files(blocks, digests, new.block_ids, minimum_count)
     if new.block_ids and not (is_unique and len(new.hashes)):
@@ -457,7 +459,12 @@ def _find_doubled_files(committed: HashIndex, new: HashIndex, has_key: bool) -> 
     if has_key:
         limits = np.where(_are_collisions_negligible(new, new), 1, _MINIMUM_MATCH_COUNT)
     elif len(committed.hashes) < _MINIMUM_REFERENCE_SIZE or committed.statistics.value_counts.any():
-        return
+        limits = np.maximum(_DOUBLED_SHARE * new.statistics.sizes, _MINIMUM_MATCH_COUNT)
+        others = new.counts[(counts < limits)[new.block_indices]]
+        size = len(committed.hashes) + len(others)
+        duplicate_count = committed.statistics.value_counts.sum() + (others > 1).sum()
+        if size < _MINIMUM_REFERENCE_SIZE or duplicate_count > 0.005 * size:
+            return
     else:
         share = 0 if _has_identifier(committed.digests.values()) else _DOUBLED_SHARE
         limits = np.maximum(share * new.statistics.sizes, _MINIMUM_MATCH_COUNT)

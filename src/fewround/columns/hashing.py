@@ -31,6 +31,19 @@ _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
 
 def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashes:
     """Return a 63-bit hash of each row. A null, a NaN and an absent column are the same."""
+    return mix_row_sums(sum_column_hashes(columns, row_count, salt), salt)
+
+
+def mix_row_sums(sums: Hashes, salt: int) -> Hashes:
+    """Replace the result of `sum_column_hashes` with the hashes of its rows."""
+    for start in range(0, len(sums), _TILE_ROW_COUNT):
+        tile = sums[start : start + _TILE_ROW_COUNT]
+        np.right_shift(mix_words(tile, salt), np.uint64(1), out=tile)
+    return sums
+
+
+def sum_column_hashes(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashes:
+    """Return a sum for each row. The sums of disjoint sets of columns add up."""
     seeds = {name: xxhash.xxh3_64_intdigest(name.encode(), salt) for name in columns}
     entries: dict[str, Hashes] = {}
     for name, column in columns.items():
@@ -47,7 +60,6 @@ def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashe
                 _add_hashes(column.values[tile], seeds[name], totals)
             if column.nulls is not None:
                 hashes[tile] += totals * ~column.nulls[tile]
-        np.right_shift(mix_words(hashes[tile], salt), np.uint64(1), out=hashes[tile])
     return hashes
 
 

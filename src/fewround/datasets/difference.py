@@ -201,6 +201,17 @@ class Difference:
             match_globs(globs, [location]) for location in self.list_committed_locations(key)
         )
 
+    @cached_property
+    def _original_names(self) -> Mapping[str, str]:
+        """By block that is held as pieces, the entry of --files that names its original file."""
+        replicas = self.replicas
+        return {
+            key: name
+            for name, keys in self.listed.items()
+            for key in keys
+            if key in replicas.pieces and name not in replicas.list_names(key)
+        }
+
     def _list_overrides(self) -> Iterator[tuple[str, HeldBlock | None]]:
         """Yield the entries in which the next snapshot differs from `settled.entries`."""
         replicas, entries = self.replicas, self.settled.entries
@@ -218,6 +229,8 @@ class Difference:
         path = (previous or block).path
         if paths:
             path, current = path if path in paths else paths[0], set(block.get_locations())
+        elif previous is None and (name := self._original_names.get(key)):
+            path, current = self.replicas.get_path(name) or name, {name}
         else:  # held only as pieces, or under a name that --files leaves out
             current = set((previous or block).get_locations())
         # Non-empty `locations` also keeps a block that is held only as pieces out of `unchanged`.
@@ -349,6 +362,11 @@ def _select_listed_blocks(difference: Difference, files: Mapping[str, str | None
     listed: dict[str, set[str]] = {name: set() for name in files}
     for key in difference.selected:
         for name in difference.replicas.list_names(key) & files.keys():
+            listed[name].add(key)
+    # A listed hash selects its pieces under any names.
+    for name, block_id in files.items() if difference.replicas.pieces else ():
+        key = (block_id or "").lower()
+        if key in difference.selected and key not in difference.replicas.whole and not listed[name]:
             listed[name].add(key)
     # A listed path selects the block committed at it, if no other file has taken its location.
     if unlisted := subtract_keys(difference.kept, set().union(*listed.values())):

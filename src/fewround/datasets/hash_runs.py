@@ -20,6 +20,7 @@ BLOCK_RECORD = np.dtype(
         ("id", "S32"),
         ("row_count", "i8"),
         ("digest", "u8"),
+        ("content_digest", "u8"),
         ("residue_mask", "u8"),
         ("lowest_hash", "u8"),
         ("size", "i4"),  # its entries
@@ -126,7 +127,7 @@ class HashRun:
         maximum_hash = min([maximum_hash, *(part.maximum_hash for part in parts)])
         blocks = np.zeros(len(parts), BLOCK_RECORD)
         blocks["id"], blocks["row_count"] = list(samples), list(row_counts)
-        for name in ("digest", "residue_mask", "has_identifier"):
+        for name in ("digest", "content_digest", "residue_mask", "has_identifier"):
             blocks[name] = [getattr(part, name) for part in parts]
         blocks["lowest_hash"] = [(*part.lowest_hashes, 0)[0] for part in parts]
         blocks["lowest_count"] = [len(part.lowest_hashes) for part in parts]

@@ -32,6 +32,11 @@ class InputOrders:
         orders += [order[np.argsort(directories[order], kind="stable")] for order in orders]
         self._storage = MappedArrays([row_counts, digests, directories[orders[-1]], *orders])
 
+    def list_latest_blocks(self, count: int) -> Inputs:
+        """Return up to `count` blocks with the latest modification times."""
+        _, _, _, *orders = self._storage.arrays
+        return np.array(orders[2][-count:])
+
     def find_inputs(
         self, directory: str | None, outputs: Sequence[tuple[int, int]], dropped: Indices
     ) -> Iterator[tuple[int, Inputs]]:

@@ -62,6 +62,11 @@ class Matches:
         return self.comparison.new.get_column("size").astype(np.int64)
 
     @cached_property
+    def repeated_counts(self) -> Indices:
+        """For each new block, the values that several of its own rows have."""
+        return np.bincount(self.new.blocks[self.new.counts > 1], minlength=len(self.sizes))
+
+    @cached_property
     def shared_counts(self) -> Indices:
         """For each new block, its values that another block has too."""
         is_shared = self.block_counts[self.value_indices] > 1

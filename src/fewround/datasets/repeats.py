@@ -8,13 +8,17 @@ journal/repeated-rows.md derives the tests and has their error rates.
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fewround.datasets.difference import Difference
-from fewround.datasets.equal_files import find_compactions, find_equal_files
+from fewround.datasets.equal_files import (
+    find_compactions,
+    find_equal_files,
+    find_uncommitted_compactions,
+)
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.hash_index import HashIndex
 from fewround.datasets.hash_runs import Indices
@@ -26,6 +30,7 @@ from fewround.datasets.independence import (
 )
 from fewround.datasets.matches import BlockPairs, Comparison, Matches, match_samples
 from fewround.datasets.obstacles import create_obstacle
+from fewround.datasets.rewritten_files import find_rewritten_files
 from fewround.datasets.small_files import find_contained_small_files
 from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle
@@ -40,15 +45,22 @@ _DOUBLED_SHARE = 0.9  # a file has its content twice if this share of its distin
 _RARE_SHARE = 0.01
 # A file with fewer index entries can have all of them in another file by chance.
 _MINIMUM_CONTAINED_SIZE = 100
-# The committed index entries needed to conclude that rows are distinct.
+# The index entries needed to conclude that rows are distinct.
 _MINIMUM_REFERENCE_SIZE = 1000
+# Rows count as distinct although up to this share of them has a duplicate.
+_DUPLICATE_SHARE = 0.005
 
 Partners = defaultdict[str, set[str]]  # by new block, the blocks that have some of its rows
 
 
-def check_repeated_rows(difference: Difference, comparison: Comparison) -> Iterator[Obstacle]:
+def check_repeated_rows(
+    difference: Difference, comparison: Comparison, found_pairs: Iterable[tuple[str, str]] = ()
+) -> Iterator[Obstacle]:
+    """Each of `found_pairs` is a new block, and one that a search has shown to share a row."""
     blocks, key_columns = difference.blocks, difference.dataset.key_columns
     partners = find_repeats(comparison, bool(key_columns))
+    for key, other in found_pairs:
+        partners[key].add(other)
     examples, named = [], []
     for key, others in partners.items():
         if not match_globs(difference.request.allow_repeats, list_committed_names(blocks[key])):
@@ -62,6 +74,8 @@ def check_repeated_rows(difference: Difference, comparison: Comparison) -> Itera
             paths=(path for key in set(named) for path in blocks[key].get_locations()),
             workers=(worker for key in set(named) for worker in blocks[key].holders),
             examples=examples,
+            # An inferred type may have merged distinct texts of one file, such as 42 and 042.
+            columns=key_columns if all(x == {key} for key, x in partners.items()) else (),
             compared=f"the key ({', '.join(key_columns)})" if key_columns else "all columns",
         )
 
@@ -72,6 +86,8 @@ def find_repeats(comparison: Comparison, has_key: bool) -> Partners:
     matches = match_samples(comparison)
     pairs = [*find_equal_files(comparison, has_key), *_find_doubled_files(matches, has_key)]
     is_unique = not (matches.new.counts > 1).any() and not any(comparison.statistics.value_counts)
+    duplicate_count = int(matches.repeated_counts.sum()) + sum(comparison.statistics.value_counts)
+    is_distinct = duplicate_count <= _DUPLICATE_SHARE * matches.total_size
     has_identifier = _has_identifier(committed, new)
     shared_share = 0.0
     if (matches.block_counts > 1).any():
@@ -80,14 +96,16 @@ def find_repeats(comparison: Comparison, has_key: bool) -> Partners:
         if not has_key:
             shared_pairs += find_overlapping_files(matches)
             if shared_pairs and not has_identifier:
-                shared_pairs = _select_copies(matches, shared_pairs, is_unique)
+                shared_pairs = _select_copies(matches, shared_pairs, is_distinct)
             pairs += _find_contained_files(matches)
         pairs += shared_pairs
-    if has_key or (is_unique and shared_share < _RARE_SHARE):
-        minimum_count = 1 if has_key or has_identifier else _MINIMUM_MATCH_COUNT
+    if has_key or (is_distinct and shared_share < _RARE_SHARE):
+        minimum_count = 1 if has_key or (has_identifier and is_unique) else _MINIMUM_MATCH_COUNT
         pairs += find_contained_small_files(matches, minimum_count)
     if not (is_unique and new.entry_count):
         pairs += find_compactions(matches)
+        pairs += find_uncommitted_compactions(comparison)
+    pairs += find_rewritten_files(matches)
     blocks = np.unique(np.array(pairs, np.int64))
     block_ids = dict(zip(blocks.tolist(), comparison.get_ids(blocks), strict=True))
     partners: Partners = defaultdict(set)
@@ -103,18 +121,24 @@ def _has_identifier(*indexes: HashIndex) -> bool:
 
 def _find_doubled_files(matches: Matches, has_key: bool) -> BlockPairs:
     """Pair a block with itself if its own rows repeat, although rows are known to be distinct."""
-    comparison, entries = matches.comparison, matches.new
+    comparison, counts = matches.comparison, matches.repeated_counts
     new, committed = comparison.new, comparison.committed
-    counts = np.bincount(entries.blocks[entries.counts > 1], minlength=new.block_count)
     if not counts.any():
         return
+    duplicate_count = sum(comparison.statistics.value_counts)
+    is_unique = committed.entry_count >= _MINIMUM_REFERENCE_SIZE and not duplicate_count
     if has_key:
         limits = np.where(_are_collisions_negligible(new, new), 1, _MINIMUM_MATCH_COUNT)
-    elif committed.entry_count < _MINIMUM_REFERENCE_SIZE or any(comparison.statistics.value_counts):
-        return
     else:
-        share = 0 if _has_identifier(committed) else _DOUBLED_SHARE
+        share = 0 if is_unique and _has_identifier(committed) else _DOUBLED_SHARE
         limits = np.maximum(share * matches.sizes, _MINIMUM_MATCH_COUNT)
+        # The reference is the committed files, and the new ones that are not doubled.
+        size = committed.entry_count + matches.sizes[counts < limits].sum()
+        duplicate_count += counts[counts < limits].sum()
+        if not is_unique and (
+            size < _MINIMUM_REFERENCE_SIZE or duplicate_count > _DUPLICATE_SHARE * size
+        ):
+            return
     yield from ((block, block) for block in np.flatnonzero(counts >= limits).tolist())
 
 
@@ -124,7 +148,7 @@ def _are_collisions_negligible(first: HashIndex, second: HashIndex) -> bool:
 
 
 def _select_copies(
-    matches: Matches, pairs: list[tuple[int, int]], is_unique: bool
+    matches: Matches, pairs: list[tuple[int, int]], is_distinct: bool
 ) -> list[tuple[int, int]]:
     """Return the `pairs` that are copies, and not the same policies in another period."""
     comparison, committed = matches.comparison, matches.comparison.committed
@@ -142,7 +166,7 @@ def _select_copies(
         and shared_share < 1 - _DOUBLED_SHARE
     ):
         return []  # nearly every file has unshared rows, so the files are periods, not copies
-    if is_unique:
+    if is_distinct:
         return pairs
     # Rows that many other files have too are common values, unless one file has all of them.
     is_copied = 2 * matches.count_entries(matches.block_counts == 2) > all_sizes

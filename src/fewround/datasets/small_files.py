@@ -1,4 +1,4 @@
-"""Files that are too small to have sampled rows, and that a new file contains whole.
+"""Files that are too small to have sampled rows, and that another file contains whole.
 
 The `lowest_hashes` of each are *search hashes*, which workers look for in every row of the new
 files. One at or below the `maximum_hash` of the new files' samples is looked up in those instead.
@@ -12,7 +12,7 @@ import numpy as np
 from fewround.datasets.hash_index import HashIndex
 from fewround.datasets.hash_runs import Entries, list_entries, merge_entries, merge_samples
 from fewround.datasets.matches import BlockPairs, Matches
-from fewround.protocol.hash_samples import HASH_LIMIT, Hashes, HashSample
+from fewround.protocol.hash_samples import HASH_LIMIT, LOWEST_HASH_COUNT, Hashes, HashSample
 
 # A file with this expected sample size is not small: it is twice what `repeats.py` needs.
 _SUFFICIENT_SAMPLE_SIZE = 200
@@ -28,6 +28,20 @@ def list_search_hashes(index: HashIndex, maximum_hash: int, row_limit: int) -> H
     """Return the search hashes above `maximum_hash` in ascending order, with duplicates."""
     lowest = index.list_unsampled_lowest(maximum_hash)
     return lowest.hashes[index.get_records(lowest.blocks)["row_count"] < row_limit]
+
+
+def list_undecided_hashes(new: HashIndex, committed: HashIndex) -> Entries:
+    """Return the search hashes of the new blocks whose samples are too small to show a copy.
+
+    A sampled row that no committed block has shows that its block is not inside one of them.
+    """
+    lowest = new.get_column("lowest_hash")
+    is_undecided = new.get_column("size") < LOWEST_HASH_COUNT
+    sampled = np.flatnonzero(is_undecided & (lowest <= new.maximum_hash))
+    sampled = sampled[np.argsort(lowest[sampled])]
+    is_undecided[sampled] = committed.count_blocks(lowest[sampled]) > 0
+    entries = new.list_unsampled_lowest(0)
+    return entries.select(is_undecided[entries.blocks])
 
 
 def needs_second_search(index: HashIndex, searched_hash: int, has_other_blocks: bool) -> bool:

@@ -12,7 +12,7 @@ from fewround.protocol.schema import ColumnTypes
 HASH_LIMIT = 2**63  # row hashes are uniform below it
 MAXIMUM_COUNT = 255
 LOWEST_HASH_COUNT = 4  # of each file that is too small to have sampled rows
-HASH_FORMAT = "samples 6"  # must change with the hash of a row
+HASH_FORMAT = "samples 7"  # must change with the hash of a row
 
 Hash = Annotated[int, Meta(ge=0, le=HASH_LIMIT - 1)]
 Hashes = NDArray[np.uint64]
@@ -45,6 +45,7 @@ class HashSample(Struct, frozen=True, array_like=True, gc=False):
     found_hashes: tuple[Hash, ...] = ()  # the request's `search_hashes` that these rows have
     search_digest: Hash = 0  # `compute_search_digest` of those `search_hashes`
     mistyped_columns: tuple[str, ...] = ()  # they do not convert, and are hashed as stored
+    content_digest: Hash = 0  # `digest` without partition values and times of day; 0 with a key
 
     def __post_init__(self) -> None:
         if len(self.packed_hashes) != 8 * len(self.packed_counts):
@@ -104,6 +105,7 @@ def merge_hash_samples(samples: list[HashSample]) -> HashSample:
         tuple(sorted({x for sample in samples for x in sample.found_hashes})),
         samples[0].search_digest,
         tuple(sorted({name for sample in samples for name in sample.mistyped_columns})),
+        sum(sample.content_digest for sample in samples) % HASH_LIMIT,
     )
 
 

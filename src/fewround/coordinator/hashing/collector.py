@@ -38,6 +38,7 @@ from fewround.datasets.schema_rule import SchemaChange
 from fewround.datasets.small_files import (
     compute_small_row_limit,
     list_search_hashes,
+    list_undecided_hashes,
     list_unindexed_hashes,
     needs_second_search,
     plan_hash_search,
@@ -137,8 +138,12 @@ class HashSampleCollector:
         settings = create_hash_settings(store_id, difference.dataset, change.schema)
         state = await self._cache.load_index(name, settings, difference.latest, blocks.row_count)
         request = _create_request(settings, state, blocks.row_count)
-        # Without new blocks, the samples only prepare the index of a later commit.
-        exchanges = HashExchanges(driver, name, DELAY_TIMEOUT_SECONDS if difference.added else 0.0)
+        # Without new blocks or types, the samples only prepare the index of a later commit.
+        is_required = bool(difference.added) or bool(
+            change.list_changed_types()
+            and (difference.request.column_types or difference.dropped or difference.renamed)
+        )
+        exchanges = HashExchanges(driver, name, DELAY_TIMEOUT_SECONDS if is_required else 0.0)
         try:
             restored = _BlockHashSamples(state.index.maximum_hash)
             for source in (SavedHashSamples(self._queries, name), exchanges):
@@ -149,9 +154,12 @@ class HashSampleCollector:
                 state = await self._cache.add_samples(name, state, restored.index)
             exchanges.on_start = on_read
             new = await _collect_new_samples(exchanges, request, difference, state.index)
+            pairs = await _search_kept_blocks(
+                exchanges, request, difference, new.index, state.index
+            )
         except HashingError as error:
             obstacle = create_file_obstacle("comparison_failed", error.files)
-            return RowComparison([obstacle] if difference.added else [])
+            return RowComparison([obstacle] if is_required else [])
         finally:
             self._start_idle_task(name, self._save_when_idle(driver, name))
         if obstacles := await asyncio.to_thread(change.check_conversions, new.mistyped):
@@ -168,7 +176,7 @@ class HashSampleCollector:
                 compute_small_row_limit(request.maximum_hash),
                 merge_entries(new.unindexed),
             )
-            return list(check_repeated_rows(difference, comparison))
+            return list(check_repeated_rows(difference, comparison, pairs))
 
         def record_commit() -> None:
             self._cache.record_commit(state, difference, new.index)
@@ -246,6 +254,34 @@ async def _restore_samples(
 
     if len(state.missing_ids) > samples.index.block_count:
         await samples.collect_samples(source, request, iterate_missing_blocks())
+
+
+async def _search_kept_blocks(
+    exchanges: HashExchanges,
+    template: HashRequest,
+    difference: Difference,
+    new: HashIndex,
+    committed: HashIndex,
+) -> set[tuple[str, str]]:
+    """Return each very small new block with the committed blocks that have one of its keys.
+
+    This reads the key columns of the whole dataset. Without a key, it would read all columns.
+    """
+    if not (template.settings.key_columns and committed.runs):
+        return set()
+    entries = await asyncio.to_thread(list_undecided_hashes, new, committed)
+    if not len(entries.hashes):
+        return set()
+    request = replace(template, search_hashes=tuple(np.unique(entries.hashes).tolist()))
+    items = difference.latest.entries.iterate_items()
+    kept = (block for key, block in items if block.row_count and key not in difference.dropped)
+    groups, pairs = iterate_groups(kept, request.maximum_hash), set[tuple[str, str]]()
+    while group := await asyncio.to_thread(next, groups, None):
+        for block_id, sample in (await exchanges.collect_samples(request, group)).items():
+            if sample.found_hashes:
+                is_found = np.isin(entries.hashes, np.array(sample.found_hashes, np.uint64))
+                pairs.update((key, block_id) for key in new.get_ids(entries.blocks[is_found]))
+    return pairs
 
 
 async def _collect_new_samples(

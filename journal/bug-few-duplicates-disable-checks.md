@@ -1,0 +1,13 @@
+# A few duplicate rows disabled the checks for repeats
+
+- **Found by:** an independent tester (a model), on commits.
+- **Scripts:** `doubled_file_in_first_commit`, `one_duplicate_row_disables_doubled_check`,
+  `few_duplicate_identifiers_disable_overlap_check`, `keyless_partial_repeat`,
+  `compaction_with_new_input_doubles_rows`.
+- **Showed:** doubled and overlapping keyless files committed: about 5 standard errors.
+- **Cause:** the checks needed perfectly distinct rows, and took their reference and the inputs of a compaction only
+  from committed files.
+- **Fix:** rows count as distinct with up to 0.5% of duplicates. Other new files serve as a reference, and as inputs
+  of the 16 largest candidates for a compaction.
+- **Cost:** not measured.
+- **Test:** `tests/datasets/test_repeats.py`.

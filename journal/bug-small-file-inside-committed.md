@@ -1,0 +1,12 @@
+# A small new file repeated committed keys
+
+- **Found by:** an independent tester (a model), on commits.
+- **Scripts:** `small_file_inside_committed_one`, `padded_keys_are_refused`.
+- **Showed:** 6 repeated claims of 4 million rows committed. Conversely, the distinct keys `42` and `042` were refused
+  as repeats.
+- **Cause:** committed files were never searched, and an inferred type merged two texts.
+- **Fix:** with a key, the lowest hashes of a new file without a decisive sample are searched in all committed files.
+  If keys repeat only within files, an inferred type falls back to text, so the refusal names the type.
+- **Cost:** such a commit reads the key columns of the whole dataset. Keyless datasets are not searched, since that
+  would read every column. Speed: not measured.
+- **Test:** `tests/end_to_end/test_repeated_rows.py`.
