@@ -51,7 +51,7 @@ def test_refit_keeps_the_slope_of_a_column_that_is_now_categorical(cluster):
         path.unlink()
     frame = frame.assign(year=2030 + frame.index % 3).astype({"year": "category"})
     pq.write_table(pa.Table.from_pandas(frame), cluster.data_root / "first/claims/all.parquet")
-    outcome = cluster.client.commit_dataset("claims", expect_rows=400)
+    outcome = cluster.client.commit_dataset("claims", expect_rows=400, remove="year=*")
     assert outcome["column_types"]["year"] == "categorical number"
     assert "year" in refit_stored(cluster, "gaussian").params
     assert "year[T.2031]" in cluster.client.fit("claims", "claim_count ~ year").params

@@ -21,6 +21,7 @@ from fewround.datasets.outcome import (
     create_outcome,
     list_next_members,
 )
+from fewround.datasets.partition_spellings import check_partition_spellings
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.replication import (
     count_under_replicated,
@@ -157,6 +158,10 @@ async def commit_dataset(
         comparison = await compare_rows(difference, change)
         if change.fall_back_to_text(comparison.obstacles):
             comparison = await compare_rows(difference, change)
+    if not comparison.obstacles and (
+        obstacles := await asyncio.to_thread(check_partition_spellings, difference, change.schema)
+    ):
+        comparison = RowComparison(obstacles)
     outcome = await asyncio.to_thread(create_outcome, difference, comparison.obstacles, change)
     if outcome.status in ("refused", "dry_run"):
         await record_members(repository, name, inventories)

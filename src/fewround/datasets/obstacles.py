@@ -75,6 +75,11 @@ _MESSAGES: dict[ObstacleCode, str] = {
         "still exist: {examples}. Taking both could count rows twice. Delete the old copies. "
         "To keep both, count both in --expect-rows, or list both in --files."
     ),
+    "ambiguous_partitions": (
+        "These directories may name one value, as after a second export or a backup copy: "
+        "{examples}. Delete or rename one of each. If the values are distinct, add --allow-repeats "
+        "GLOB for the new files, or declare the column with --column-type NAME=text."
+    ),
     "ambiguous_replicas": (
         "These small new files have equal bytes on more workers than --replicas, and would count "
         "once: {examples}. If they are distinct records, write them again with a column or "

@@ -22,6 +22,7 @@ ObstacleCode = Literal[
     "hidden_partitions",
     "superseded_copies",
     "ambiguous_replicas",
+    "ambiguous_partitions",
     "comparison_failed",
     # One type for each column
     "column_type",

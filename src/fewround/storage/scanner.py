@@ -3,6 +3,7 @@
 import dataclasses
 import os
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -25,7 +26,8 @@ from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
-_RECORD_FORMAT = "records 7"  # must change with `_Record` and `BlockFile`
+_TIMESTAMP_RESOLUTION = 0.01  # seconds by which the times of files can lag behind the clock
+_RECORD_FORMAT = "records 8"  # must change with `_Record` and `BlockFile`
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
@@ -53,6 +55,7 @@ class _DatasetState:
     # By block identity and checksums, which tell the pieces of a block apart.
     decoding_problems: dict[tuple[str, bytes], str] = field(default_factory=dict)
     step_count: int = 0
+    listed_at: float = 0.0  # the start of the last scan that found files
 
     def record_step(self) -> None:
         self.step_count += 1
@@ -83,7 +86,7 @@ class Scanner:
             directory = self.data_directory / dataset
             previous, signatures = state.records, state.signatures
             if not previous:  # the first scan, or the volume was not mounted
-                previous = self._load_records(dataset)
+                state.listed_at, previous = self._load_records(dataset)
                 signatures = {path: record.signature for path, record in previous.items()}
             # The log is read first, so that its files exist in the walk.
             log = read_delta_log(directory, state.log, state.record_step)
@@ -93,7 +96,10 @@ class Scanner:
                     for path, signature in signatures.items()
                     if _is_record_valid(path, previous[path], log)
                 }
+            previous_time, start_time = state.listed_at, time.time() - _TIMESTAMP_RESOLUTION
             listing = list_files(directory, state.record_step, signatures, log)
+            if listing.files or listing.unchanged_paths:
+                state.listed_at = start_time
             others = dataclasses.replace(listing, files={}, unchanged_paths=[])
             has_same_files = not listing.files and len(listing.unchanged_paths) == len(previous)
             if (
@@ -105,6 +111,10 @@ class Scanner:
             records = {path: previous[path] for path in listing.unchanged_paths}
             get_partitions = partial(_get_partitions, log, previous) if log else parse_partitions
             records |= _create_records(directory, listing.files, state.record_step, get_partitions)
+            for path in listing.files:  # the rename of a directory changes no time of its files
+                earliest_time = previous[path].changed_at if path in previous else previous_time
+                if records[path].changed_at < earliest_time:
+                    records[path] = replace(records[path], changed_at=earliest_time)
             if log:
                 _apply_log(records, previous, log)
             if state.decoding_problems:
@@ -155,20 +165,23 @@ class Scanner:
             raise ValueError(f"{dataset!r} is not a valid dataset name.")
         return self._states.get(dataset) or self._states.setdefault(dataset, _DatasetState())
 
-    def _load_records(self, dataset: str) -> dict[str, _Record]:
+    def _load_records(self, dataset: str) -> tuple[float, dict[str, _Record]]:
+        """Return `_DatasetState.listed_at` and the records."""
         path = self._records_directory / dataset
-        records = load_cached_value(path, _RECORD_FORMAT, dict[str, _Record]) or {}
+        saved = load_cached_value(path, _RECORD_FORMAT, tuple[float, dict[str, _Record]])
+        listed_at, records = saved or (0.0, {})
         shared: dict[object, Any] = {}  # most files have the same columns
         for file in (record.file for record in records.values() if record.file):
             force_setattr(file, "schema", shared.setdefault(file.schema, file.schema))
             names = shared.setdefault(file.column_names, file.column_names)
             force_setattr(file, "column_names", names)
-        return records
+        return listed_at, records
 
     def _save_records(self, dataset: str, records: dict[str, _Record]) -> None:
         """Save the readable files. A torn or failed write only makes a restart hash them again."""
         readable = {path: record for path, record in records.items() if record.file}
-        save_cached_value(self._records_directory / dataset, _RECORD_FORMAT, readable)
+        saved = self._get_state(dataset).listed_at, readable
+        save_cached_value(self._records_directory / dataset, _RECORD_FORMAT, saved)
 
 
 def scan_directory(directory: Path) -> Inventory:
