@@ -250,33 +250,38 @@ record_snapshot() {
     record_attempt
 }
 
-# Write the outcome of `dataset commit` with the night's key and the options $@ to $outcome.
-outcome=$temporary_directory/outcome.json
+# Write the output of `dataset commit` with the night's key and the options $@ to $outcome.
+outcome=$temporary_directory/outcome
 send_commit() {
     commit_exit_code=0
     fewround dataset commit "$dataset" "${commit_options[@]}" "$@" --idempotency-key "$commit_key" \
-        --json >"$outcome" 2>"$outcome.log" || commit_exit_code=$?
+        >"$outcome" 2>"$outcome.log" || commit_exit_code=$?
     ((commit_exit_code != 0 && commit_exit_code != 3)) || return 0
     cat "$outcome.log" >&2
     ((commit_exit_code != 2)) || refuse_commit 2
-    [[ ! $(query_json "$outcome" 'document["error"]["code"] == "conflict" and
-        sys.argv[2] in document["error"]["message"]' "$commit_key") ]] || exit_with 3 "$conflict"
+    ! grep -qF "Idempotency key '$commit_key' belongs to" "$outcome.log" || exit_with 3 "$conflict"
     exit 1
 }
 
 is_committed=${snapshot:+true}
 if [[ ! $snapshot && ($is_retry || ${command[0]} == fit) ]]; then
     send_commit ${parent:+--parent "$parent"}
-    snapshot=$(query_json "$outcome" 'document["snapshot"] if not document["obstacles"] else
-        [re.search(r"snapshot (\w+)", x["message"])[1] for x in document["obstacles"] if x["code"] == "reused_key"][0]')
-    [[ $snapshot ]] || { cat "$outcome.log" >&2 && refuse_commit 3; }
+    if ((commit_exit_code == 0)); then
+        cat "$outcome" >&$((1 + ${#format_options[@]})) # --json reserves standard output
+        snapshot=$(tail -n 1 "$outcome" | grep -oP '^(Committed|No change to) snapshot \K\w+')
+        is_committed=$is_retry
+    elif snapshot=$(grep -oP '^  reused_key: .*? snapshot \K\w+' "$outcome"); then
+        is_committed=true
+    else
+        cat "$outcome" >&2
+        refuse_commit 3
+    fi
     record_snapshot
-    ((commit_exit_code == 0)) && is_committed=$is_retry || is_committed=true
 fi
 
 # New files may be the next delivery. Any other change may correct this one.
 if [[ $is_committed ]]; then
-    send_commit --dry-run
+    send_commit --dry-run --json
     has_only_additions=$(query_json "$outcome" '{x["kind"] for x in document["changes"]} == {"added"}
         if document["changes"] else all(x["code"] != "reused_key" for x in document["obstacles"])')
     if [[ ! $has_only_additions ]]; then

@@ -106,6 +106,7 @@ def test_committed_night_keeps_its_snapshot_beside_the_next_delivery(nights, is_
         path = nights.output_directory / ".2.attempts"
         path.write_text(" ".join(path.read_text().split()[:2]) + "\n")
     nights.deliver_file(3)
+    assert "other options" in nights.run_night(2, listed=[1, 2, 3], exit_code=3)
     assert nights.run_night(2, "--json")["row_count"] == 2 * ROW_COUNT
 
 
