@@ -1,7 +1,9 @@
 """The hash index through commits, restarts, other leaders and damage to its files."""
 
 import asyncio
+import secrets
 import shutil
+import tempfile
 from collections import defaultdict
 from types import SimpleNamespace
 
@@ -9,6 +11,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fewround import mapped_arrays
 from fewround.coordinator.hashing import collector, exchanges
 from fewround.coordinator.hashing.index_cache import HashIndexCache
 from fewround.datasets import hash_index
@@ -236,3 +239,30 @@ async def test_compaction_of_common_rows_is_found_without_sorting_the_blocks(sit
 
     merged = site.write_file(0, np.concatenate([site.rows[x.block_id] for x in files[2:4]]))
     assert await site.commit(coordinator) == (files[2].path, files[3].path, merged.path)
+
+
+@pytest.mark.parametrize("next_step", ["comparison", "merge", "save"])
+@run_in_event_loop
+async def test_erased_mapped_files_do_not_hide_a_repeat(site, tmp_path, monkeypatch, next_step):
+    monkeypatch.setattr(mapped_arrays, "_MINIMUM_MAPPED_BYTES", 1)
+    monkeypatch.setattr(mapped_arrays, "_MINIMUM_FILE_BYTES", 1)
+    monkeypatch.setattr(
+        tempfile, "TemporaryFile", lambda: (tmp_path / f"{secrets.token_hex()}.mapped").open("w+b")
+    )
+    coordinator, original = site.start_coordinator("first"), site.write_file(2000)
+    assert await site.commit(coordinator) is None
+    if next_step == "merge":
+        site.write_file(20_000)
+        assert await site.commit(coordinator) is None
+    else:
+        await site.check_index(coordinator)
+    for path in tmp_path.glob("*.mapped"):
+        with path.open("r+b") as file:
+            file.write(bytes(path.stat().st_size))
+    if next_step == "save":
+        await coordinator.cache.save_index("claims")
+        coordinator = site.start_coordinator("first")
+    await site.expect_refusal(coordinator, original)
+    site.write_file(2000)
+    assert await site.commit(coordinator) is None
+    await site.check_index(coordinator)

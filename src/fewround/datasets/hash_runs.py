@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.mapped_arrays import MappedArrays
+from fewround.mapped_arrays import MappedArrays, verify_on_exit
 from fewround.protocol.hash_samples import Hashes, HashSample
 
 Indices = NDArray[np.int64]
@@ -164,7 +164,8 @@ class HashRun:
             entries, lowest = (part._replace(blocks=renumbered[part.blocks]) for part in kept)
         elif maximum_hash == self.maximum_hash:
             return self
-        return self.from_entries(maximum_hash, entries, lowest, blocks)
+        with verify_on_exit([self.storage]):
+            return self.from_entries(maximum_hash, entries, lowest, blocks)
 
 
 def merge_runs(runs: Sequence[HashRun]) -> HashRun:
@@ -175,7 +176,8 @@ def merge_runs(runs: Sequence[HashRun]) -> HashRun:
         for parts in ([run.entries for run in runs], [run.lowest for run in runs])
     )
     blocks = np.concatenate([run.blocks for run in runs], dtype=BLOCK_RECORD)
-    return HashRun.from_entries(runs[0].maximum_hash, entries, lowest, blocks)
+    with verify_on_exit(run.storage for run in runs):
+        return HashRun.from_entries(runs[0].maximum_hash, entries, lowest, blocks)
 
 
 def iterate_partitions(parts: Sequence[Entries], offsets: Sequence[int]) -> Iterator[Entries]:

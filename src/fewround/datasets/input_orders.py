@@ -30,18 +30,18 @@ class InputOrders:
         orders = [by_path := by_path[row_counts[by_path] > 0]]
         orders += [by_path[np.argsort(x[by_path], kind="stable")] for x in (row_counts, times)]
         orders += [order[np.argsort(directories[order], kind="stable")] for order in orders]
-        self._storage = MappedArrays([row_counts, digests, directories[orders[-1]], *orders])
+        self.storage = MappedArrays([row_counts, digests, directories[orders[-1]], *orders])
 
     def list_latest_blocks(self, count: int) -> Inputs:
         """Return up to `count` blocks with the latest modification times."""
-        _, _, _, *orders = self._storage.arrays
+        _, _, _, *orders = self.storage.arrays
         return np.array(orders[2][-count:])
 
     def find_inputs(
         self, directory: str | None, outputs: Sequence[tuple[int, int]], dropped: Indices
     ) -> Iterator[tuple[int, Inputs]]:
         """Yield an index of `outputs`, and adjacent blocks that add up to its rows and digest."""
-        row_counts, digests, directories, *orders = self._storage.arrays
+        row_counts, digests, directories, *orders = self.storage.arrays
         limit = np.uint64(HASH_LIMIT)
         if directory is not None:
             key = np.array([_hash_directory(directory)], np.uint64)
@@ -57,7 +57,7 @@ class InputOrders:
                 if len(starts := np.flatnonzero(is_equal)):
                     start = starts[(sums[stops[starts]] % limit).argmin()]  # any would do
                     yield index, inputs[start : stops[start]]
-        self._storage.release_pages()
+        self.storage.release_pages()
 
 
 def _list_columns(blocks: Sequence[HeldBlock]) -> tuple[NDArray[np.generic], ...]:

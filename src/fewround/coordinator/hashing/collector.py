@@ -11,6 +11,7 @@ from functools import partial
 from typing import TypeVar
 
 import numpy as np
+import structlog
 import xxhash
 from msgspec.structs import replace
 
@@ -43,6 +44,7 @@ from fewround.datasets.small_files import (
     needs_second_search,
     plan_hash_search,
 )
+from fewround.mapped_arrays import MappingCorruptionError, verify_on_exit
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import Obstacle
@@ -60,6 +62,8 @@ from fewround.store.records import DatasetRecord, HeldBlock
 _IDLE_POLL_SECONDS = 0.5
 _IDLE_POLL_COUNT = 6
 _LARGE_DELIVERY_SHARE = 1 / 4  # of the snapshot's rows; see `HashRequest.snapshot_row_count`
+
+logger = structlog.get_logger()
 
 _T = TypeVar("_T")
 
@@ -132,6 +136,22 @@ class HashSampleCollector:
 
         `on_read` is called as each exchange for new blocks starts.
         """
+        compare = partial(self._compare_with_index, driver, store_id, difference, change, on_read)
+        try:
+            return await compare()
+        except MappingCorruptionError as error:
+            logger.warning("hash_index_corrupt", dataset=difference.dataset.name, error=str(error))
+        await self._cache.discard_index(difference.dataset.name)
+        return await compare()
+
+    async def _compare_with_index(
+        self,
+        driver: Driver,
+        store_id: str,
+        difference: Difference,
+        change: SchemaChange,
+        on_read: Callable[[], None],
+    ) -> RowComparison:
         name, blocks = difference.dataset.name, difference.blocks
         if (idle_task := self._idle_tasks.get(name)) and idle_task.cancel():
             await asyncio.wait([idle_task])
@@ -165,6 +185,7 @@ class HashSampleCollector:
         if obstacles := await asyncio.to_thread(change.check_conversions, new.mistyped):
             return RowComparison(obstacles)
 
+        @verify_on_exit([*state.list_storages(), *(run.storage for run in new.index.runs)])
         def compare_samples() -> list[Obstacle]:
             known = state.truncate(new.index.maximum_hash)
             comparison = Comparison(

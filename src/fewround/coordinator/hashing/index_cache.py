@@ -17,6 +17,7 @@ from fewround.coordinator.hashing.index_files import RunList, load_index, load_r
 from fewround.datasets.difference import Difference
 from fewround.datasets.hash_index import HashIndex, RepeatStatistics, compute_maximum_hash
 from fewround.datasets.hash_runs import BLOCK_RECORD, Indices, mark_members
+from fewround.mapped_arrays import MappedArrays, MappingCorruptionError
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.hash_samples import HashSettings, add_rate_margin
 from fewround.store.changelog import NO_BLOCKS
@@ -39,6 +40,10 @@ class SnapshotIndex:
     index: HashIndex = field(default_factory=HashIndex)
     statistics: RepeatStatistics = field(default_factory=RepeatStatistics)
     missing_ids: BlockIds = field(default_factory=lambda: np.zeros(0, BLOCK_RECORD["id"]))
+
+    def list_storages(self) -> list[MappedArrays]:
+        orders = self.index.input_orders
+        return [run.storage for run in self.index.runs] + ([orders.storage] if orders else [])
 
     def add_samples(self, added: HashIndex) -> "SnapshotIndex":
         """`added` has blocks that `index` lacks."""
@@ -159,32 +164,47 @@ class HashIndexCache:
 
         self._deferred_updates[difference.dataset.name] = advance_state
 
+    async def discard_index(self, dataset: str) -> None:
+        """Forget a corrupt index. The next use reads the verified files, or asks the workers."""
+        async with self._locks[dataset]:
+            self._states.pop(dataset, None)
+            self._deferred_updates.pop(dataset, None)
+
     async def save_index(self, dataset: str) -> None:
         """Do what commits have left for idle time, and write the new runs."""
 
         def update_state(state: SnapshotIndex | None) -> SnapshotIndex:
-            assert state
+            if state is None:
+                raise MappingCorruptionError(f"The index of {dataset} has been discarded.")
             maximum_hash = add_rate_margin(compute_maximum_hash(state.blocks.row_count))
             return state.truncate(maximum_hash, _IDLE_RATE_EXCESS).prepare_compaction_search()
 
         async def write_files() -> None:
             async with self._save_lock:
-                state = self._states[dataset]
+                if (state := self._states.get(dataset)) is None:
+                    return
                 index, names = state.index, [run.name for run in state.index.runs]
                 digest = None if len(state.missing_ids) else str(state.blocks.digest)
                 runs = RunList(state.settings, index.maximum_hash, names, state.statistics, digest)
                 await asyncio.to_thread(save_index, self._directory / dataset, index, runs)
 
-        await asyncio.shield(self._run_update(dataset, update_state))
-        await asyncio.shield(write_files())
+        try:
+            await asyncio.shield(self._run_update(dataset, update_state))
+            await asyncio.shield(write_files())
+        except MappingCorruptionError:
+            await self.discard_index(dataset)
 
     async def _run_update(
         self, dataset: str, update: Callable[[SnapshotIndex | None], SnapshotIndex]
     ) -> SnapshotIndex:
         async with self._locks[dataset]:
-            if deferred := self._deferred_updates.pop(dataset, None):
-                self._states[dataset] = await asyncio.to_thread(deferred)
-            self._states[dataset] = await asyncio.to_thread(update, self._states.get(dataset))
+            try:
+                if deferred := self._deferred_updates.pop(dataset, None):
+                    self._states[dataset] = await asyncio.to_thread(deferred)
+                self._states[dataset] = await asyncio.to_thread(update, self._states.get(dataset))
+            except Exception:  # a corrupt index would fail every later update too
+                self._states.pop(dataset, None)
+                raise
             return self._states[dataset]
 
 

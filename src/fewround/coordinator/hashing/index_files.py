@@ -46,7 +46,7 @@ def save_index(directory: Path, index: HashIndex, run_list: RunList) -> None:
                 if name not in unused:
                     write_cache_file(directory / name, _FORMAT + name, array.view(np.uint8).data)
                 unused.discard(name)
-            run.storage.release_pages()
+            run.storage.verify_checksum()  # the list must name nothing derived from damage
         save_cached_value(directory / _LIST_NAME, _FORMAT, run_list)
         for name in unused:
             (directory / name).unlink()
