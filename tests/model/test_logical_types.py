@@ -237,3 +237,32 @@ def test_fit_of_dates_refuses_a_time_of_day(convert_time):
     )
     with pytest.raises(RefusalError, match="has the type date in the model"):
         fit.predict({"start": [convert_time("2024-02-01 09:30")]})
+
+
+@pytest.mark.parametrize(
+    ("fitted", "scored", "message"),
+    [
+        (STARTS[:2].tz_convert(None), STARTS[:2], "zone Europe/Paris, but none in the model"),
+        ([True, False], [-1, 0], "has the type boolean in the model"),
+    ],
+)
+def test_value_that_does_not_convert_is_not_scored(fitted, scored, message):
+    fit = Fit(fit_locally(pd.DataFrame({"x": [*fitted] * 50, "y": [1, 3] * 50}), "y ~ C(x)"))
+    with pytest.raises(RefusalError, match=message):
+        fit.predict({"x": scored})
+
+
+@pytest.mark.parametrize(
+    ("text", "is_converted"),
+    [
+        ("true", True),
+        ("0.5", True),
+        ("2024-01-01", True),
+        ("True", False),
+        ("500.0", False),
+        ("2024-01-01 00:00", False),
+    ],
+)
+def test_stored_value_stands_for_a_directory_only_in_its_own_spelling(text, is_converted):
+    roles = bind_partitions("y ~ key", [text, "unknown"]).design.roles
+    assert dict(roles.column_types)["key"].is_declared == is_converted

@@ -91,7 +91,7 @@ def test_ordered_periods_compare_with_any_period():
     assert fewround.fit(frame, "y ~ 1", where="x >= '2024-02'").result.row_count == 2
 
 
-@pytest.mark.parametrize("term", ["I(x > 'A')", "increasing(C(x))"])
+@pytest.mark.parametrize("term", ["I(x > 'A')", "increasing(C(x, Treatment('A')))", "x"])
 def test_order_that_no_file_stores_is_not_guessed(term):
     def bind_with_schema():
         program = bind_design(ModelSpecification(formula=f"y ~ {term}"))

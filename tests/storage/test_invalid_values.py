@@ -34,3 +34,16 @@ def test_index_beyond_the_dictionary_page_is_refused(data, is_categorical):
     (data.directory / "b").write_bytes(content)
     with pytest.raises(BlockUnavailableError):
         data.read_values(data.scan_files()["b"], "x")
+
+
+@pytest.mark.xfail(strict=True, raises=BlockUnavailableError, reason="Arrow rejects these deltas")
+def test_int32_with_deltas_of_33_bits_as_duckdb_writes_them(data):
+    values = [-(2**31), 0] * 50
+    options = {"use_dictionary": False, "write_statistics": False, "store_schema": False}
+    file = data.write_file("a", {"x": values}, column_encoding="DELTA_BINARY_PACKED", **options)
+    content = file.read_bytes()
+    for next_field in (b"\x25\x02\x18\x01x", b"\x19"):  # INT64 in the schema and in the chunk
+        content = content.replace(b"\x15\x04" + next_field, b"\x15\x02" + next_field)
+    file.write_bytes(content)
+    assert pq.read_metadata(file).row_group(0).column(0).physical_type == "INT32"
+    assert data.read_values(data.scan_files()["a"], "x") == values

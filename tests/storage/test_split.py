@@ -27,7 +27,7 @@ def test_pieces_of_pieces_replace_their_parent_under_any_path(data, options):
     file = data.write_file("region=A/a", COLUMNS, **options)
     (parent,) = data.scan_files().values()
     expected = {name: data.read_values(parent, name) for name in NAMES}
-    pieces = split_block(file, 3, data.directory / "region=B")
+    pieces = split_block(file, 3, data.directory / "batch=2")
     middle = Path(pieces[1].path)
     split_block(middle, 2, data.directory)
     file.unlink()

@@ -1,5 +1,6 @@
 """What a footer records about a column holds for workers, and in every file derived from it."""
 
+import copy
 from datetime import UTC, date, datetime
 
 import numpy as np
@@ -10,10 +11,15 @@ import pytest
 from deltalake import write_deltalake
 
 from fewround.cli.main import main
+from fewround.columns.construction import convert_column
+from fewround.errors import RefusalError
+from fewround.model.design.column_types import interpret_column
+from fewround.model.design.saved import load_model
 from fewround.notebook.functions import fit
 from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema
 from fewround.storage.reader import BlockUnavailableError
 from fewround.storage.records import inspect_file
+from fewround.tabular.table_files import read_table
 from tests.support.parquet_writers import SPARK_LEGACY_METADATA, write_fastparquet_file
 
 RISKS = ("low", "medium", "high")
@@ -177,3 +183,15 @@ def test_predict_reads_partition_values_from_the_delta_log(tmp_path):
     output = tmp_path / "output.parquet"
     assert main(["predict", str(tmp_path / "fit.json"), str(path), "--output", str(output)]) == 0
     assert pq.read_table(output)["prediction"].to_pylist() == pytest.approx([5], rel=0.01)
+
+
+def test_fit_of_release_0_4_0_reads_int96_in_utc(tmp_path):
+    model = fit(FRAME.assign(start=STARTS.tz_convert(None)), "y ~ C(month(start))")
+    document = copy.deepcopy(model.document)
+    del document["design"]["roles"]["legacy_columns"]
+    FRAME.to_parquet(path := tmp_path / "a.parquet", flavor="spark")
+    table = read_table(path)
+    column = convert_column(table["start"], table.field("start"))
+    assert interpret_column("start", column, load_model(document)[0].roles).time_zone is None
+    with pytest.raises(RefusalError, match="none in the model"):
+        model.predict(table)

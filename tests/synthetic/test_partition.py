@@ -1,5 +1,6 @@
 import json
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -79,3 +80,25 @@ def test_partitioned_csv_fits_like_its_rows(tmp_path):
     estimates = {row["name"]: row["estimate"] for row in fit["coefficients"]}
     assert (fit["row_count"], len(estimates)) == (len(TABLE), 11)
     assert fit_pooled(TABLE, estimates).measure_drift(estimates) < 0.01
+
+
+def test_failure_at_one_worker_publishes_no_share(tmp_path):
+    (tmp_path / "worker-002").symlink_to(tmp_path / "unmounted")
+    with pytest.raises(OSError, match="worker-002"):
+        partition_table(TABLE, tmp_path, SETTINGS)
+    assert not list(tmp_path.glob("*/*"))
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        pa.array([bytes([index]) * 16 for index in range(3)] * 2, pa.uuid()),
+        pa.array(list("123123"), pa.json_()),
+        pa.array(list("123123"), pa.string_view()),
+        pa.array(np.float16([1, 2, 3] * 2)),
+        pa.array(["a", "b", "\u00e9", "a", "b", "e\u0301"]),
+    ],
+    ids=lambda values: str(values.type),
+)
+def test_groups_are_the_values_that_workers_read(tmp_path, values):
+    assert partition_table(pa.table({"x": values}), tmp_path, SETTINGS, column="x") == [2, 2, 2]

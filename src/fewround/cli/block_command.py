@@ -2,6 +2,8 @@
 
 import re
 from argparse import ArgumentParser, Namespace
+from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -9,6 +11,7 @@ import msgspec
 from fewround.cli.arguments import UsageError, parse_count
 from fewround.cli.output import EXIT_REFUSED, print_document, print_notice
 from fewround.client.text import escape_text, format_count, format_table
+from fewround.protocol.datasets import FileEntry
 from fewround.storage.scanner import scan_directory
 from fewround.storage.split import split_block
 
@@ -43,11 +46,21 @@ def run_block_list(arguments: Namespace) -> int:
         return EXIT_REFUSED
     document = {
         "files": {file.path: file.block_id for file in inventory.files},
-        "row_count": sum(file.row_count for file in inventory.files),
+        "row_count": count_distinct_rows(inventory.files),
     }
     text = "\n".join(f"{file.block_id}  {file.path}" for file in inventory.files)
     print_document(document, text, arguments.json)
     return 0
+
+
+def count_distinct_rows(files: Iterable[FileEntry]) -> int:
+    """A row counts once, however many copies and pieces of its block have it."""
+    row_count, stops = 0, Counter[str]()
+    ranges = ((x.block_id, x.piece.start if x.piece else 0, x.row_count) for x in files)
+    for block_id, start, length in sorted(ranges):
+        row_count += max(start + length - max(start, stops[block_id]), 0)
+        stops[block_id] = max(stops[block_id], start + length)
+    return row_count
 
 
 def add_block_split_arguments(parser: ArgumentParser) -> None:

@@ -7,6 +7,7 @@ from datetime import datetime
 from itertools import pairwise
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
@@ -16,6 +17,7 @@ from fewround.columns.logical_types import (
     get_time_zone,
     get_unknown_extension,
 )
+from fewround.columns.operations import convert_to_labels
 from fewround.protocol.rows import UTC_ZONE, ColumnKind
 from fewround.protocol.schema import ColumnDefinition, ColumnType, LogicalKind
 
@@ -54,21 +56,33 @@ def describe_partition(text: str, written_kind: LogicalKind | None = None) -> Co
     if text in PARTITION_NULLS:
         return ColumnDefinition(ColumnType("text"), is_partition=True, has_only_nulls=True)
     is_long_integer = re.fullmatch("-?[1-9][0-9]{18}", text) and -(2**63) <= int(text) < 2**63
-    if is_long_integer or PARTITION_INTEGER.fullmatch(text) or _PARTITION_FLOAT.fullmatch(text):
+    is_integer = is_long_integer or PARTITION_INTEGER.fullmatch(text)
+    if is_integer or _PARTITION_FLOAT.fullmatch(text):
         fraction = text.partition(".")[2]
         return ColumnDefinition(
             ColumnType("number"),
             fraction_lengths=(len(fraction),) if fraction else (),
             has_padded_fraction=bool(re.fullmatch("[0-9]+0", fraction)),
             is_partition=True,
+            has_noncanonical_text=not is_integer and text != _format_entry("float", float(text)),
         )
     kind: LogicalKind = "text"
+    canonical_text = text.lower() if text.lower() in ("true", "false") else text
     if ISO_TIME.fullmatch(text):
         with suppress(ValueError):
-            datetime.fromisoformat(text)
+            time = np.datetime64(datetime.fromisoformat(text).replace(tzinfo=None), "us")
+            canonical_text = _format_entry("timestamp", time)
             kind = "timestamp" if ":" in text else "date"
-    is_padded = bool(re.fullmatch("0[0-9]+", text))
-    return ColumnDefinition(ColumnType(kind), has_padded_integer=is_padded, is_partition=True)
+    return ColumnDefinition(
+        ColumnType(kind),
+        has_padded_integer=bool(re.fullmatch("0[0-9]+", text)),
+        is_partition=True,
+        has_noncanonical_text=text != canonical_text,
+    )
+
+
+def _format_entry(kind: ColumnKind, entry: object) -> str:
+    return str(convert_to_labels(kind, np.array([entry]))[0])
 
 
 def infer_definition(definitions: Collection[ColumnDefinition]) -> ColumnDefinition:
@@ -105,12 +119,13 @@ def extend_definition(
     categories = definition.categories if definition.is_unordered == is_unordered else ()
     return ColumnDefinition(
         definition.type,
-        _merge_orders(categories, sorted(orders, key=lambda x: (-len(x), x))),
+        merge_orders(categories, orders),
         tuple(sorted({length for item in items for length in item.fraction_lengths})),
         any(item.has_padded_fraction for item in items),
         any(item.has_padded_integer for item in items),
         all(item.is_partition for item in items),
         is_unordered and bool(categories or orders),
+        any(item.has_noncanonical_text for item in items),
         all(item.has_only_nulls for item in items),
         any(item.has_unstored_order for item in items),
     )
@@ -126,9 +141,9 @@ def contradicts_order(order: Sequence[Any], other: Iterable[Any]) -> bool:
     return any(a > b for a, b in pairwise(ranks[label] for label in other if label in ranks))
 
 
-def _merge_orders(order: tuple[Any, ...], others: Sequence[tuple[Any, ...]]) -> tuple[Any, ...]:
+def merge_orders(order: tuple[Any, ...], others: Iterable[tuple[Any, ...]]) -> tuple[Any, ...]:
     """Insert each run of new labels whose position the known labels around it determine."""
-    for other in others:
+    for other in sorted(others, key=lambda x: (-len(x), x)):
         if contradicts_order(order, other):
             continue
         ranks = {label: rank for rank, label in enumerate(order)}

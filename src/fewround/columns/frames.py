@@ -1,11 +1,15 @@
 """Users' data frames as Arrow tables."""
 
 from collections.abc import Collection, Iterable, Mapping
+from datetime import date, datetime
 from typing import Any
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 
+from fewround.columns.logical_types import get_column_kind
+from fewround.columns.operations import TIME_KINDS
 from fewround.errors import RefusalError
 
 
@@ -74,8 +78,26 @@ def _convert_series(series: Any) -> pa.Array:
         series.cat.categories, pd.IntervalIndex | pd.PeriodIndex
     ):
         series = series.cat.rename_categories(str)  # Arrow has only their bounds or ordinals
+    if isinstance(series.dtype, pd.SparseDtype):
+        series = series.sparse.to_dense()
     try:
-        return pa.array(series, from_pandas=True)
-    except pa.ArrowException as error:
+        array = pa.array(series, from_pandas=True)
+        is_inferred_time = series.dtype == object and get_column_kind(array.type) in TIME_KINDS
+        return _convert_time_objects(series, array) if is_inferred_time else array
+    except (pa.ArrowException, TypeError) as error:
         message = f"The column {series.name!r} must have values of one type ({error})."
         raise RefusalError("invalid_value", message, [str(series.name)]) from None
+
+
+def _convert_time_objects(series: Any, array: pa.Array) -> pa.Array:
+    """`array` has the type and zone of the first row. Return ISO 8601 text if rows differ."""
+    types = set()
+    for value in series.dropna():
+        if not isinstance(value, date | np.datetime64):
+            raise TypeError(f"{value!r} is not a date or a time")
+        types.add((isinstance(value, datetime), str(getattr(value, "tzinfo", None))))
+    return (
+        array
+        if len(types) == 1
+        else pa.array(series.map(str, na_action="ignore"), from_pandas=True)
+    )

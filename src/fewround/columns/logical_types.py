@@ -7,6 +7,7 @@ import pyarrow as pa
 
 from fewround.protocol.rows import UTC_ZONE, ColumnKind
 
+INT96_KEY = b"fewround.int96"  # in the metadata of a field; see `Column.is_int96`
 TIME_OFFSET = r"(Z|[+-]\d\d(:?\d\d)?)"
 ISO_TIME = re.compile(rf"\d{{4}}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d+)?)?{TIME_OFFSET}?)?")
 

@@ -9,12 +9,15 @@ import pandas as pd
 import pyarrow as pa
 
 from fewround.columns.construction import convert_column
+from fewround.columns.definitions import contradicts_order, merge_orders
 from fewround.columns.frames import convert_frame, is_arrow_stream
 from fewround.columns.operations import convert_to_labels, get_values
+from fewround.errors import RefusalError
 from fewround.passes.row_cache import RowCache
 from fewround.protocol.results import FRAME_BLOCK_ID
 from fewround.protocol.rows import Batch, Categories, Column
 from fewround.resources import count_usable_cores
+from fewround.storage.categoricals import is_marked_categorical
 
 _BATCH_ROW_COUNT = 2**20
 _MAXIMUM_THREAD_COUNT = 8  # more would contend for the interpreter lock
@@ -40,14 +43,16 @@ class Frame:
 
     def list_categories(self, column_names: Collection[str]) -> dict[str, Categories]:
         """Return the labels of each pandas categorical and each ordered Arrow dictionary."""
-        orders, is_pandas = {}, isinstance(self._frame, pd.DataFrame)
+        orders = {}
         for name in column_names:
-            array = self._get_table(name)[name]
-            is_dictionary = pa.types.is_dictionary(array.type)
-            if is_dictionary and (is_pandas or array.type.ordered) and array.chunk(0).dictionary:
-                categories = convert_column(array.chunk(0).dictionary)
-                labels = tuple(convert_to_labels(categories.kind, get_values(categories)))
-                orders[name] = Categories(labels, array.type.ordered)
+            table = self._get_table(name)
+            is_dictionary = pa.types.is_dictionary(table[name].type)
+            if (is_dictionary and isinstance(self._frame, pd.DataFrame)) or is_marked_categorical(
+                table.schema, name
+            ):
+                orders[name] = (
+                    _merge_categories(name, table[name]) if is_dictionary else Categories((), False)
+                )
         return orders
 
     def divide_rows(self) -> list["FramePart"]:
@@ -62,6 +67,17 @@ class Frame:
             if name not in self._tables:
                 self._tables[name] = convert_frame(self._frame, [name])
             return self._tables[name]
+
+
+def _merge_categories(name: str, array: pa.ChunkedArray) -> Categories:
+    """Each chunk has its own dictionary, as each file of a dataset has."""
+    columns = (convert_column(chunk.dictionary) for chunk in array.chunks if chunk.dictionary)
+    orders = {tuple(convert_to_labels(column.kind, get_values(column))) for column in columns}
+    labels = merge_orders((), orders)
+    if array.type.ordered and any(contradicts_order(labels, order) for order in orders):
+        message = f"The chunks of column {name!r} order its labels differently. Give it one order."
+        raise RefusalError("invalid_value", message, [name])
+    return Categories(labels, array.type.ordered)
 
 
 @dataclass(slots=True)

@@ -39,6 +39,7 @@ class Column:
     is_partition: bool = False
     # Of timestamps that are instants. Text has one only in a model of release 0.2.0.
     time_zone: str | None = None
+    is_int96: bool = False  # `time_zone` comes from the writer's metadata, not from the stored type
     extension_name: str | None = None  # an unknown Arrow extension type, whose storage this is
     is_digest: bool = False  # the integers stand for text, in row hashes only
     is_decimal_text: bool = False  # the text stands for decimals, of which float64 would round some

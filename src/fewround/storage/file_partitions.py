@@ -1,25 +1,48 @@
 """The partition values of a single file that a command names, as a worker's scan finds them."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 from fewround.storage.delta_log import LOG_DIRECTORY, read_delta_log
 from fewround.storage.partitions import Partitions, parse_partitions
+from fewround.storage.pieces import decode_piece_label
 
 
 def make_absolute(path: Path) -> Path:
-    return Path(os.path.normpath(path.absolute()))  # like a scan, it does not resolve links
+    """Like a scan, it resolves no link. Only the shell's PWD has those of the working directory."""
+    logical_path = Path(os.path.normpath(os.environ.get("PWD", "") / path))
+    with suppress(OSError):
+        if (
+            logical_path.is_absolute()
+            and Path(os.environ.get("PWD", "")).samefile(".")
+            and logical_path.samefile(path)
+        ):
+            return logical_path
+    return Path(os.path.normpath(path.absolute()))
+
+
+def find_table_directory(file: Path) -> Path | None:
+    """Return the directory of the Delta table above the absolute path `file`."""
+    return next((x for x in file.parents if os.path.lexists(x / LOG_DIRECTORY)), None)
 
 
 def read_file_partitions(file: Path, dataset_directory: Path | None = None) -> Partitions:
-    """Return the values in a Delta table's log, or else in the path. May raise `ValueError`.
+    """Return the values in a piece's label, a Delta log or the path, or raise `ValueError`.
 
     `dataset_directory` is absolute. By default it is the table above `file`, or the root.
     """
     file = make_absolute(file)
-    tables = (parent for parent in file.parents if os.path.lexists(parent / LOG_DIRECTORY))
-    root = dataset_directory or next(tables, file.parents[-1])
+    root = dataset_directory or find_table_directory(file) or file.parents[-1]
     log, path = read_delta_log(root), file.relative_to(root).as_posix()
     if log and log.problem:
         raise ValueError(f"{root}: {log.problem}")
-    return log.get_partitions(path) if log else parse_partitions(path)
+    partitions = log.get_partitions(path) if log else parse_partitions(path)
+    with suppress(OSError, pa.ArrowException):  # whatever reads the file reports its footer
+        if file.is_file() and (label := decode_piece_label(pq.read_metadata(file))):
+            label.check_partitions(partitions)
+            return label.partitions
+    return partitions

@@ -26,6 +26,16 @@ class PieceLabel(Struct, frozen=True):
     piece: Piece
     checksum: _Hash = "0" * _HASH_LENGTH  # of every other byte of the file; the last field
 
+    def check_partitions(self, path_partitions: Partitions) -> None:
+        """Raise `ValueError` if the piece's directory, perhaps a renamed one, has another value."""
+        texts = dict(self.partitions)
+        for name, text in path_partitions:
+            if texts.get(name, text) != text:
+                raise ValueError(
+                    f"it is a piece of a block with {name}={texts[name]}, but its path has"
+                    f" {name}={text}. Move it, or split the original file in this directory"
+                )
+
 
 def write_checksum(path: Path, label: PieceLabel) -> None:
     """Replace the placeholder checksum in the file at `path`, which was written with `label`."""
@@ -40,16 +50,21 @@ def write_checksum(path: Path, label: PieceLabel) -> None:
         os.fsync(output.fileno())
 
 
-def read_piece_label(file: VerifiedFile, metadata: pq.FileMetaData) -> PieceLabel | None:
-    """Return the label of a piece or None for another file; raise `ValueError` if it is damaged."""
+def decode_piece_label(metadata: pq.FileMetaData) -> PieceLabel | None:
+    """Return the label of a piece without verifying its checksum, or None for another file."""
     encoded_label = (metadata.metadata or {}).get(LABEL_KEY)
     if encoded_label is None:
         return None
     try:
-        label = msgspec.json.decode(encoded_label, type=PieceLabel)
+        return msgspec.json.decode(encoded_label, type=PieceLabel)
     except msgspec.DecodeError as error:
         raise ValueError(_DAMAGED) from error
-    if _compute_checksum(file, encoded_label)[1] != label.checksum:
+
+
+def read_piece_label(file: VerifiedFile, metadata: pq.FileMetaData) -> PieceLabel | None:
+    """Return the label of a piece or None for another file; raise `ValueError` if it is damaged."""
+    label = decode_piece_label(metadata)
+    if label and _compute_checksum(file, metadata.metadata[LABEL_KEY])[1] != label.checksum:
         raise ValueError(_DAMAGED)
     return label
 

@@ -113,6 +113,7 @@ def inspect_file(
         metadata = read_footer(file)
         piece = None
         if (label := read_piece_label(file, metadata)) is not None:
+            label.check_partitions(partitions)
             block_id, partitions, piece = label.block_id, label.partitions, label.piece
         reader = open_arrow_reader(file, metadata)
         arrow_schema = restore_time_zones(reader.schema_arrow, metadata)

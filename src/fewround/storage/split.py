@@ -15,7 +15,11 @@ from fewround.protocol.datasets import Piece
 from fewround.storage.categoricals import list_categorical_indices
 from fewround.storage.checksums import FileChangedError, VerifiedFile, open_regular_file
 from fewround.storage.decoder import ArrowCursor
-from fewround.storage.file_partitions import make_absolute, read_file_partitions
+from fewround.storage.file_partitions import (
+    find_table_directory,
+    make_absolute,
+    read_file_partitions,
+)
 from fewround.storage.pieces import LABEL_KEY, PieceLabel, write_checksum
 from fewround.storage.records import BlockFile, inspect_file, open_arrow_reader, read_footer
 from fewround.storage.table_restorer import TableRestorer
@@ -60,6 +64,8 @@ def split_block(
 
 def _find_partition_root(file: Path) -> Path:
     """Return the directory above the partition directories. No dataset's name contains "="."""
+    if table_directory := find_table_directory(file):
+        return table_directory
     root = file.parents[len(list(takewhile(lambda parent: "=" in parent.name, file.parents)))]
     for name in root.parts:
         if "=" in name:

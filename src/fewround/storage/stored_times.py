@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from fewround.columns.logical_types import INT96_KEY
 from fewround.storage.writer_metadata import read_written_fields
 
 SPARK_KEY_PREFIX = b"org.apache.spark."
@@ -25,6 +26,8 @@ def restore_time_zones(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Schem
             written_type = written_fields[field.name].type
             time_zone = getattr(getattr(written_type, "value_type", written_type), "tz", None)
             if time_zone and time_zone != field.type.tz:
+                if field.type.tz is None:
+                    field = field.with_metadata({**(field.metadata or {}), INT96_KEY: b""})
                 schema = schema.set(
                     index, field.with_type(pa.timestamp(field.type.unit, time_zone))
                 )

@@ -33,7 +33,7 @@ class _PandasMetadata(msgspec.Struct):
     partition_columns: list[PandasColumn] = []  # only from fastparquet
 
 
-def read_pandas_columns(metadata: pq.FileMetaData) -> dict[str, PandasColumn]:
+def read_pandas_columns(metadata: pq.FileMetaData | pa.Schema) -> dict[str, PandasColumn]:
     """Return the stored columns and the partition columns by name, or raise `ValueError`."""
     content = (metadata.metadata or {}).get(b"pandas") or b"{}"
     try:  # unlike msgspec, `json` accepts the NaN that pandas writes

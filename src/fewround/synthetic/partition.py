@@ -1,19 +1,25 @@
 """Spreads a user's table over the workers of a local data root."""
 
 import math
+import shutil
 import tempfile
+from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from fewround.columns.construction import convert_column
+from fewround.columns.hashing import hash_rows
 from fewround.errors import describe_missing_column, suggest_match
 from fewround.synthetic.layout import get_worker_name, select_holders
 from fewround.synthetic.settings import Settings
 from fewround.synthetic.writer import check_counts
+
+# Arrow cannot take rows of a view.
+_VIEW_REPLACEMENTS = {"string_view": pa.large_string(), "binary_view": pa.large_binary()}
 
 
 def partition_table(
@@ -30,6 +36,11 @@ def partition_table(
     dataset exists.
     """
     check_counts(settings, None)
+    fields = [
+        field.with_type(_VIEW_REPLACEMENTS.get(str(field.type), field.type))
+        for field in table.schema
+    ]
+    table = table.cast(pa.schema(fields, table.schema.metadata))
     if column is not None:
         shares = group_rows(table, column, settings.worker_count)
     else:
@@ -44,10 +55,22 @@ def partition_table(
     with tempfile.TemporaryDirectory(prefix=".partition-", dir=data_root) as staging_directory:
         for worker_index, share in enumerate(shares):
             write_share(table.take(share), Path(staging_directory), settings, worker_index)
-        for directory in sorted(Path(staging_directory).iterdir()):
-            (data_root / directory.name).mkdir(exist_ok=True)
-            directory.rename(data_root / directory.name / settings.dataset)
+        publish_shares(Path(staging_directory), data_root, settings.dataset)
     return [len(share) for share in shares]
+
+
+def publish_shares(staging_directory: Path, data_root: Path, dataset: str) -> None:
+    """Give every worker its share, or after a failure none. A worker may be on another disk."""
+    with ExitStack() as rollback:
+        hidden_paths = []
+        for share in sorted(staging_directory.iterdir()):
+            (data_root / share.name).mkdir(exist_ok=True)
+            hidden_paths.append(data_root / share.name / staging_directory.name)
+            rollback.callback(shutil.rmtree, hidden_paths[-1], ignore_errors=True)
+            shutil.move(share, hidden_paths[-1])
+        for path in hidden_paths:
+            rollback.callback(path.rename(path.with_name(dataset)).rename, path)
+        rollback.pop_all()
 
 
 def group_rows(table: pa.Table, column: str, worker_count: int) -> list[NDArray[np.intp]]:
@@ -56,10 +79,11 @@ def group_rows(table: pa.Table, column: str, worker_count: int) -> list[NDArray[
         raise ValueError(
             describe_missing_column(column) + suggest_match(column, table.column_names)
         )
-    values = table[column]
-    if pa.types.is_dictionary(values.type):
-        values = values.cast(values.type.value_type)
-    codes = pc.index_in(values, values.unique()).to_numpy()
+    values = convert_column(table[column])
+    if values.kind == "unsupported":
+        raise ValueError(f"Column {column!r} must hold numbers, text, booleans or dates.")
+    hashes = pa.array(hash_rows({column: values}, len(table), 0))  # as workers compare values
+    codes = hashes.dictionary_encode().indices.to_numpy()
     group_sizes = np.bincount(codes)
     if len(group_sizes) < worker_count:
         raise ValueError(

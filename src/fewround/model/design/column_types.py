@@ -38,7 +38,7 @@ from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import KIND_NAMES, Array, EvaluationError, apply_function
 from fewround.expressions.times import convert_to_local_times, convert_to_timestamps
 from fewround.model.design.design import Roles
-from fewround.model.design.legacy_columns import round_decimals
+from fewround.model.design.legacy_columns import restore_legacy_values
 from fewround.protocol.rows import UTC_ZONE, Column
 from fewround.protocol.schema import ColumnType, format_type
 
@@ -92,7 +92,7 @@ def interpret_column(name: str, column: Column, roles: Roles) -> Column:
     """
     column_type = next((item for key, item in roles.column_types if key == name), None)
     if name in roles.legacy_columns:
-        return _apply_type(name, round_decimals(column), column_type, roles)
+        return _apply_type(name, restore_legacy_values(column), column_type, roles)
     column = compose_column(_apply_type(name, parse_decimals(column), column_type, roles))
     if column_type and column_type.order:
         return dataclasses.replace(column, order=column_type.order)
@@ -123,12 +123,16 @@ def _convert_related(name: str, column: Column, column_type: ColumnType) -> Colu
             f"Column {name!r} has different types or time zones in different files. Choose one"
             f" with `fewround dataset commit --column-type {name}=TYPE`."
         )
-    if column.kind in NUMERIC_KINDS and column_type.kind == "boolean":
-        return column
     if column_type.time_zone and column.kind in TIME_KINDS:
         return convert_to_timestamps(create_column(name), column, column_type.time_zone)
-    if column.kind in TIME_KINDS and column_type.kind in ("text", "timestamp"):
+    if column.kind in TIME_KINDS and column_type.kind == "text":
         return column
+    if column.time_zone and column_type.kind == "timestamp":
+        raise ConversionError(
+            f"Column {name!r} has the time zone {column.time_zone}, but none in the model, whose"
+            " times may be local or UTC. Convert it to those times, or declare the zone with"
+            f" `--column-type {name}=timestamp:{column.time_zone}` and fit a new model."
+        )
     raise ConversionError(
         f"Column {name!r} has the type {format_type(column_type)} in the model, but holds"
         f" {KIND_NAMES[column.kind]} that does not convert to it without loss or ambiguity."

@@ -1,7 +1,7 @@
 """The columns that a fit of release 0.4.0 or earlier must still read as that release did.
 
-Those releases kept text in its stored Unicode form, ordered it by code point, and rounded long
-decimals to float64. Saved holdouts and saved levels keep their rows only in that reading.
+Those releases kept text in its stored Unicode form, ordered it by code point, rounded long decimals
+to float64, and read INT96 in UTC. Saved holdouts and levels keep their rows only in that reading.
 """
 
 from collections.abc import Iterator
@@ -20,6 +20,7 @@ from fewround.expressions.orders import find_ordered_columns
 from fewround.expressions.syntax import parse_expression
 from fewround.model.design.design import Design, Factor
 from fewround.protocol.rows import Column
+from fewround.protocol.schema import ColumnType
 
 
 def list_legacy_columns(design: Design) -> tuple[str, ...]:
@@ -30,6 +31,8 @@ def list_legacy_columns(design: Design) -> tuple[str, ...]:
     expressions += [variable.expression for variable in design.variables]
     names = set[str]().union(*map(find_ordered_columns, expressions))
     names -= {name for name, item in roles.column_types if item.kind != "text"}
+    local_type = ColumnType("timestamp")
+    names.update(name for name, item in roles.column_types if item.has_same_values(local_type))
     names.update(*map(_find_hashed_columns, expressions))
     names.update(*(list_columns(x.expression) for x in design.factors if _has_legacy_levels(x)))
     if fold_by := design.specification.fold_by:
@@ -39,8 +42,10 @@ def list_legacy_columns(design: Design) -> tuple[str, ...]:
     return tuple(sorted(names))
 
 
-def round_decimals(column: Column) -> Column:
-    """Return a stored column with the floats that the earlier releases gave its decimals."""
+def restore_legacy_values(column: Column) -> Column:
+    """Return a stored column with the decimals and the zone that the earlier releases gave it."""
+    if column.is_int96:
+        return replace(column, time_zone=None)
     column = replace(parse_decimals(column), exact_texts=None)
     if column.kind == "float" and get_entries(column).dtype.kind != "f":
         return apply_function("float", lambda entries: entries.astype(np.float64), [column])

@@ -33,6 +33,7 @@ from fewround.programs.binding.column_types import copy_frozen_types
 from fewround.programs.binding.levels import (
     check_known_labels,
     check_label_types,
+    check_reference,
     choose_levels,
     create_observed_factor,
     match_saved_forms,
@@ -124,6 +125,8 @@ def bind_operands(
         create_observed_factor(components[name], summary)
         for name, summary in statistics.factors.items()
     )
+    for factor in observed:
+        check_reference(factor, components[factor.name], statistics.factors[factor.name], frozen)
     factors, merged_levels = yield from choose_levels(
         replace(design, factors=observed), components, frozen, follows_data, pending_periods, run
     )

@@ -80,6 +80,7 @@ def _choose_model_type(definition: ColumnDefinition, roles: Roles) -> ColumnType
         if definition.fraction_lengths:
             column_type = ColumnType("text")
     is_padded = definition.has_padded_integer or definition.has_padded_fraction
-    if definition.is_partition and column_type.kind == "text" and not is_padded:
+    is_canonical = not (is_padded or definition.has_noncanonical_text)
+    if definition.is_partition and column_type.kind == "text" and is_canonical:
         return replace(column_type, is_declared=True)  # the number 1 can only stand for `zone=1`
     return column_type

@@ -53,6 +53,22 @@ def create_observed_factor(component: Component, summary: LabelSummary) -> Facto
     )
 
 
+def check_reference(
+    observed: Factor, component: Component, summary: LabelSummary, frozen: Design | None
+) -> None:
+    """Refuse a factor whose reference is the first label of an order that no file stores."""
+    is_stated = (
+        component.levels or component.reference is not None or component.uses_exposure_reference
+    )
+    is_known = is_stated or summary.category_order or _find_frozen_factor(observed, frozen)
+    if summary.has_unstored_order and not is_known:
+        message = (
+            f"{observed.name} is an ordered categorical, but its files do not store the order. List"
+            " the labels with C(..., levels=[...]), or declare their order with --column-type."
+        )
+        raise RefusalError("invalid_model", message, [observed.name])
+
+
 def choose_levels(
     observed: Design,
     components: Mapping[str, Component],

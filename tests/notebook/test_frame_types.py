@@ -1,0 +1,56 @@
+"""A frame's column has the type of all its rows, and the one that a dataset of them has."""
+
+from datetime import date, datetime
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.dataset
+import pytest
+
+import fewround
+
+YEARS = pd.DataFrame(
+    {"year": [2020, 2021, 2022], "tariff": pd.Categorical([1, 2, 9]), "y": [1, 5, 2]}
+)
+
+
+def fit_chunks(*orders):
+    chunks = [pa.array(pd.Categorical(labels, labels, ordered=True)) for labels in orders]
+    return fewround.fit(
+        pa.table({"x": pa.chunked_array(chunks), "y": [1] * sum(map(len, orders))}), "y ~ x"
+    )
+
+
+@pytest.mark.parametrize(
+    "starts",
+    [
+        [datetime.fromisoformat(x) for x in ("2024-01-01 00:00+01:00", "2024-07-01 00:30+02:00")],
+        [date(2024, 1, 1), datetime(2024, 7, 1, 0, 30)],
+    ],
+)
+def test_time_object_is_read_without_regard_to_the_first_row(starts):
+    frame = {"x": pd.to_datetime(["2024-01-01", "2024-08-01"]), "y": [1, 3]}
+    fit = fewround.fit(frame, "y ~ I(x > '2024-07-01')")
+    assert fit.predict({"x": starts}).tolist() == pytest.approx([1, 3], rel=0.01)
+    with pytest.raises(fewround.RefusalError, match="one type"):
+        fit.predict({"x": [starts[0], 45323]})
+
+
+def test_order_comes_from_every_chunk():
+    fit = fit_chunks(["medium", "high"], ["low", "medium", "high"])
+    assert list(fit.params.index) == ["Intercept", "x[T.medium]", "x[T.high]"]
+    with pytest.raises(fewround.RefusalError, match="order its labels differently"):
+        fit_chunks(["low", "high"], ["high", "low"])
+
+
+@pytest.mark.parametrize(("term", "parameter_count"), [("year", 2), ("tariff", 3)])
+def test_arrow_extract_has_the_types_of_its_dataset(tmp_path, term, parameter_count):
+    YEARS.to_parquet(tmp_path, partition_cols=["year"])
+    table = pyarrow.dataset.dataset(tmp_path, partitioning="hive").to_table()
+    assert len(fewround.fit(table, f"y ~ {term}").params) == parameter_count
+
+
+@pytest.mark.xfail(strict=True, reason="the frame equals one with a deliberate categorical")
+def test_pandas_extract_has_the_types_of_its_dataset(tmp_path):
+    YEARS.to_parquet(tmp_path, partition_cols=["year"])
+    assert len(fewround.fit(pd.read_parquet(tmp_path), "y ~ year").params) == 2
