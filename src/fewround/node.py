@@ -7,13 +7,16 @@ import gc
 import io
 import signal
 import sys
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn
 
 import structlog
 import uvloop
+from structlog.typing import EventDict
 from threadpoolctl import threadpool_limits
+
+from fewround.log_output import LogFile, ThreadedLogFile
 
 # Decoded messages create many short-lived containers and few cycles.
 _ALLOCATIONS_PER_COLLECTION = 100_000
@@ -24,20 +27,18 @@ _IDLE_POLL_SECONDS = 1.0
 # glibc would return temporary arrays to the kernel, and fault their pages in again on each use.
 # With one arena, threads reuse each other's freed memory.
 _MALLOC_OPTIONS = {-1: 2**26, -3: 2**25, -8: 1}  # M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX
+# SIGVTALRM ends a process that uses this much CPU time while its event loop does not run, so that
+# its supervisor restarts it. A paused process uses none.
+_MAXIMUM_STALL_CPU_SECONDS = 120.0
+_WATCHDOG_INTERVAL_SECONDS = 0.5
+
+_tokens: list[str] = []  # the longest first, since one may contain another
 
 
-class _LogFile(io.FileIO):
-    """Discards what cannot be written: a full disk or a closed pipe must not stop a node."""
-
-    def write(self, data: Any, /) -> int:
-        with suppress(OSError):
-            super().write(data)
-        return len(data)
-
-
-def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
-    """Run `main` until SIGTERM or SIGINT."""
-    configure_logging(name)
+def run_node(name: str, main: Coroutine[Any, Any, None], tokens: Iterable[str] = ()) -> None:
+    """Run `main` until SIGTERM or SIGINT. The log omits `tokens`."""
+    _tokens[:] = sorted(tokens, key=len, reverse=True)
+    configure_logging(name, ThreadedLogFile(2, name))
     limit_library_threads()
     configure_allocator()
     gc.freeze()
@@ -45,20 +46,27 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
     uvloop.run(_run_until_signal(main))
 
 
-def configure_logging(name: str) -> None:
+def configure_logging(name: str, log_file: LogFile | None = None) -> None:
     """Log JSON lines on standard error, whose writes then never raise, those of libraries too."""
-    log_file = _LogFile(2, "w", closefd=False)
+    log_file = log_file or LogFile(2, "w", closefd=False)  # no thread may precede a fork
     sys.stderr = io.TextIOWrapper(log_file, errors="backslashreplace", line_buffering=True)
     structlog.configure(
         processors=[
             structlog.processors.add_log_level,
             structlog.processors.TimeStamper(fmt="iso"),
             structlog.processors.format_exc_info,
+            _redact_fields,
             lambda _logger, _method, event: {"node": name, **event},
             structlog.processors.JSONRenderer(),
         ],
         logger_factory=structlog.WriteLoggerFactory(sys.stderr),
     )
+
+
+def redact_tokens(text: str) -> str:
+    for token in _tokens:
+        text = text.replace(token, "[token]")
+    return text
 
 
 def configure_allocator() -> None:
@@ -90,8 +98,26 @@ async def sleep_before_retry(seconds: float) -> None:
     await asyncio.sleep(seconds)
 
 
+def _redact_fields(_logger: object, _method: str, fields: EventDict) -> EventDict:
+    for key in fields.keys() - {"event", "level", "timestamp"}:
+        if isinstance(fields[key], str):
+            fields[key] = redact_tokens(fields[key])
+    return fields
+
+
+async def _reset_watchdog() -> NoReturn:
+    try:
+        while True:
+            signal.setitimer(signal.ITIMER_VIRTUAL, _MAXIMUM_STALL_CPU_SECONDS)
+            await asyncio.sleep(_WATCHDOG_INTERVAL_SECONDS)
+    finally:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+
+
 async def _run_until_signal(main: Coroutine[Any, Any, None]) -> None:
+    watchdog = asyncio.create_task(_reset_watchdog())
     task = asyncio.create_task(main)
+    task.add_done_callback(lambda _: watchdog.cancel())
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, task.cancel)
     with suppress(asyncio.CancelledError):

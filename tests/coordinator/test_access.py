@@ -5,6 +5,7 @@ import json
 import re
 import socket
 import subprocess
+from unittest.mock import AsyncMock, Mock
 from urllib.parse import quote
 
 import pytest
@@ -14,6 +15,7 @@ from fewround import Client, ClientError
 from fewround.client.errors import CommitRefusedError
 from fewround.cluster.formats import format_toml_value
 from fewround.configuration import ROLES, NamedToken
+from fewround.coordinator import review_routes
 from fewround.coordinator.access import audit
 from fewround.coordinator.server import create_application
 from fewround.errors import RefusalError
@@ -271,3 +273,36 @@ async def test_rate_limit_is_per_source_and_interval(monkeypatch):
         ("lines_omitted", "alice"),
     ]
     assert [(line["event"], line["submitter"]) for line in lines] == expected * 2
+
+
+@pytest.mark.parametrize("padding", ["", "x" * 175])
+def test_pasted_token_is_not_logged(cluster, padding):
+    path = f"/v1/jobs/{padding}{TOKENS['operator']}/cancel"
+    assert read_error_code(cluster, path, method="POST") == "not_found"
+    assert "secret" not in read_log_text(cluster)
+    assert f"/v1/jobs/{padding}[token]" in read_log_text(cluster)
+
+
+@pytest.mark.parametrize(("path", "status_code"), [("/v1/datasets/claims", 405), ("/v1/x", 404)])
+def test_write_to_an_unknown_route_is_logged(cluster, path, status_code):
+    assert send_request(cluster, path, method="DELETE", token=TOKENS["bob"])[0] == status_code
+    assert list_audit_lines(cluster, "request_refused", request=f"DELETE {path}", submitter="bob")
+
+
+@run_in_event_loop
+async def test_reports_take_two_threads_and_none_for_a_closed_connection(monkeypatch):
+    may_finish = asyncio.Event()
+
+    async def wait_for_finish(*_):
+        await may_finish.wait()
+
+    monkeypatch.setattr(review_routes, "_get_report", render := AsyncMock(wraps=wait_for_finish))
+    monkeypatch.setattr(review_routes, "require_leader", lambda handler: handler)
+    handler = review_routes.create_review_routes()[0].handler
+    request = Mock(**{"transport.is_closing.return_value": False})
+    calls = [asyncio.create_task(handler(request, None)) for _ in range(40)]
+    await asyncio.sleep(0)
+    request.transport = None
+    may_finish.set()
+    await asyncio.gather(*calls, return_exceptions=True)
+    assert render.await_count == 2

@@ -28,6 +28,7 @@ HandleMessage = Callable[[WorkerMessage, int], None]
 _LARGE_INVENTORY_BYTES = 2**15
 # A changed file takes few bytes, but 10 µs or more. This many on each of 800 workers take 0.15 s.
 _MAXIMUM_IMMEDIATE_CHANGE_COUNT = 16
+_UPLOAD_REPORT_SECONDS = 0.05
 
 logger = structlog.get_logger()
 
@@ -121,6 +122,7 @@ class DirectConnection(WorkerConnection):
     def __init__(self, socket: WorkerSocket) -> None:
         super().__init__(socket.credentials)
         self._socket = socket
+        self._upload_report: asyncio.TimerHandle | None = None
 
     def send_message(self, message: CoordinatorMessage) -> int:
         content = encode_value(message)
@@ -128,16 +130,34 @@ class DirectConnection(WorkerConnection):
         return len(content)
 
     async def receive_messages(self, handle_message: HandleMessage) -> None:
+        def report_upload() -> None:
+            """The worker's own heartbeats wait behind its unfinished message."""
+            self._upload_report, self.last_message_time = None, time.monotonic()
+            handle_message(Heartbeat(is_uploading=True), 0)
+
+        def schedule_report(_: int) -> None:
+            if not self._upload_report:
+                self._upload_report = loop.call_later(_UPLOAD_REPORT_SECONDS, report_upload)
+
+        loop = asyncio.get_running_loop()
+        self._socket.observe_reads(schedule_report)
         try:
             while (content := await self._socket.receive_frame()) is not None:
+                self._cancel_upload_report()
                 if not self._dispatch_frame(content, handle_message):
                     return
                 del content  # a large reply must not stay until the next one
         finally:
+            self._cancel_upload_report()
             self._discard_backlog()
 
     def close(self) -> None:
         self._socket.close()
+
+    def _cancel_upload_report(self) -> None:
+        if self._upload_report:
+            self._upload_report.cancel()
+            self._upload_report = None
 
 
 @lru_cache(maxsize=1)

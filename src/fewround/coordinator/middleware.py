@@ -70,18 +70,21 @@ def get_submitter(request: web.Request) -> Submitter:
 async def authorize_request(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Check the client's token and role before `handler` reads the body, on every route."""
     resource = request.match_info.route.resource  # None if `handler` answers 404 or 405
-    if resource and (role := get_required_role(request.method, resource.canonical)):
+    pattern = resource.canonical if resource else "(unknown)"
+    role = get_required_role(request.method, pattern)
+    if role and (resource or request.method not in READ_METHODS):
         coordinator = request.app[COORDINATOR]
         try:
             submitter = authenticate_client(read_authorization(request), coordinator.configuration)
         except ApiError:
-            route = f"{request.method} {resource.canonical}"  # the path could contain a token
+            route = f"{request.method} {pattern}"  # the path could contain a token
             coordinator.rejections.log_rejection(
                 "client_token_rejected", None, address=request.remote, route=route
             )
             raise
         request[_SUBMITTER] = submitter
-        submitter.check_role(role, f"{request.method} {request.path}")
+        if resource:
+            submitter.check_role(role, f"{request.method} {request.path}")
     return await handler(request)
 
 

@@ -10,7 +10,7 @@ from aiohttp import web
 from fewround.coordinator import catalog
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Leader
-from fewround.coordinator.middleware import create_json_response, require_leader
+from fewround.coordinator.middleware import LeaderHandler, create_json_response, require_leader
 from fewround.errors import RefusalError
 from fewround.protocol.job_kinds import JOB_KINDS
 from fewround.protocol.results import (
@@ -26,19 +26,33 @@ from fewround.results.report.page import render_comparison, render_refusal, rend
 from fewround.results.verification import verify_result
 
 _MAXIMUM_LISTED_BLOCK_COUNT = 100_000  # decoding a larger manifest would stall the event loop
+# Jobs and store writes need the other threads of the event loop's pool, which has at least five.
+_MAXIMUM_CONCURRENT_COUNT = 2
 
 
 def create_review_routes() -> list[web.RouteDef]:
+    handlers = {
+        "report": _get_report,
+        "tables": _get_tables,
+        "verification": _get_verification,
+        "comparison/{second_job_id}": _get_comparison,
+        "comparison/{second_job_id}/report": _get_comparison_report,
+    }
+    slots = asyncio.Semaphore(_MAXIMUM_CONCURRENT_COUNT)
     return [
-        web.get("/v1/jobs/{job_id}/report", require_leader(_get_report)),
-        web.get("/v1/jobs/{job_id}/tables", require_leader(_get_tables)),
-        web.get("/v1/jobs/{job_id}/verification", require_leader(_get_verification)),
-        web.get("/v1/jobs/{job_id}/comparison/{second_job_id}", require_leader(_get_comparison)),
-        web.get(
-            "/v1/jobs/{job_id}/comparison/{second_job_id}/report",
-            require_leader(_get_comparison_report),
-        ),
+        web.get(f"/v1/jobs/{{job_id}}/{path}", require_leader(_limit_concurrency(handler, slots)))
+        for path, handler in handlers.items()
     ]
+
+
+def _limit_concurrency(handler: LeaderHandler, slots: asyncio.Semaphore) -> LeaderHandler:
+    async def handle_request(request: web.Request, leader: Leader) -> web.StreamResponse:
+        async with slots:
+            if request.transport is None or request.transport.is_closing():
+                raise ApiError("invalid_request", "The client has closed its connection.")
+            return await handler(request, leader)
+
+    return handle_request
 
 
 async def _get_report(request: web.Request, leader: Leader) -> web.Response:

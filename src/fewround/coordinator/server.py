@@ -10,7 +10,7 @@ from aiohttp import web
 
 from fewround.configuration import CoordinatorConfiguration
 from fewround.coordinator import metrics
-from fewround.coordinator.access.tokens import authenticate_worker
+from fewround.coordinator.access.tokens import authenticate_worker, list_tokens
 from fewround.coordinator.connection import DirectConnection
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http_api import create_client_routes
@@ -48,7 +48,7 @@ def run_coordinator(configuration: CoordinatorConfiguration) -> None:
     check_specification(ModelSpecification(formula="y ~ C(x)"))  # loads the parser
     sys.setswitchinterval(_THREAD_SWITCH_SECONDS)
     tempfile.tempdir = str(configuration.state_directory)  # /tmp may be in memory
-    run_node(configuration.name, _serve_requests(configuration))
+    run_node(configuration.name, _serve_requests(configuration), list_tokens(configuration))
 
 
 def create_application() -> web.Application:

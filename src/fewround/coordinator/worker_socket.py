@@ -41,6 +41,27 @@ class Rejection(Struct, frozen=True):
     body: bytes
 
 
+class TransportObserver(asyncio.Protocol):
+    """Passes a transport's events on to its earlier protocol, and each read's size to `on_read`."""
+
+    def __init__(self, transport: asyncio.Transport, on_read: Callable[[int], None]) -> None:
+        self._protocol, self._on_read = transport.get_protocol(), on_read
+        transport.set_protocol(self)
+
+    def data_received(self, data: bytes) -> None:
+        self._on_read(len(data))
+        self._protocol.data_received(data)  # type: ignore[attr-defined]
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._protocol.connection_lost(exc)
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
+
+
 class WorkerSocket:
     """Sending never blocks, so a paused worker cannot delay the others."""
 
@@ -66,6 +87,10 @@ class WorkerSocket:
         return web.Response(
             body=reply.body, status=reply.status_code, content_type="application/json"
         )
+
+    def observe_reads(self, on_read: Callable[[int], None]) -> None:
+        if self._transport and not self._transport.is_closing():
+            TransportObserver(self._transport, on_read)
 
     def send_frame(self, content: bytes | memoryview) -> None:
         """The frame is written here, since aiohttp's coroutine would need a task and a queue."""

@@ -88,6 +88,6 @@ def decode_request(encoded: msgspec.Raw) -> Request[Any]:
 
 def inspect_request(encoded: msgspec.Raw) -> Request[Any]:
     """Return the request or, if it is malformed, one with the default properties."""
-    with suppress(msgspec.DecodeError):  # its task reports that
+    with suppress(msgspec.DecodeError, ValueError):  # its task reports that
         return decode_request(encoded)
     return Request()

@@ -130,6 +130,7 @@ class Heartbeat(_Message, frozen=True):
     tasks: tuple[TaskProgress, ...] = ()
     is_warming_up: bool = False  # it has restarted, and is decoding its rows again
     probed_at: Annotated[float, Meta(ge=0, le=1e12)] | None = None  # `HeartbeatRequest.sent_at`
+    is_uploading: bool = False  # the receiver made it, since a part of a large message has arrived
 
 
 class Release(_Message, frozen=True):

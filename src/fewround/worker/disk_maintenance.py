@@ -6,6 +6,7 @@ disk.
 
 import asyncio
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from fewround.storage.disk_cache import DiskCache
@@ -19,7 +20,15 @@ _REMOVAL_CHECK_SECONDS = 1.0
 
 
 class DiskMaintenance:
-    def __init__(self, queue: IdleQueue, scanner: Scanner, disk_cache: DiskCache) -> None:
+    def __init__(
+        self,
+        queue: IdleQueue,
+        scanner: Scanner,
+        disk_cache: DiskCache,
+        is_scanned: Callable[[], bool] = lambda: True,
+    ) -> None:
+        """Until `is_scanned` returns True, `scanner` may lack blocks that the worker holds."""
+        self._is_scanned = is_scanned
         self._queue = queue
         self._scanner = scanner
         self._disk_cache = disk_cache
@@ -57,7 +66,7 @@ class DiskMaintenance:
         """
         scanner, datasets = self._scanner, self._scanner.list_datasets()
         state = scanner.generation, datasets, time.monotonic() // _LISTING_SECONDS
-        if state != self._listed_state:
+        if state != self._listed_state and self._is_scanned():
             scanned_ids = {file.block_id for file in scanner.list_files()}
             block_ids = {
                 block_id

@@ -14,6 +14,9 @@ from fewround.storage.disk_cache import DiskCache
 
 IDLE_RANK = (2**31, 0.0)  # below the rank of every job
 PREPARATION_JOB_ID = "preparation"  # its tasks leave the column cache as it is
+ATTEMPT_COUNT = 3  # a task that ends every process must fail in the end
+IDLE_ATTEMPT_COUNT = 2  # the first end may have another cause
+CHILD_FAILURE_PREFIX = "a child process ended"
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,3 +52,8 @@ class Engine(Protocol):
 
     async def reserve_memory(self, byte_count: int) -> None:
         """Fault in the first `byte_count` bytes of the column cache, so that no job has to."""
+
+
+def describe_error(error: Exception) -> str:
+    """The text of `error` could quote a row, so it stays in the worker's log."""
+    return f"{type(error).__name__}; the worker's log has the details"

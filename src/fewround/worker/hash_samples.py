@@ -23,6 +23,7 @@ from fewround.protocol.hash_samples import (
 )
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
 from fewround.storage.scanner import Scanner
+from fewround.worker.read_timeout import access_state_file
 from fewround.worker.tasks import TaskService
 
 
@@ -37,7 +38,7 @@ class HashSampleService:
         self._directory = state_directory / "samples"
         self._tasks = tasks
         self._saved: dict[str, _SavedHashSamples | None] = {}  # by dataset
-        self._lock = Lock()  # a thread outlives a cancelled task
+        self._locks = defaultdict[str, Lock](Lock)  # by dataset; a thread outlives a cancelled task
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         """Run a `HashRequest` on the ranges without a saved sample. Each range gets one sample.
@@ -74,7 +75,7 @@ class HashSampleService:
         return tuple(sorted(ranges, key=get_position))
 
     def _find_samples(self, task: Task, request: HashRequest) -> dict[RowRange, HashSample]:
-        with self._lock:
+        with self._locks[task.dataset]:
             saved = self._load_samples(task.dataset)
         if not (saved and saved.settings.is_compatible(request.settings)):
             return {}
@@ -94,7 +95,7 @@ class HashSampleService:
         self, dataset: str, request: HashRequest, new: dict[RowRange, HashSample]
     ) -> None:
         maximum_hash = add_rate_margin(request.maximum_hash)
-        with self._lock:
+        with self._locks[dataset]:
             settings, samples = request.settings, new
             if (saved := self._load_samples(dataset)) and saved.settings.is_compatible(settings):
                 column_types = saved.settings.column_types | settings.column_types
@@ -108,12 +109,15 @@ class HashSampleService:
                 if self._scanner.find_files(dataset, rows[0])
             }
             saved = self._saved[dataset] = _SavedHashSamples(settings, samples)
-            save_cached_value(self._directory / dataset, HASH_FORMAT, saved, is_synced=False)
+            path = self._directory / dataset
+            access_state_file(lambda: save_cached_value(path, HASH_FORMAT, saved, is_synced=False))
 
     def _load_samples(self, dataset: str) -> _SavedHashSamples | None:
         if dataset not in self._saved:
             path = self._directory / dataset
-            self._saved[dataset] = load_cached_value(path, HASH_FORMAT, _SavedHashSamples)
+            self._saved[dataset] = access_state_file(
+                lambda: load_cached_value(path, HASH_FORMAT, _SavedHashSamples)
+            )
         return self._saved[dataset]
 
 

@@ -8,6 +8,7 @@ import structlog
 from msgspec.structs import replace
 
 from fewround.protocol.messages import Contribution, Task, TaskFailure
+from fewround.worker.attempts import TaskAttempts
 from fewround.worker.engine import IDLE_RANK, Engine
 
 
@@ -17,7 +18,8 @@ class IdleQueue:
     Work must be safe to cancel. It reads rows only through `run_task`, which yields to jobs.
     """
 
-    def __init__(self, engine: Engine) -> None:
+    def __init__(self, engine: Engine, attempts: TaskAttempts | None = None) -> None:
+        self._attempts = attempts
         self.engine = engine
         self._calls: dict[Hashable, asyncio.Task[None]] = {}  # waiting or running, by key
         self._lock = asyncio.Lock()
@@ -52,4 +54,7 @@ class IdleQueue:
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         """Run `task` for its effect on caches. It pauses between batches while a job has a task."""
-        return await self.engine.run_task(replace(task, rank=IDLE_RANK))
+        task = replace(task, rank=IDLE_RANK)
+        if self._attempts:
+            return await self._attempts.run_idle_task(task, self.engine.run_task)
+        return await self.engine.run_task(task)

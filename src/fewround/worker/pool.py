@@ -30,11 +30,17 @@ from fewround.worker.assignment import (
     group_segments,
 )
 from fewround.worker.child import HEARTBEAT_SECONDS, FilesByBlock, spawn_replacement
-from fewround.worker.engine import EngineSettings
+from fewround.worker.engine import (
+    ATTEMPT_COUNT,
+    CHILD_FAILURE_PREFIX,
+    IDLE_ATTEMPT_COUNT,
+    IDLE_RANK,
+    EngineSettings,
+)
+from fewround.worker.read_timeout import start_daemon_thread
 
 # For the start, which may compile the kernels, and for silence: until a heartbeat is 10 s overdue.
 _TIMEOUT_SECONDS = 120.0, HEARTBEAT_SECONDS + 10.0
-_ATTEMPT_COUNT = 3  # a task that kills every child must fail in the end
 _HINT_TIMEOUT_SECONDS = 0.5  # of a call on which no result depends
 _SEGMENT_GROUPS_PER_CHILD = 8
 _SMALL_RANGE_ROW_COUNT = 250_000  # below this mean, rows are a poor measure of the hashing time
@@ -66,7 +72,9 @@ class _Child:
         self._files = {key: files for key, files in self._files.items() if files}
 
     async def call_scanner(self, name: str, *arguments: Any) -> None:
-        await asyncio.to_thread(getattr(self._scanner, name), *arguments)
+        """It may wait for a hung scan, so it takes no thread that other datasets' scans need."""
+        call = partial(getattr(self._scanner, name), *arguments)
+        await asyncio.wrap_future(start_daemon_thread(call))
         self.send_files(self._files)
 
 
@@ -180,7 +188,8 @@ class EnginePool:
 
     async def _run_part(self, index: int, task: Task) -> Contribution | TaskFailure:
         """Run `task` on a child, or in a new process if the child ends."""
-        for _ in range(_ATTEMPT_COUNT):
+        attempt_count = IDLE_ATTEMPT_COUNT if task.rank == IDLE_RANK else ATTEMPT_COUNT
+        for _ in range(attempt_count):
             with suppress(ChannelClosedError, OSError):
                 if self._children[index].channel.closed.is_set():
                     self._children[index] = self._adopt_child(
@@ -193,7 +202,7 @@ class EnginePool:
                 )
                 return reply
         message = (
-            f"a child process ended {_ATTEMPT_COUNT} times; check the worker's memory and its log"
+            f"{CHILD_FAILURE_PREFIX} {attempt_count} times; check the worker's memory and its log"
         )
         return TaskFailure(task.token, task.index, None, message)
 

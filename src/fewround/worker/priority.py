@@ -38,6 +38,7 @@ class QueueEntry:
     waited_seconds: float = field(default=0.0, compare=False)
     reading_since: float = field(default=math.inf, compare=False)  # monotonic; inf between reads
     is_cancelled: bool = field(default=False, compare=False)
+    is_blocked: bool = field(default=False, compare=False)  # in a slow read, so it needs no core
     may_proceed: threading.Event = field(default_factory=threading.Event, compare=False)
 
     def check_cancellation(self) -> None:
@@ -94,7 +95,14 @@ class CoreQueue:
         with self._lock:
             return len({entry.scan for entry in self._entries if entry.scan}) > 1
 
+    def set_blocked(self, entry: QueueEntry, is_blocked: bool) -> None:
+        with self._lock:
+            entry.is_blocked = is_blocked
+            self._grant_core()
+
     def wait_for_core(self, entry: QueueEntry) -> None:
+        if entry.is_blocked:
+            self.set_blocked(entry, False)
         if not entry.may_proceed.is_set():
             start_time = time.perf_counter()
             entry.may_proceed.wait()
@@ -102,19 +110,20 @@ class CoreQueue:
         entry.check_cancellation()
 
     def _grant_core(self) -> None:
-        chosen = self._choose_entry() if self._entries else None
+        entries = [entry for entry in self._entries if not entry.is_blocked]
+        chosen = self._choose_entry(entries) if entries else None
         if self._running and self._running is not chosen and not self._running.is_cancelled:
             self._running.may_proceed.clear()
         self._running = chosen
         if chosen:
             chosen.may_proceed.set()
 
-    def _choose_entry(self) -> QueueEntry:
-        first = chosen = self._entries[0]
+    def _choose_entry(self, entries: list[QueueEntry]) -> QueueEntry:
+        first = chosen = entries[0]
         if (leader := first.scan) is None:
             return first
         last = leader
-        for entry in self._entries:
+        for entry in entries:
             scan, followers = entry.scan, leader.follower_ids
             if scan and (entry.rank[0], scan.dataset) == (first.rank[0], leader.dataset):
                 if len(followers) <= _MAXIMUM_FOLLOWER_COUNT:

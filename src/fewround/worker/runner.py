@@ -28,7 +28,7 @@ from fewround.storage.block_results import BlockResults
 from fewround.storage.merging import iterate_block_batches, iterate_merged_batches
 from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.storage.reservation import extend_reservation
-from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID
+from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID, describe_error
 from fewround.worker.layout_cache import LayoutCache
 from fewround.worker.priority import CoreQueue, QueueEntry, ScanProgress
 from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
@@ -160,7 +160,9 @@ class TaskRunner:
         start_time, outcome = time.perf_counter(), None
         try:
             thread = self._start_thread(task, entry)
-            outcome = await wait_for_reader(thread, lambda: entry.reading_since)
+            outcome = await wait_for_reader(
+                thread, lambda: entry.reading_since, partial(self._queue.set_blocked, entry, True)
+            )
             if outcome is None:
                 logger.error("read_timed_out", job_id=task.token.job_id)
                 message = f"a read took more than {READ_TIMEOUT_SECONDS:.0f} s; check its disk"
@@ -170,9 +172,7 @@ class TaskRunner:
             return TaskFailure(task.token, task.index, error.block_id, error.message)
         except Exception as error:
             logger.exception("task_failed", job_id=task.token.job_id)
-            # The exception's text could quote a row, so it stays in the worker's log.
-            message = f"{type(error).__name__}; the worker's log has the details"
-            return TaskFailure(task.token, task.index, None, message)
+            return TaskFailure(task.token, task.index, None, describe_error(error))
         finally:
             loop = asyncio.get_running_loop()
             if task.rank < _QUIET_RANK:

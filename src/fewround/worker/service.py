@@ -4,6 +4,7 @@ import asyncio
 import gc
 import random
 import secrets
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -23,9 +24,11 @@ from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 from fewround.tls import create_worker_context
+from fewround.worker.attempts import ATTEMPTS_FILE_NAME, TaskAttempts
 from fewround.worker.child import run_child
 from fewround.worker.disk_maintenance import DiskMaintenance
 from fewround.worker.engine import Engine, EngineSettings
+from fewround.worker.first_scans import run_first_scans
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.idle import IdleQueue
 from fewround.worker.inventories import InventoryService
@@ -60,9 +63,11 @@ def run_worker(configuration: WorkerConfiguration) -> None:
     gc.freeze()  # a collection in a child would copy the pages that it shares
     children = [fork_child(run_child, settings) for _ in range(core_count if core_count > 1 else 0)]
     scanner = Scanner(configuration.data_directory, state_directory)
-    for dataset in scanner.list_datasets():
-        scanner.scan_dataset(dataset)
-    run_node(configuration.name, _serve_coordinators(configuration, scanner, settings, children))
+    first_scans = run_first_scans(scanner)
+    run_node(
+        configuration.name,
+        _serve_coordinators(configuration, scanner, settings, children, first_scans),
+    )
 
 
 def _divide_resources(configuration: WorkerConfiguration) -> tuple[int, EngineSettings]:
@@ -89,6 +94,7 @@ async def _serve_coordinators(
     scanner: Scanner,
     settings: EngineSettings,
     children: list[ChildProcess],
+    first_scans: Future[None],
 ) -> None:
     core_count = len(children) or 1
     logger.info("started", core_count=core_count, core_cache_bytes=settings.cache_bytes)
@@ -98,7 +104,8 @@ async def _serve_coordinators(
         settings.results_directory,
         settings.sketch_key_file,
     )
-    idle_queue = IdleQueue(engine)
+    attempts = TaskAttempts(Path(configuration.state_directory, ATTEMPTS_FILE_NAME))
+    idle_queue = IdleQueue(engine, attempts)
     inventories = InventoryService(scanner, idle_queue)
     revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
     warm_up_path = Path(configuration.state_directory, WARM_UP_FILE_NAME)
@@ -107,7 +114,9 @@ async def _serve_coordinators(
     loading = warm_up.resume() or inventories.reserve_memory(_LOADING_TIMEOUT_SECONDS)
     if warm_up.row_count <= core_count * _AWAITED_ROWS_PER_CORE:
         await asyncio.wait([loading], timeout=_LOADING_TIMEOUT_SECONDS)
-    disk_maintenance = DiskMaintenance(idle_queue, scanner, settings.create_disk_cache())
+    disk_maintenance = DiskMaintenance(
+        idle_queue, scanner, settings.create_disk_cache(), first_scans.done
+    )
     disk_maintenance.postpone_work()
 
     def record_task(task: Task) -> None:
@@ -118,7 +127,7 @@ async def _serve_coordinators(
     tasks = TaskService(engine, core_count, warm_up, record_task)
     samples = HashSampleService(scanner, Path(settings.state_directory), tasks)
     preparation = Preparation(scanner, idle_queue, settings.results_directory)
-    worker = Worker(inventories, engine, revision_file, samples, tasks, preparation)
+    worker = Worker(inventories, engine, revision_file, samples, tasks, preparation, attempts)
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
     context = create_worker_context(configuration.ca_file) if uses_tls else True
     query = {

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import aiohttp
+import structlog
 from msgspec.structs import replace
 
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
@@ -33,17 +34,22 @@ from fewround.protocol.messages import (
     Scan,
     ScanReply,
     Task,
+    TaskFailure,
     TaskRequest,
     WorkerMessage,
     decode_coordinator_message,
+    decode_worker_message,
 )
 from fewround.protocol.packing import RangeUnpacker
 from fewround.store.revision_file import RevisionFile
-from fewround.worker.engine import Engine
+from fewround.worker.attempts import TaskAttempts
+from fewround.worker.engine import Engine, describe_error
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.inventories import InventoryService
 from fewround.worker.preparation import Preparation
 from fewround.worker.tasks import TaskService
+
+logger = structlog.get_logger()
 
 
 @dataclass(slots=True)
@@ -56,6 +62,7 @@ class Worker:
     samples: HashSampleService
     tasks: TaskService
     preparation: Preparation
+    attempts: TaskAttempts
     leader_session: "Session | None" = None
 
 
@@ -148,12 +155,19 @@ class Session:
         self._requests[key].add_done_callback(lambda _: self._requests.pop(key))
 
     async def _run_task(self, task: Task) -> None:
+        try:
+            reply = await self._worker.attempts.run_job_task(task, self._compute_reply)
+        except Exception as error:
+            logger.exception("task_failed", job_id=task.token.job_id)
+            reply = TaskFailure(task.token, task.index, None, describe_error(error))
+        await self._send_message(reply)
+
+    async def _compute_reply(self, task: Task) -> Contribution | TaskFailure:
         worker = self._worker
         if isinstance(inspect_request(task.request), HashRequest):
-            await self._send_message(await worker.samples.run_task(task))
-        else:
-            worker.preparation.record_task(task)
-            await self._send_message(await worker.tasks.run_task(task))
+            return await worker.samples.run_task(task)
+        worker.preparation.record_task(task)
+        return await worker.tasks.run_task(task)
 
     async def _run_scan(self, scan: Scan) -> None:
         reply = await self._worker.inventories.answer_scan(scan)
@@ -192,23 +206,39 @@ class Session:
 
 def encode_message(message: WorkerMessage) -> bytes:
     """Encode `message`, or the reason why not if the coordinator would reject it on every try."""
-    content = encode_value(message)
-    if len(content) < MAXIMUM_MESSAGE_BYTES:
-        return content
+    try:
+        content = encode_value(message)
+        if len(content) < MAXIMUM_MESSAGE_BYTES:
+            if isinstance(message, Contribution | ScanReply):
+                decode_worker_message(content)
+            return content
+    except Exception as error:
+        logger.exception("reply_not_encoded")
+        problem = f"Its reply is not valid: {describe_error(error)}."
+        if isinstance(message, Contribution | TaskFailure):
+            return encode_value(TaskFailure(message.token, message.index, None, problem))
+        if isinstance(message, ScanReply):
+            return encode_value(_replace_inventory(message, problem))
+        raise
     problem = f"A worker's reply exceeds the limit of {MAXIMUM_MESSAGE_BYTES:,} bytes."
     match message:
         case Contribution():
-            error = DataError("limit_exceeded", "", f"{problem} Use fewer terms or levels.")
-            message = replace(message, aggregate=Aggregate(errors=[error]))
+            excess = DataError("limit_exceeded", "", f"{problem} Use fewer terms or levels.")
+            message = replace(message, aggregate=Aggregate(errors=[excess]))
         case ScanReply():
-            problems = (FileProblem(".", f"{problem} Compact the dataset into fewer files."),)
-            message = replace(
-                message,
-                version="",  # a version must name the same files on both ends
-                inventory=Inventory(problems=problems),
-                first_inventory=None,
-                delta=None,
+            message = _replace_inventory(
+                message, f"{problem} Compact the dataset into fewer files."
             )
         case Registration():
             message = replace(message, cached_block_ids=())
     return encode_value(message)
+
+
+def _replace_inventory(reply: ScanReply, problem: str) -> ScanReply:
+    return replace(
+        reply,
+        version="",  # a version must name the same files on both ends
+        inventory=Inventory(problems=(FileProblem(".", problem),)),
+        first_inventory=None,
+        delta=None,
+    )

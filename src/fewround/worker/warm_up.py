@@ -20,6 +20,7 @@ from fewround.protocol.messages import RowRange, Task, Token, count_rows
 from fewround.storage.scanner import Scanner
 from fewround.worker.idle import IdleQueue
 from fewround.worker.layout_plans import LayoutPlanner
+from fewround.worker.read_timeout import access_state_file
 
 WARM_UP_FILE_NAME = "warm-up.msgpack"
 
@@ -55,7 +56,8 @@ class WarmUp:
 
     def resume(self) -> asyncio.Task[None] | None:
         """Start on the record that the previous process saved, if it is still usable."""
-        self._record = load_cached_value(self._path, PROTOCOL_VERSION, _Record) or _Record()
+        saved = access_state_file(lambda: load_cached_value(self._path, PROTOCOL_VERSION, _Record))
+        self._record = saved or _Record()
         self._resumed_call = self._submit_record(self._record)
         return self._resumed_call
 

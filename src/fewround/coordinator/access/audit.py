@@ -5,6 +5,8 @@ from collections import Counter
 
 import structlog
 
+from fewround.node import redact_tokens
+
 _INTERVAL_SECONDS = 60.0
 _MAXIMUM_LINE_COUNT = 60  # per interval and source
 _MAXIMUM_TEXT_LENGTH = 200
@@ -26,7 +28,10 @@ class RejectionLog:
             asyncio.get_running_loop().call_later(_INTERVAL_SECONDS, self.end_interval)
         self._counts[event, submitter] += 1
         if self._counts[event, submitter] <= _MAXIMUM_LINE_COUNT:
-            texts = {key: text and text[:_MAXIMUM_TEXT_LENGTH] for key, text in fields.items()}
+            texts = {
+                key: text and redact_tokens(text)[:_MAXIMUM_TEXT_LENGTH]
+                for key, text in fields.items()
+            }
             audit_logger.warning(event, submitter=submitter, **texts)
 
     def end_interval(self) -> None:

@@ -38,6 +38,11 @@ def get_required_role(method: str, route: str) -> Role | None:
     return "submit" if (method, route) in _SUBMIT_ROUTES else "administer"
 
 
+def list_tokens(configuration: CoordinatorConfiguration) -> list[str]:
+    named_tokens = [named.token for named in configuration.named_tokens]
+    return [*configuration.client_tokens, *configuration.worker_tokens, *named_tokens]
+
+
 def authenticate_client(authorization: bytes, configuration: CoordinatorConfiguration) -> Submitter:
     submitters = [(token, UNNAMED_SUBMITTER) for token in configuration.client_tokens]
     submitters += [(x.token, Submitter(x.name, x.role)) for x in configuration.named_tokens]

@@ -199,7 +199,8 @@ class ExchangeRun:
         for entry in self.outstanding.values():
             self._registry.check_reply(entry.worker, entry.assigned_at)
             entry.was_suspect |= self._registry.is_suspect(entry.worker)
-            if now - entry.sent_at > RETRANSMISSION_SECONDS:
+            uploaded_at = self._registry.upload_times.get(entry.worker, 0.0)  # perhaps its reply
+            if now - max(entry.sent_at, uploaded_at) > RETRANSMISSION_SECONDS:
                 entry.sent_at = now
                 instructions.append(self._send_task(entry))
         if self._exclusions:

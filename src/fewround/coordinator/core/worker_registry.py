@@ -86,6 +86,7 @@ class WorkerRegistry:
         self.version = 0  # increases when a worker's liveness or locations change
         self.speeds: dict[str, float] = {}  # relative to the median worker
         self.row_limits: dict[str, float] = {}  # by worker, the row count that fits in its cache
+        self.upload_times: dict[str, float] = {}  # by worker, when part of a message last arrived
         self._workers: dict[str, _Worker] = {}
         self._last_message_times: dict[str, float] = {}  # of the workers that have disconnected
         self._first_connected_at: float | None = None
@@ -150,6 +151,9 @@ class WorkerRegistry:
 
     def record_heartbeat(self, name: str, heartbeat: Heartbeat) -> None:
         self.record_message(name)
+        if heartbeat.is_uploading:
+            self.upload_times[name] = self.now
+            return
         self._workers[name].is_warming_up = heartbeat.is_warming_up
         if heartbeat.probed_at is not None:
             self._workers[name].link.record_delay(heartbeat.probed_at, self.now)

@@ -34,6 +34,7 @@ _UPLOAD_REPORT_SECONDS = 0.05  # a probe's reply waits behind an upload
 _BUFFER_BYTES = 2**22
 _SMALL_MESSAGE_BYTES = 2**12
 _HEARTBEAT = memoryview(encode_value(Heartbeat()))
+_UPLOAD_HEARTBEAT = memoryview(encode_value(Heartbeat(is_uploading=True)))
 
 _decode_task = create_decoder(Task).decode
 
@@ -73,7 +74,7 @@ class Relay:
         """Send a heartbeat for each worker whose reply is arriving or waits here."""
         uploads = self._uploads
         for connection_id in self._waiting_ids | uploads.paused_ids | uploads.active_ids:
-            self.channel.send_record(Delivery(connection_id, _HEARTBEAT))
+            self.channel.send_record(Delivery(connection_id, _UPLOAD_HEARTBEAT))
         uploads.active_ids.clear()
 
     async def _forward_frame(self, connection_id: int, worker: WorkerSocket) -> bool:

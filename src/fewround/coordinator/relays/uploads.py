@@ -3,6 +3,8 @@
 import asyncio
 from contextlib import AsyncExitStack, suppress
 
+from fewround.coordinator.worker_socket import TransportObserver
+
 _LARGE_MESSAGE_BYTES = 2**17
 _MAXIMUM_UPLOAD_COUNT = 16
 _SLOT_TIMEOUT_SECONDS = 1.0  # a slow or paused worker then continues without its slot
@@ -16,15 +18,12 @@ class Uploads:
         self.paused_ids: set[int] = set()
 
 
-class UploadMeter(asyncio.Protocol):
-    """Passes a transport's events on to its earlier protocol."""
-
+class UploadMeter(TransportObserver):
     def __init__(self, uploads: Uploads, connection_id: int, transport: asyncio.Transport) -> None:
         self._uploads, self._id, self._transport = uploads, connection_id, transport
-        self._protocol = transport.get_protocol()
         self._byte_count = 0
         self._upload: asyncio.Task[None] | None = None
-        transport.set_protocol(self)
+        super().__init__(transport, self._record_read)
 
     def finish_message(self) -> None:
         self._byte_count = 0
@@ -34,8 +33,8 @@ class UploadMeter(asyncio.Protocol):
             self._upload = None
             self._resume_reading()
 
-    def data_received(self, data: bytes) -> None:
-        self._byte_count += len(data)
+    def _record_read(self, byte_count: int) -> None:
+        self._byte_count += byte_count
         self._uploads.active_ids.add(self._id)
         if self._byte_count > _LARGE_MESSAGE_BYTES and not (
             self._upload or self._transport.is_closing()
@@ -43,18 +42,11 @@ class UploadMeter(asyncio.Protocol):
             self._transport.pause_reading()
             self._uploads.paused_ids.add(self._id)
             self._upload = asyncio.create_task(self._hold_slot())
-        self._protocol.data_received(data)  # type: ignore[attr-defined]
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._uploads.paused_ids.discard(self._id)
         self.finish_message()
-        self._protocol.connection_lost(exc)
-
-    def pause_writing(self) -> None:
-        self._protocol.pause_writing()
-
-    def resume_writing(self) -> None:
-        self._protocol.resume_writing()
+        super().connection_lost(exc)
 
     def _resume_reading(self) -> None:
         if self._id in self._uploads.paused_ids:

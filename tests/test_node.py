@@ -1,0 +1,41 @@
+"""A node's log and its watchdog."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+
+from fewround import log_output
+
+SPINNING_NODE = """
+import asyncio
+from fewround import node
+
+async def spin_forever():
+    await asyncio.sleep(0)
+    while True:
+        pass
+
+node._MAXIMUM_STALL_CPU_SECONDS = 0.1
+node.run_node("node", spin_forever())
+"""
+
+
+def test_stalled_log_drops_and_counts_lines(monkeypatch):
+    monkeypatch.setattr(log_output, "_MAXIMUM_QUEUED_WRITE_COUNT", 1000)
+    reader, writer = os.pipe()
+    log_file, lines = log_output.ThreadedLogFile(writer, "node"), []
+    for index in range(3000):
+        log_file.write(json.dumps({"index": index, "text": "x" * 2000}).encode() + b"\n")
+    with os.fdopen(reader) as pipe:
+        while "index" in (line := json.loads(pipe.readline())):
+            lines.append(line["index"])
+    os.close(writer)
+    assert line["event"] == "log_lines_dropped"
+    assert lines == list(range(3000 - line["line_count"]))
+
+
+def test_node_that_computes_without_its_event_loop_ends():
+    process = subprocess.run([sys.executable, "-c", SPINNING_NODE], timeout=120, check=False)
+    assert process.returncode == -signal.SIGVTALRM

@@ -1,0 +1,149 @@
+"""A task that ends the process, a reply that cannot be encoded or a hung read affects no other."""
+
+import asyncio
+import os
+import shutil
+import threading
+from unittest.mock import AsyncMock, Mock
+
+import numpy as np
+import pytest
+from msgspec import Raw
+from msgspec.structs import replace
+
+from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.codec import encode_value
+from fewround.protocol.datasets import FileProblem, Inventory
+from fewround.protocol.messages import (
+    Contribution,
+    ScanReply,
+    Task,
+    TaskFailure,
+    Token,
+    decode_worker_message,
+)
+from fewround.worker import first_scans, read_timeout
+from fewround.worker.attempts import TaskAttempts
+from fewround.worker.disk_maintenance import DiskMaintenance
+from fewround.worker.engine import CHILD_FAILURE_PREFIX
+from fewround.worker.hash_samples import HashSampleService
+from fewround.worker.priority import CoreQueue
+from fewround.worker.session import Session, encode_message
+from tests.support.blocks import DATASET, DataDirectory
+from tests.support.stores import run_in_event_loop
+
+TASK = Task(Token(1, "job", 0, ""), 0, (0, 0.0), "claims", (), Raw(encode_value("request")))
+OTHER_TASK = replace(TASK, token=Token(1, "other", 0, ""), request=Raw(encode_value("other")))
+REPLY = Contribution(TASK.token, 0, 0, 0.0, Aggregate())
+
+
+async def interrupt_tasks(path, method, tasks, is_killed=True):
+    """Start `tasks` in a new process, end it, and return those that have run."""
+    attempts, started = TaskAttempts(path), []
+
+    async def run_forever(task):
+        started.append(task)
+        await asyncio.Event().wait()
+
+    calls = [asyncio.create_task(getattr(attempts, method)(x, run_forever)) for x in tasks]
+    while not (started or all(call.done() for call in calls)):
+        await asyncio.sleep(0.02)
+    attempts._writer.submit(int).result()
+    shutil.copy(path, path.with_name("at-kill"))
+    for call in calls:
+        call.cancel()
+    await asyncio.wait(calls)
+    attempts._writer.shutdown()
+    if is_killed:
+        path.with_name("at-kill").replace(path)
+    return started
+
+
+@pytest.mark.parametrize(
+    ("method", "is_killed", "expected_count"),
+    [("run_job_task", True, 3), ("run_idle_task", True, 2), ("run_job_task", False, 6)],
+)
+@run_in_event_loop
+async def test_task_ends_few_processes(tmp_path, method, is_killed, expected_count):
+    runs = [await interrupt_tasks(tmp_path / "file", method, [TASK], is_killed) for _ in range(6)]
+    assert sum(map(len, runs)) == expected_count
+    assert await interrupt_tasks(tmp_path / "file", method, [OTHER_TASK]) == [OTHER_TASK]
+
+
+@run_in_event_loop
+async def test_only_the_task_that_ran_alone_fails(tmp_path):
+    for _ in range(3):
+        await interrupt_tasks(tmp_path / "file", "run_job_task", [TASK, OTHER_TASK])
+    attempts, run_task = TaskAttempts(tmp_path / "file"), AsyncMock(return_value=REPLY)
+    assert "ended 3 times" in (await attempts.run_job_task(TASK, run_task)).message
+    assert await attempts.run_job_task(OTHER_TASK, run_task) is REPLY
+
+
+@run_in_event_loop
+async def test_idle_task_that_ended_children_does_not_run_again(tmp_path):
+    attempts = TaskAttempts(tmp_path / "file")
+    run_task = AsyncMock(return_value=TaskFailure(TASK.token, 0, None, CHILD_FAILURE_PREFIX))
+    for _ in range(2):
+        await attempts.run_idle_task(TASK, run_task)
+    assert run_task.await_count == 1
+
+
+@run_in_event_loop
+async def test_any_exception_in_a_task_gives_a_reply(tmp_path):
+    worker, socket = Mock(attempts=TaskAttempts(tmp_path / "file")), AsyncMock()
+    worker.preparation.record_task.side_effect = ValueError("a row's value")
+    await Session(worker, socket)._run_task(TASK)
+    reply = decode_worker_message(socket.send_bytes.call_args.args[0])
+    assert reply.message == "ValueError; the worker's log has the details"
+
+
+def test_reply_that_the_coordinator_would_reject_is_replaced():
+    infinite = replace(REPLY, aggregate=Aggregate(sums=np.array([np.inf])))
+    assert isinstance(decode_worker_message(encode_message(infinite)), TaskFailure)
+    inventory = Inventory(problems=(FileProblem("donn\udce9es", ""),))
+    reply = decode_worker_message(encode_message(ScanReply(1, "claims", None, 0.0, "v", inventory)))
+    assert "UnicodeEncodeError" in reply.inventory.problems[0].message
+
+
+@run_in_event_loop
+async def test_slow_read_gives_up_its_core_until_it_ends(monkeypatch):
+    monkeypatch.setattr(read_timeout, "SLOW_READ_SECONDS", 0.01)
+    queue, read = CoreQueue(), asyncio.Future()
+    hung, other = queue.add_entry((0, 0.0)), queue.add_entry((0, 1.0))
+    started_at = read_timeout.time.monotonic()
+    waiting = asyncio.create_task(
+        read_timeout.wait_for_reader(
+            read, lambda: started_at, lambda: queue.set_blocked(hung, True)
+        )
+    )
+    assert await asyncio.to_thread(other.may_proceed.wait, 60)
+    read.set_result(1)
+    assert await waiting == 1
+    queue.wait_for_core(hung)
+    assert not other.may_proceed.is_set()
+
+
+def test_hung_read_of_saved_samples_is_a_miss(tmp_path, monkeypatch):
+    monkeypatch.setattr(read_timeout, "STATE_TIMEOUT_SECONDS", 0.01)
+    (tmp_path / "samples").mkdir()
+    os.mkfifo(tmp_path / "samples/claims")
+    assert HashSampleService(Mock(), tmp_path, Mock())._find_samples(TASK, Mock()) == {}
+    os.close(os.open(tmp_path / "samples/claims", os.O_RDWR))
+
+
+def test_hung_first_scan_delays_no_other_dataset_and_keeps_the_disk_cache(tmp_path, monkeypatch):
+    data, is_mounted, is_scanned = DataDirectory(tmp_path), threading.Event(), threading.Event()
+    data.write_file("a", {"x": [1]})
+    (data.scanner.data_directory / "archive").mkdir()
+    scan_dataset = {"archive": is_mounted.wait, DATASET: is_scanned.set}
+    monkeypatch.setattr(data.scanner, "scan_dataset", lambda name: scan_dataset[name]())
+    monkeypatch.setattr(first_scans, "_STALL_SECONDS", 0.05)
+    scans, disk_cache = first_scans.run_first_scans(data.scanner), Mock()
+    maintenance = DiskMaintenance(Mock(), data.scanner, disk_cache, scans.done)
+    assert is_scanned.wait(60)
+    maintenance._remove_entries()
+    assert not disk_cache.retain_blocks.called
+    is_mounted.set()
+    scans.result(60)
+    maintenance._remove_entries()
+    assert disk_cache.retain_blocks.called
