@@ -187,3 +187,22 @@ def test_long_job_keeps_the_age_that_it_had_under_an_earlier_leader(age, positio
     for index in range(3):
         cluster.submit_job(f"client-{index}", age=1 - index / 3)
     assert cluster.run_jobs(4).index("long") == position
+
+
+def test_few_jobs_start_while_their_rows_have_no_holder():
+    cluster = BusyCluster()
+    scenario, jobs = cluster.scenario, cluster.scenario.core.jobs
+    scenario.paused.add("only")
+    scenario.handle_event(events.WorkerDisconnected("only"))
+    for _ in range(40):
+        cluster.submit_job("client")
+        scenario.advance_time(0.2)
+    assert cluster.count_started_jobs() == MAXIMUM_RUNNING_JOB_COUNT
+    assert {run.delay_reason.code for run in jobs.values()} == {"unreachable_blocks"}
+    scenario.paused.clear()
+    scenario.handle_event(events.WorkerConnected("only"))
+    scenario.advance_time(0.1)
+    while jobs:
+        assert cluster.count_started_jobs() <= MAXIMUM_RUNNING_JOB_COUNT
+        cluster.run_task()
+    assert len(cluster.finished) == 40

@@ -2,10 +2,10 @@
 
 import asyncio
 import time
-from collections.abc import Set
+from collections.abc import Awaitable, Callable, Set
 
 import xxhash
-from msgspec import Raw
+from msgspec import DecodeError, Raw
 from msgspec.structs import replace
 
 from fewround.coordinator import metrics
@@ -16,11 +16,12 @@ from fewround.coordinator.levels_cache import LevelsCache
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.binding.levels import LevelsRequest
+from fewround.passes.registry import AnyRequest
 from fewround.programs.execution import complete_result, resume_program
 from fewround.programs.refit.preparation import list_next_requests
 from fewround.protocol.aggregate import NO_SUMS, Aggregate, merge_aggregates, pack_result
 from fewround.protocol.api import JobStatus, Progress
-from fewround.protocol.codec import encode_value
+from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.exchange import ROUND_NAME, Exchange, Program
 from fewround.protocol.messages import PreparationRequest
 from fewround.protocol.results import ExchangeEntry, FitResult, Result
@@ -28,6 +29,10 @@ from fewround.protocol.tokens import compute_estimate_digest
 
 _MAXIMUM_TASK_REQUEST_BYTES = MAXIMUM_MESSAGE_BYTES * 7 // 8  # the rest is for row ranges
 _PREPARATION_DELAY_SECONDS = 0.5  # so that saving and sending the result come first
+
+WaitForTurn = Callable[[], Awaitable[None]]  # it precedes each step of the program
+
+_decode_request = create_decoder(AnyRequest).decode
 
 
 class Execution:
@@ -68,19 +73,22 @@ class Execution:
             ),
         )
 
-    async def run_job(self) -> Result:
+    async def run_job(self, wait_for_turn: WaitForTurn) -> Result:
         """Return the result without its `records`, or raise `RefusalError` or `JobFailedError`."""
+        await wait_for_turn()
         started_at = time.time()
         # The first tasks then follow the scan's requests at once, and not behind its replies.
         step = await self._resume_program(None)
         self._driver.open_job(self._job)
         try:
-            return await self._run_program(step, started_at)
+            return await self._run_program(step, started_at, wait_for_turn)
         finally:
             metrics.WORKER_BYTES.inc(self._driver.byte_counts[self._job.job_id])
             self._driver.close_job(self._job.job_id)
 
-    async def _run_program(self, step: Exchange | Result, started_at: float) -> Result:
+    async def _run_program(
+        self, step: Exchange | Result, started_at: float, wait_for_turn: WaitForTurn
+    ) -> Result:
         job, snapshot = self._job, self._job.snapshot
         start_time = time.perf_counter()
         await self._driver.wait_for_start(job.job_id)
@@ -95,7 +103,10 @@ class Execution:
 
         records = self.records
         while isinstance(step, Exchange):
-            step = await self._resume_program(await self._collect_replies(step))
+            replies = await self._collect_replies(step)
+            await wait_for_turn()
+            step = await self._resume_program(replies)
+            del replies
             if self._is_committed:
                 await self._is_committed.wait()
             for entry in records[-1].result.contributions:
@@ -154,6 +165,14 @@ class Execution:
                 f"the limit is {_MAXIMUM_TASK_REQUEST_BYTES:,}. Use fewer levels or shorter labels."
             )
             raise RefusalError("limit_exceeded", message)
+        try:
+            _decode_request(request)
+        except (DecodeError, ValueError) as error:
+            message = (
+                f"No worker could read the request of the exchange {exchange.name!r}: {error}. "
+                "Check the model and any saved fit for extreme or edited values."
+            )
+            raise RefusalError("invalid_model", message) from None
         estimate = exchange.details.estimate or ()
         estimate_digest = compute_estimate_digest(snapshot.dataset, snapshot.id, estimate)
         result = await self._driver.run_exchange(

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 
 from fewround.coordinator import catalog
 from fewround.coordinator.access.audit import audit_logger
+from fewround.coordinator.access.quotas import check_submission_size
 from fewround.coordinator.commits import run_commit
 from fewround.coordinator.descriptions import describe_dataset, find_missing_files
 from fewround.coordinator.errors import ApiError
@@ -17,6 +18,7 @@ from fewround.coordinator.middleware import create_json_response, get_submitter,
 from fewround.errors import suggest_match
 from fewround.protocol.api import FINAL_STATES, AnySubmission, CommitRequest, DatasetCreation
 from fewround.protocol.results import ManifestForm
+from fewround.store.audit_lines import audit_write
 
 
 class _Query(Struct, forbid_unknown_fields=True):
@@ -48,6 +50,7 @@ def create_client_routes() -> list[web.RouteDef]:
 
 async def _submit_job(request: web.Request, leader: Leader) -> web.Response:
     defaults = {"kind": "fit", "client": request.remote or ""}
+    check_submission_size(await request.read())
     submission: AnySubmission = await _read_body(request, AnySubmission, defaults)
     return create_json_response(await leader.jobs.submit_job(submission, get_submitter(request)))
 
@@ -85,8 +88,10 @@ async def _create_dataset(request: web.Request, leader: Leader) -> web.Response:
     if any(dataset.latest_snapshot for dataset in leader.repository.datasets.values()):
         leader.check_serving()
     creation: DatasetCreation = await _read_body(request, DatasetCreation, {})
-    await leader.repository.create_dataset(creation)
-    _log_action(request, "dataset_created", dataset=creation.name)
+    with audit_write(
+        "dataset_created", submitter=get_submitter(request).name, dataset=creation.name
+    ):
+        await leader.repository.create_dataset(creation)
     return await _describe_dataset(leader, creation.name)
 
 
@@ -131,9 +136,10 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
     try:
         async with leader.commit_locks[name]:
             leader.members.record_retirement(name, worker)
-            await leader.repository.retire_worker(name, worker)
+            submitter = get_submitter(request).name
+            with audit_write("worker_retired", submitter=submitter, dataset=name, worker=worker):
+                await leader.repository.retire_worker(name, worker)
             leader.driver.core.get_locations(name).retired_workers.add(worker)
-            _log_action(request, "worker_retired", dataset=name, worker=worker)
     except KeyError as error:
         raise ApiError("not_found", error.args[0]) from None
     return await _describe_dataset(leader, name)
@@ -145,7 +151,7 @@ async def _get_status(_: web.Request, leader: Leader) -> web.Response:
 
 async def _confirm_store(request: web.Request, leader: Leader) -> web.Response:
     leader.confirm_store()
-    _log_action(request, "store_confirmed")
+    audit_logger.info("store_confirmed", submitter=get_submitter(request).name)
     return create_json_response(leader.describe_cluster())
 
 
@@ -160,10 +166,6 @@ async def _describe_dataset(leader: Leader, name: str) -> web.Response:
             for key in ("missing", "under_replicated")
         )
     return create_json_response(description)
-
-
-def _log_action(request: web.Request, event: str, **fields: str) -> None:
-    audit_logger.info(event, submitter=get_submitter(request).name, **fields)
 
 
 def _get_dataset_name(request: web.Request, leader: Leader) -> str:

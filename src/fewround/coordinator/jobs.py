@@ -5,17 +5,20 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Container, Coroutine, Set
-from contextlib import asynccontextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeVar, cast
 
+import msgspec
 import structlog
 from msgspec.structs import replace
 
+from fewround.configuration import Role
 from fewround.coordinator import catalog, metrics
-from fewround.coordinator.access.audit import audit_logger
+from fewround.coordinator.access.quotas import JobUsage, check_quotas, estimate_decoded_bytes
 from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER, Submitter
+from fewround.coordinator.attempts import JobAttempts
 from fewround.coordinator.commits import OnCandidate
 from fewround.coordinator.core.events import JobOpened, LatestCommit
 from fewround.coordinator.documents import abbreviate_status, encode_unsuccessful_job
@@ -48,6 +51,7 @@ from fewround.protocol.submission_digests import (
     compute_submission_digest,
     has_submission_digest,
 )
+from fewround.store.audit_lines import audit_write
 from fewround.store.interface import (
     ConflictError,
     LeadershipLostError,
@@ -75,6 +79,7 @@ RunCommit = Callable[[str, CommitRequest, str | None, OnCandidate], Awaitable[Co
 @dataclass(slots=True)
 class _ActiveJob:
     task: asyncio.Task[None]
+    usage: JobUsage
     finished: asyncio.Event = field(default_factory=asyncio.Event)
     may_resume: asyncio.Event = field(default_factory=asyncio.Event)
     age: float = 0.0  # see `JobOpened`
@@ -121,6 +126,7 @@ class JobService:
         self, repository: Repository, driver: Driver, create_task: CreateTask, run_commit: RunCommit
     ) -> None:
         self.active: dict[str, _ActiveJob] = {}
+        self.attempts = JobAttempts(repository, self.active, self._is_waiting)
         self._repository = repository
         self._driver = driver
         self._create_task = create_task
@@ -143,10 +149,11 @@ class JobService:
         """Each job keeps its age, and its position among those of its priority and kind."""
         statuses = list(self._repository.jobs.values())  # in the order of submission
         unfinished = [item for item in enumerate(statuses) if item[1].status not in FINAL_STATES]
+        self._create_task(self.attempts.resume_jobs([status.job_id for _, status in unfinished]))
         queues: defaultdict[tuple[int, str], dict[str, asyncio.Event]] = defaultdict(dict)
         for index, status in unfinished:
             logger.info("job_resumed", job_id=status.job_id)
-            job = self._start_job(status, None)
+            job = self._start_job(status, None, _measure_usage(status, None))
             job.age = (len(statuses) - index) / len(unfinished)
             queues[status.priority, status.kind][status.job_id] = job.may_resume
         for queue in queues.values():
@@ -173,16 +180,15 @@ class JobService:
             status = replace(status, fits_digest=compute_fits_digest(fits))
             if (formula := get_formula(submission)) is not None:
                 status = replace(status, formula=formula[:_MAXIMUM_STATUS_FORMULA_LENGTH])
-            if len(self.active) >= MAXIMUM_UNFINISHED_JOB_COUNT:
-                raise ApiError(
-                    "too_many_jobs",
-                    f"{len(self.active)} jobs are unfinished, which is the limit. Wait for some "
-                    "of them, or cancel some.",
-                )
-            await self._repository.save_job(status, submission)
+            usage, usages = (
+                _measure_usage(status, submission),
+                [x.usage for x in self.active.values()],
+            )
+            check_quotas(usage, usages, MAXIMUM_UNFINISHED_JOB_COUNT)
+            with _audit_job_event("job_accepted", status, submitter.name):
+                await self._repository.save_job(status, submission)
             self._job_ids_by_key[_get_scoped_key(status)] = status.job_id
-            _log_job_event("job_accepted", status, submitter.name)
-            self._start_job(status, submission)
+            self._start_job(status, submission, usage)
             return status
 
     def get_status(self, job_id: str) -> JobStatus:
@@ -245,9 +251,9 @@ class JobService:
             users = (job for job in self._repository.jobs.values() if job.assignment_log == log_id)
             if log_id and all(job.job_id == job_id for job in users):
                 del self._assignment_logs[status.dataset]  # the log is deleted with the job
-            with suppress(KeyError):  # a concurrent request deleted it
+            audit = _audit_job_event(event, status, submitter.name, job_submitter=status.submitter)
+            with suppress(KeyError), audit:  # `KeyError` if a concurrent request deleted it
                 await self._repository.delete_job(job_id)
-                _log_job_event(event, status, submitter.name, job_submitter=status.submitter)
         if self._job_ids_by_key.get(_get_scoped_key(status)) == job_id:
             del self._job_ids_by_key[_get_scoped_key(status)]
 
@@ -334,8 +340,15 @@ class JobService:
                 if job_id in self.active and job_id not in self._driver.core.jobs:
                     await asyncio.sleep(_RESUMPTION_POLL_SECONDS)
 
-    def _start_job(self, status: JobStatus, submission: AnySubmission | None) -> _ActiveJob:
-        job = _ActiveJob(self._create_task(self._run_job(status, submission)))
+    def _is_waiting(self, job_id: str) -> bool:
+        job, run = self.active[job_id], self._driver.core.jobs.get(job_id)
+        is_paused = run and (run.delay_reason or not run.is_admitted)
+        return bool(is_paused or job.store_problem or job.commit_delay)
+
+    def _start_job(
+        self, status: JobStatus, submission: AnySubmission | None, usage: JobUsage
+    ) -> _ActiveJob:
+        job = _ActiveJob(self._create_task(self._run_job(status, submission)), usage)
         self.active[status.job_id] = job
         job.task.add_done_callback(lambda _: self.active.pop(status.job_id).finished.set())
         return job
@@ -344,8 +357,10 @@ class JobService:
         """`submission` is None for a job that an earlier leader accepted."""
         job = self.active[status.job_id]
         try:
+            await self.attempts.wait_for_turn(status)
             if submission is None:
                 submission = await self._repository.load_submission(status.job_id)
+                job.usage = _measure_usage(status, submission)
                 await job.may_resume.wait()
             async with EarlyRun(partial(self._execute_job, status, submission)) as early:
                 if commit := _get_commit(submission):
@@ -500,7 +515,7 @@ class JobService:
         levels = self._levels if kind.uses_cached_levels else LevelsCache()
         execution = Execution(self._driver, job, program, set(members), levels, is_committed)
         self.active[status.job_id].execution = execution
-        return await execution.run_job()
+        return await execution.run_job(partial(self.attempts.wait_for_turn, status))
 
     def _get_latest_commit(self, dataset: str) -> LatestCommit:
         """Return the same object until the dataset changes."""
@@ -531,13 +546,13 @@ class JobService:
     ) -> None:
         status = replace(abbreviate_status(status), finished_at=time.time())
         with suppress(ConflictError):  # the first final status is kept
-            await self._repository.finish_job(status, content, assignments)
+            code = status.reason.code if status.reason else None
+            submitter = canceller.name if canceller else status.submitter
+            with _audit_job_event("job_finished", status, submitter, code=code):
+                await self._repository.finish_job(status, content, assignments)
             self._latest_result = (status.job_id, content)
             metrics.FINISHED_JOBS.labels(status.status).inc()
             metrics.JOB_SECONDS.observe(time.time() - status.submitted_at)
-            code = status.reason.code if status.reason else None
-            submitter = canceller.name if canceller else status.submitter
-            _log_job_event("job_finished", status, submitter, code=code)
             if status.status in ("refused", "failed") and code != "commit_refused":
                 cause = f"{status.status}_job"
                 await metrics.record_failure(self._repository, status.dataset, cause)
@@ -563,9 +578,16 @@ def _get_scoped_key(job: JobStatus) -> tuple[str | None, str | None]:
     return None if job.submitter_role == "administer" else job.submitter, job.idempotency_key
 
 
-def _log_job_event(event: str, job: JobStatus, submitter: str | None, **fields: object) -> None:
+def _measure_usage(status: JobStatus, submission: AnySubmission | None) -> JobUsage:
+    submitter = Submitter(status.submitter, cast(Role, status.submitter_role))
+    return JobUsage(submitter, estimate_decoded_bytes(msgspec.json.encode(submission)))
+
+
+def _audit_job_event(
+    event: str, job: JobStatus, submitter: str | None, **fields: object
+) -> AbstractContextManager[None]:
     fields |= {name: getattr(job, name) for name in ("job_id", "kind", "dataset", "status")}
-    audit_logger.info(event, submitter=submitter, **fields)
+    return audit_write(event, submitter=submitter, **fields)
 
 
 def _create_status(submission: AnySubmission, snapshot_id: str, submitter: Submitter) -> JobStatus:

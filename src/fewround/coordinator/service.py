@@ -192,6 +192,9 @@ class Coordinator:
                     tasks.create_task(expire_jobs(leader, days))
                 self.leader = leader
                 await leader.run()
+        except asyncio.CancelledError:
+            await leader.jobs.attempts.record_clean_end()
+            raise
         finally:
             self.leader = None
             self._live_terms[repository.store_revision.term_id] = repository.store_revision

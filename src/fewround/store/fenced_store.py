@@ -12,6 +12,7 @@ import zstandard
 from msgspec.structs import replace
 
 from fewround.protocol.datasets import StoreRevision
+from fewround.store.audit_lines import PENDING_LINE, AuditLine, audit_logger
 from fewround.store.entries import (
     decode_head,
     decode_records,
@@ -61,6 +62,8 @@ class FencedStore:
             raise StoreFormatError(
                 "A restore of this store was interrupted. Run `fewround store restore` again."
             )
+        if previous.audit_line:
+            audit_logger.info(**previous.audit_line, is_replayed=True)
         head = replace(previous, term_id=secrets.token_hex(8), epoch=previous.epoch + 1)
         # From now on an earlier release refuses the store, whose new fields it would drop.
         fenced_store = cls(store, replace(head, format_version=STORE_FORMAT_VERSION))
@@ -162,7 +165,10 @@ class FencedStore:
             for chunks in staged:
                 await self._write_transaction(chunks, staged_prefixes=tuple(blobs))
             await self._write_transaction(
-                last | values, [*deleted_prefixes, *replaced.values()], use_reserve=use_reserve
+                last | values,
+                [*deleted_prefixes, *replaced.values()],
+                use_reserve=use_reserve,
+                audit_line=PENDING_LINE.get(),
             )
         except StoreFullError:
             await self._delete_staged_blobs()
@@ -187,12 +193,14 @@ class FencedStore:
         *,
         staged_prefixes: tuple[str, ...] = (),
         use_reserve: bool = False,
+        audit_line: AuditLine | None = None,
     ) -> None:
         head = replace(
             self.head,
             revision=self.head.revision + 1,
             staged_prefixes=staged_prefixes,
             written_at=time.time(),
+            audit_line=audit_line,
         )
         values = values | {HEAD_KEY: encode_head(head)}
         await self._store.write(self._number, values, deleted_prefixes, use_reserve=use_reserve)

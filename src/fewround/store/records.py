@@ -2,6 +2,7 @@
 
 import math
 from itertools import dropwhile
+from typing import Any
 
 import xxhash
 from msgspec import Struct
@@ -21,6 +22,7 @@ DATASET_PREFIX = "datasets/"  # + name: DatasetRecord, without `snapshots`
 SNAPSHOT_PREFIX = "snapshots/"  # + name/sequence/: SnapshotRecord
 COMMIT_PREFIX = "commits/"  # + name/digest of the key/: KeyedCommit that made no snapshot
 FAILURE_PREFIX = "failures/"  # + name/cause: the time of the last such failure
+ATTEMPT_PREFIX = "attempts/"  # + "jobs/": AttemptRecord
 
 # Blobs: compressed, split into chunks under the prefix, and never overwritten.
 SUBMISSION_PREFIX = "submissions/"  # + job id/
@@ -52,6 +54,17 @@ class Head(Struct, frozen=True, kw_only=True):
     staged_prefixes: tuple[str, ...] = ()  # blobs of a write that has not finished
     written_at: float = 0.0
     newer_node: str = ""  # a node that has seen a later state, until the store is confirmed
+    audit_line: dict[str, Any] | None = None  # of the last write; see `audit_lines`
+
+
+class AttemptRecord(Struct, frozen=True, kw_only=True):
+    """How often unfinished jobs have seen a leader's process end; see `coordinator.attempts`."""
+
+    end_counts: dict[str, int] = {}  # by job id
+    isolated_end_counts: dict[str, int] = {}  # of those, the ends while the job ran alone
+    isolated_job_id: str = ""  # the job that runs alone now
+    process_key: str = ""  # of the leader that wrote the record
+    has_ended_cleanly: bool = False
 
 
 class HeldBlock(Block, frozen=True, array_like=True, gc=False):
@@ -137,6 +150,7 @@ RECORD_TYPES: dict[str, type] = {
     SNAPSHOT_PREFIX: SnapshotRecord,
     COMMIT_PREFIX: KeyedCommit,
     FAILURE_PREFIX: float,
+    ATTEMPT_PREFIX: AttemptRecord,
 }
 ALL_PREFIXES = (*RECORD_TYPES, *BLOB_PREFIXES)
 

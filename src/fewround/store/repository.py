@@ -4,12 +4,11 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Coroutine, Mapping, Set
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial, wraps
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import msgspec
-import structlog
 from msgspec.structs import asdict, replace
 
 from fewround.errors import suggest_match
@@ -18,6 +17,7 @@ from fewround.protocol.api import FINAL_STATES, AnySubmission, DatasetCreation, 
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks
 from fewround.protocol.datasets import Snapshot, StoreRevision, TableVersion
 from fewround.protocol.schema import Schema
+from fewround.store.audit_lines import audit_write
 from fewround.store.changelog import (
     NO_BLOCKS,
     BlockTable,
@@ -39,6 +39,7 @@ from fewround.store.interface import (
 )
 from fewround.store.records import (
     ASSIGNMENT_PREFIX,
+    ATTEMPT_PREFIX,
     CHANGE_PREFIX,
     COMMIT_PREFIX,
     DATASET_PREFIX,
@@ -48,6 +49,7 @@ from fewround.store.records import (
     RESULT_PREFIX,
     SNAPSHOT_PREFIX,
     SUBMISSION_PREFIX,
+    AttemptRecord,
     DatasetRecord,
     HeldBlock,
     KeyedCommit,
@@ -60,8 +62,6 @@ from fewround.store.verification import attach_snapshots
 _CACHED_ASSIGNMENT_BYTES = 2**20
 _CACHED_SNAPSHOT_COUNT = 8
 _CACHED_BLOCK_COUNT = 2**21  # of snapshots that were replayed, and so may share no memory
-
-audit_logger = structlog.get_logger(audit=True)
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -106,6 +106,7 @@ class Repository:
         self._jobs = jobs
         self._commits = commits  # by `format_commit_key`
         self._failure_times: dict[str, float] = {}  # by dataset/cause
+        self.attempts = AttemptRecord()
         self._write_lock = asyncio.Lock()
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._blocks: dict[str, tuple[int, PackedBlocks[HeldBlock]]] = {}  # with their sequence
@@ -131,11 +132,12 @@ class Repository:
         `previous` saves time if `store` has developed from its state, and is ignored otherwise.
         """
         fenced_store = await FencedStore.begin(store)
-        datasets, jobs, commits, failure_times = await asyncio.gather(
+        datasets, jobs, commits, failure_times, attempts = await asyncio.gather(
             _read_datasets(fenced_store),
             fenced_store.read_records(JOB_PREFIX, JobStatus),
             fenced_store.read_records(COMMIT_PREFIX, KeyedCommit),
             fenced_store.read_records(FAILURE_PREFIX, float),
+            fenced_store.read_records(ATTEMPT_PREFIX, AttemptRecord),
         )
         await fenced_store.confirm_leadership()  # no other leader wrote between the reads
         await fenced_store.add_checksums()
@@ -143,6 +145,7 @@ class Repository:
         commits = {COMMIT_PREFIX + key: commit for key, commit in commits.items()}
         repository = cls(fenced_store, datasets, jobs, commits, previous)
         repository._failure_times = failure_times
+        repository.attempts = attempts.get("jobs/", AttemptRecord())
         return repository
 
     @classmethod
@@ -383,15 +386,15 @@ class Repository:
         )
         commits = commits if entry.snapshot is None else {}
         committed_ids = await asyncio.to_thread(committed_ids.merge_new, entry.new_identities)
-        await self._save_entry(entry, blocks, commits, job)
-        if entry.snapshot:  # logged here, because a cancelled job does not wait for this write
-            audit_logger.info(
-                "snapshot_committed",
-                submitter=submitter,
-                dataset=name,
-                snapshot=entry.dataset.latest_snapshot,
-                row_count=blocks.row_count,
-            )
+        audit = audit_write(  # here, because a cancelled job does not wait for this write
+            "snapshot_committed",
+            submitter=submitter,
+            dataset=name,
+            snapshot=entry.dataset.latest_snapshot,
+            row_count=blocks.row_count,
+        )
+        with audit if entry.snapshot else nullcontext():
+            await self._save_entry(entry, blocks, commits, job)
         if expected.latest_snapshot:  # a refit compares the new snapshot with it
             self._cache_snapshot(expected, expected.latest_snapshot, previous)
         self._committed_ids[name] = committed_ids
@@ -416,6 +419,11 @@ class Repository:
             content = msgspec.json.encode(submission)
             blobs[f"{SUBMISSION_PREFIX}{status.job_id}/"] = await compress_blob(content)
         await self._save_status(status, blobs)
+
+    @_serialize_write
+    async def save_attempts(self, attempts: AttemptRecord) -> None:
+        await self._store.write({f"{ATTEMPT_PREFIX}jobs/": attempts}, {})
+        self.attempts = attempts
 
     async def load_submission(self, job_id: str) -> AnySubmission:
         content = await self._read_job_blob(SUBMISSION_PREFIX, job_id)

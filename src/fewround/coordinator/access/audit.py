@@ -3,15 +3,12 @@
 import asyncio
 from collections import Counter
 
-import structlog
-
 from fewround.node import redact_tokens
+from fewround.store.audit_lines import audit_logger as audit_logger
 
 _INTERVAL_SECONDS = 60.0
 _MAXIMUM_LINE_COUNT = 60  # per interval and source
 _MAXIMUM_TEXT_LENGTH = 200
-
-audit_logger = structlog.get_logger(audit=True)
 
 
 class RejectionLog:

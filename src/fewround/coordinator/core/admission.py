@@ -7,11 +7,13 @@ involved, and a new leader derives the order again from the stored jobs.
 """
 
 from bisect import bisect, insort
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 from fewround.coordinator.core.events import ExchangeRequested
 from fewround.coordinator.core.job import JobRun
+from fewround.errors import Reason
 
 # Workers run this many jobs ahead of one that is slow or has taken over rows. The limit bounds the
 # memory of their samples and filters.
@@ -85,14 +87,36 @@ class Admission:
     def iterate_jobs(self) -> Iterator[tuple[JobRun, bool]]:
         """Yield each job in order, and whether it may start or continue, which the caller does."""
         running_works: list[float] = []  # sorted
+        shared_reasons = self._find_shared_delays()
         for entry in sorted(self._entries.values(), key=_get_order):
             run = entry.run
-            yield run, bisect(running_works, _WORK_RATIO * entry.work) < MAXIMUM_RUNNING_JOB_COUNT
+            may_share = shared_reasons and not run.is_started
+            run.shared_delay_reason = (
+                shared_reasons.get(_get_snapshot_key(run)) if may_share else None
+            )
+            running_count = bisect(running_works, _WORK_RATIO * entry.work)
+            yield run, running_count < MAXIMUM_RUNNING_JOB_COUNT and not run.shared_delay_reason
             if run.is_started and not run.delay_reason:
                 insort(running_works, entry.work)
 
+    def _find_shared_delays(self) -> dict[tuple[str, str], Reason | None]:
+        """Return the reason of delay of each snapshot on which no more jobs may start."""
+        delayed: defaultdict[tuple[str, str], list[JobRun]] = defaultdict(list)
+        for entry in self._entries.values():
+            if entry.run.delay_reason and entry.run.lacks_holders():
+                delayed[_get_snapshot_key(entry.run)].append(entry.run)
+        return {
+            key: runs[0].delay_reason
+            for key, runs in delayed.items()
+            if len(runs) >= MAXIMUM_RUNNING_JOB_COUNT
+        }
+
     def _advance_time(self, work: float) -> None:
         self._virtual_time += work / len({x.run.job.client for x in self._entries.values()})
+
+
+def _get_snapshot_key(run: JobRun) -> tuple[str, str]:
+    return run.job.snapshot.dataset, run.job.snapshot.id
 
 
 def _get_order(entry: _Entry) -> tuple[int, bool, float, float]:

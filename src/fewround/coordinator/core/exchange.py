@@ -99,6 +99,11 @@ class ExchangeRun:
         is_slow = any(x.state is TaskState.SLOW and not x.was_suspect for x in self._assignments)
         return is_slow or self.has_releases or bool(self.failure_messages)
 
+    @property
+    def has_failed_tasks(self) -> bool:
+        """Whether a task has failed for another cause than an unreadable block."""
+        return any(self._failure_counts.values())
+
     def start_tasks(
         self, parts: Iterable[tuple[str, Part]], new_ranges: Iterable[Sequence[RowRange]]
     ) -> list[Send]:

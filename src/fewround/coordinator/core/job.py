@@ -57,13 +57,17 @@ class JobRun:
         self.scan = scan
         self.exchange: ExchangeRun | None = None
         self.is_started = False
+        self.is_admitted = True
         self.delay_reason: Reason | None = None
+        # Of other jobs on its snapshot. It keeps the job from starting, and so from taking memory.
+        self.shared_delay_reason: Reason | None = None
         self._registry = registry
         self._locations = locations
         self._budget = budget
         self._opened_at = registry.now
         self._delayed_seconds = 0.0
         self._is_delay_over = False
+        self._has_shared_delay = False
         self._described_ranges: object = None
         self._scanned_workers: list[str] | None = None  # once the job's scan has ended
         self._can_start_early = bool(job.snapshot.row_count) and all(
@@ -168,7 +172,7 @@ class JobRun:
 
     def update_state(self, is_admitted: bool) -> list[Instruction]:
         """Return the instructions of the job's next transition, if its state allows one."""
-        job_id = self.job.job_id
+        job_id, self.is_admitted = self.job.job_id, is_admitted
         if self._removed_block_ids:
             reason = describe_removed_blocks(self.job.snapshot, self._removed_block_ids)
             return [RefuseJob(job_id, reason)]
@@ -195,6 +199,11 @@ class JobRun:
             return self._close_exchange(self.exchange)
         return [FailJob(job_id, self.exchange.error)] if self.exchange.error else []
 
+    def lacks_holders(self) -> bool:
+        """Return whether it is delayed for a cause that every job on its snapshot would meet."""
+        exchange = self.exchange if self.delay_reason else None
+        return bool(exchange and exchange.unreachable and not exchange.has_failed_tasks)
+
     def cancel_tasks(self) -> list[Send]:
         return self.exchange.cancel_tasks(self.exchange.outstanding) if self.exchange else []
 
@@ -217,6 +226,8 @@ class JobRun:
 
     def _start_program(self) -> list[Instruction]:
         was_started, self.is_started = self.is_started, True
+        if not was_started and self.delay_reason and self._has_shared_delay:
+            self.delay_reason = None  # so that it counts as running at once
         return [] if was_started else [StartProgram(self.job.job_id)]
 
     def _has_commit_lost_rows(self) -> bool:
@@ -260,7 +271,8 @@ class JobRun:
         elif self.scan.has_overdue_reply(SILENT_SECONDS) and self._is_waiting_for_scans():
             self.delay_reason = describe_pending_scans(self.job.snapshot, list(self.scan.pending))
         else:
-            self.delay_reason = None
+            self.delay_reason = self.shared_delay_reason
+            self._has_shared_delay = self.delay_reason is not None
 
     def _is_plan_valid(self, exchange: ExchangeRun) -> bool:
         """A brief absence changes no plan, so the worker has its rows again once it is back."""

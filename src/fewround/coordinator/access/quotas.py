@@ -1,0 +1,53 @@
+"""The limits on unfinished jobs, of which a share is reserved for administrators."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from fewround.coordinator.access.tokens import Submitter
+from fewround.coordinator.errors import ApiError
+
+_MAXIMUM_UNFINISHED_BYTES = 2**30  # of decoded submissions
+_MAXIMUM_SUBMISSION_BYTES = 2**28
+_BYTES_PER_VALUE = 64
+_SUBMITTER_SHARE = 0.5  # of each limit, for one name that may not administer
+_SUBMIT_ROLE_SHARE = 0.9  # for all such names together
+
+
+class JobUsage(NamedTuple):
+    submitter: Submitter
+    byte_count: int  # from `estimate_decoded_bytes`
+
+
+def estimate_decoded_bytes(content: bytes) -> int:
+    """Estimate the memory of the JSON `content` after decoding, which can be 30 times its size."""
+    return len(content) + _BYTES_PER_VALUE * sum(map(content.count, b"[{,:"))
+
+
+def check_submission_size(content: bytes) -> None:
+    if (byte_count := estimate_decoded_bytes(content)) > _MAXIMUM_SUBMISSION_BYTES:
+        raise ApiError(
+            "invalid_request",
+            f"The submission would take {byte_count >> 20:,} MiB when decoded, and the limit is "
+            f"{_MAXIMUM_SUBMISSION_BYTES >> 20} MiB. Send fewer values.",
+        )
+
+
+def check_quotas(new: JobUsage, unfinished: Sequence[JobUsage], maximum_count: int) -> None:
+    jobs = [*unfinished, new]
+    quotas = [("the cluster", jobs, 1.0)]
+    if new.submitter.role != "administer":
+        own_jobs = [job for job in jobs if job.submitter == new.submitter]
+        role_jobs = [job for job in jobs if job.submitter.role != "administer"]
+        quotas += [
+            (f"token {new.submitter.name!r}", own_jobs, _SUBMITTER_SHARE),
+            ("the role 'submit'", role_jobs, _SUBMIT_ROLE_SHARE),
+        ]
+    for owner, counted, share in quotas:
+        count_limit, byte_limit = int(share * maximum_count), int(share * _MAXIMUM_UNFINISHED_BYTES)
+        if len(counted) > count_limit or sum(job.byte_count for job in counted) > byte_limit:
+            raise ApiError(
+                "too_many_jobs",
+                f"{len(counted) - 1} jobs of {owner} are unfinished, and its limit is "
+                f"{count_limit} jobs or {byte_limit >> 20} MiB of submissions. Wait for some of "
+                "them, or cancel some.",
+            )

@@ -1,0 +1,114 @@
+"""Fails a job that ends every leader, without failing the jobs beside it.
+
+A job is a *suspect* once two leaders' processes have ended while it was unfinished. Suspects run
+one at a time, and the store names that one. Only it is charged if the process ends again.
+"""
+
+import asyncio
+import os
+import secrets
+from collections.abc import Callable, Collection, Coroutine
+from contextlib import suppress
+from typing import Any
+
+from msgspec.structs import replace
+
+from fewround.coordinator.errors import JobFailedError
+from fewround.protocol.api import FINAL_STATES, JobStatus
+from fewround.store.interface import StoreError, StoreFullError
+from fewround.store.records import AttemptRecord
+from fewround.store.repository import Repository
+
+_SUSPECT_END_COUNT = 2
+_MAXIMUM_ISOLATED_END_COUNT = 3
+_POLL_SECONDS = 0.02
+_SHUTDOWN_TIMEOUT_SECONDS = 1.0
+_IMPORT_KEY = secrets.token_hex(8)  # forked coordinators share it, but not their process ids
+
+
+class JobAttempts:
+    def __init__(
+        self, repository: Repository, active_ids: Collection[str], is_waiting: Callable[[str], bool]
+    ) -> None:
+        """`active_ids` is a view. A job for which `is_waiting` is True lets another job run."""
+        self._repository = repository
+        self._active_ids = active_ids
+        self._is_waiting = is_waiting
+        self._record = AttemptRecord()
+        self._saved_record = repository.attempts
+        self._is_gated = False
+        self._has_jobs = False
+        self._waiters: dict[str, tuple[JobStatus, asyncio.Event]] = {}  # by job id
+        self._has_new_waiter = asyncio.Event()
+
+    def resume_jobs(self, job_ids: Collection[str]) -> Coroutine[Any, Any, None]:
+        """Count the previous leader's end. Return the scheduler, which ends with the suspects."""
+        previous, process_key = self._repository.attempts, f"{_IMPORT_KEY}/{os.getpid()}"
+        increment = int(not previous.has_ended_cleanly and previous.process_key != process_key)
+        isolated_counts = {
+            x: previous.isolated_end_counts.get(x, 0) + increment * (x == previous.isolated_job_id)
+            for x in job_ids
+        }
+        self._record = AttemptRecord(
+            end_counts={x: previous.end_counts.get(x, 0) + increment for x in job_ids},
+            isolated_end_counts={x: count for x, count in isolated_counts.items() if count},
+            process_key=process_key if job_ids else "",
+        )
+        self._is_gated = bool(job_ids)
+        return self._schedule_jobs()
+
+    async def wait_for_turn(self, job: JobStatus) -> None:
+        """Return when `job` may take its next step, or raise `JobFailedError`."""
+        self._has_jobs = True
+        if self._record.isolated_end_counts.get(job.job_id, 0) >= _MAXIMUM_ISOLATED_END_COUNT:
+            raise JobFailedError(
+                f"The leader's process ended {_MAXIMUM_ISOLATED_END_COUNT} times while only this "
+                "job ran. Check the coordinators' memory and logs, or use a smaller model."
+            )
+        if self._is_gated:
+            self._has_new_waiter.set()
+            await self._waiters.setdefault(job.job_id, (job, asyncio.Event()))[1].wait()
+
+    async def record_clean_end(self) -> None:
+        jobs = self._repository.jobs.values()
+        if self._has_jobs and any(job.status not in FINAL_STATES for job in jobs):
+            with suppress(StoreError, TimeoutError):
+                async with asyncio.timeout(_SHUTDOWN_TIMEOUT_SECONDS):
+                    await self._save_record(has_ended_cleanly=True)
+
+    async def _schedule_jobs(self) -> None:
+        counts, isolated_id = self._record.end_counts, ""
+        suspect_ids = {x for x, count in counts.items() if count >= _SUSPECT_END_COUNT}
+        while True:
+            self._has_new_waiter.clear()
+            suspect_ids = {x for x in suspect_ids if x in self._active_ids}
+            isolated_id = self._choose_job(isolated_id, suspect_ids)
+            await self._save_record(isolated_job_id=isolated_id)
+            for job_id in list(self._waiters):
+                if job_id == isolated_id or not (isolated_id or job_id in suspect_ids):
+                    self._waiters.pop(job_id)[1].set()
+            if not suspect_ids:
+                self._is_gated = False
+                return
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_POLL_SECONDS):
+                    await self._has_new_waiter.wait()
+
+    def _choose_job(self, isolated_id: str, suspect_ids: set[str]) -> str:
+        """Return the job that runs alone next, or "" if no suspect can run."""
+        self._waiters = {x: item for x, item in self._waiters.items() if x in self._active_ids}
+        is_in_step = isolated_id in self._active_ids and isolated_id not in self._waiters
+        if suspect_ids and is_in_step and not self._is_waiting(isolated_id):
+            return isolated_id
+        if suspect_ids.isdisjoint(self._waiters):
+            return ""
+        return min(
+            (job for job, _ in self._waiters.values()),
+            key=lambda x: (-x.priority, x.kind != "refit", x.job_id != isolated_id, x.submitted_at),
+        ).job_id
+
+    async def _save_record(self, **changes: Any) -> None:
+        if (record := replace(self._record, **changes)) != self._saved_record:
+            self._saved_record = record
+            with suppress(StoreFullError):  # jobs then run without a count
+                await self._repository.save_attempts(record)

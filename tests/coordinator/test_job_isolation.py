@@ -1,0 +1,113 @@
+"""No job or submitter can end every leader or use up the queue, and no audit line is lost."""
+
+import asyncio
+import secrets
+from contextlib import asynccontextmanager
+from unittest.mock import Mock
+
+import pytest
+from structlog.testing import capture_logs
+
+from fewround.coordinator import attempts, jobs
+from fewround.coordinator.access.quotas import JobUsage, check_quotas, check_submission_size
+from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER, Submitter
+from fewround.coordinator.errors import ApiError
+from fewround.store import audit_lines
+from fewround.store.sqlite import SqliteStore
+from tests.coordinator.test_jobs import run_leader
+from tests.support.stores import SUBMISSION, run_in_event_loop
+
+
+@asynccontextmanager
+async def run_new_process(directory, monkeypatch):
+    """Yield a leader whose jobs wait for their scans. It ends as a killed process does."""
+    monkeypatch.setattr(attempts, "_IMPORT_KEY", secrets.token_hex(8))
+    async with asyncio.timeout(60), run_leader(SqliteStore(directory)) as (leader, _):
+        yield leader
+
+
+async def wait_for_open_jobs(leader, count):
+    while len(leader.driver.core.jobs) < count:
+        await asyncio.sleep(0.01)
+    await asyncio.sleep(0.05)  # any further job would open now
+    return list(leader.driver.core.jobs)
+
+
+async def create_suspects(directory, monkeypatch):
+    async with run_new_process(directory, monkeypatch) as leader:
+        job_ids = [(await leader.jobs.submit_job(SUBMISSION)).job_id for _ in range(2)]
+    async with run_new_process(directory, monkeypatch) as leader:
+        assert set(await wait_for_open_jobs(leader, 2)) == set(job_ids)
+    return job_ids
+
+
+@run_in_event_loop
+async def test_only_the_job_that_ran_alone_at_three_ends_fails(tmp_path, monkeypatch):
+    first, second = await create_suspects(tmp_path, monkeypatch)
+    for _ in range(3):
+        async with run_new_process(tmp_path, monkeypatch) as leader:
+            assert await wait_for_open_jobs(leader, 1) == [first]
+    async with run_new_process(tmp_path, monkeypatch) as leader:
+        assert "ended 3 times" in (await leader.jobs.wait_for_job(first, 60)).error
+        assert await wait_for_open_jobs(leader, 1) == [second]
+        third = (await leader.jobs.submit_job(SUBMISSION)).job_id
+        await leader.jobs.cancel_job(second)
+        await leader.jobs.wait_for_job(second, 60)
+        assert await wait_for_open_jobs(leader, 1) == [third]
+
+
+@run_in_event_loop
+async def test_delayed_suspect_blocks_no_job_and_is_not_charged(tmp_path, monkeypatch):
+    job_ids = await create_suspects(tmp_path, monkeypatch)
+    monkeypatch.setattr(jobs.JobService, "_is_waiting", lambda *_: True)
+    for _ in range(5):
+        async with run_new_process(tmp_path, monkeypatch) as leader:
+            assert set(await wait_for_open_jobs(leader, 2)) == set(job_ids)
+            while leader.repository.attempts.isolated_job_id:
+                await asyncio.sleep(0.01)
+
+
+@run_in_event_loop
+async def test_clean_ends_do_not_count(tmp_path, monkeypatch):
+    for job_count in range(1, 7):
+        async with run_new_process(tmp_path, monkeypatch) as leader:
+            await leader.jobs.submit_job(SUBMISSION)
+            assert len(await wait_for_open_jobs(leader, job_count)) == job_count
+            await leader.jobs.attempts.record_clean_end()
+
+
+@run_in_event_loop
+async def test_submitters_leave_jobs_for_others_and_for_administrators(tmp_path, monkeypatch):
+    monkeypatch.setattr(jobs, "MAXIMUM_UNFINISHED_JOB_COUNT", 10)
+    counts = {Submitter("alice", "submit"): 5, Submitter("bob", "submit"): 4, UNNAMED_SUBMITTER: 1}
+    async with run_new_process(tmp_path, monkeypatch) as leader:
+        for submitter, count in counts.items():
+            for _ in range(count):
+                await leader.jobs.submit_job(SUBMISSION, submitter)
+            with pytest.raises(ApiError, match="limit"):
+                await leader.jobs.submit_job(SUBMISSION, submitter)
+
+
+def test_decoded_size_of_submissions_is_limited():
+    check_submission_size(b'"%s"' % (b"x" * 30_000_000))
+    with pytest.raises(ApiError, match="when decoded"):
+        check_submission_size(b"[%s[]]" % (b"[]," * 2_700_000))
+    usage = JobUsage(UNNAMED_SUBMITTER, 2**28)
+    check_quotas(usage, [usage] * 3, 1000)
+    with pytest.raises(ApiError, match="1024 MiB"):
+        check_quotas(usage, [usage] * 4, 1000)
+
+
+@run_in_event_loop
+async def test_next_leader_logs_the_line_of_the_last_write_once(tmp_path, monkeypatch):
+    async with run_new_process(tmp_path, monkeypatch) as leader:
+        job_id = (await leader.jobs.submit_job(SUBMISSION)).job_id
+        await leader.jobs.cancel_job(job_id)
+        monkeypatch.setattr(audit_lines, "audit_logger", Mock())  # the process ends before its line
+        await leader.jobs.delete_job(job_id, Submitter("operator", "administer"))
+    with capture_logs() as lines:
+        for _ in range(2):
+            async with run_new_process(tmp_path, monkeypatch):
+                pass
+    [line] = [line for line in lines if line["event"] == "job_deleted"]
+    assert (line["job_id"], line["submitter"], line["audit"]) == (job_id, "operator", True)
