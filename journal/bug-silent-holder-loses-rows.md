@@ -10,6 +10,7 @@
   the request names it. Its replacement must be on one of its holders, or have a listed hash. A statement waives a
   silent member only if the parent's files would fail it. A commit without hashes first waits for a briefly silent
   member.
+  A member without any file is treated likewise, as `empty_members`.
 - **Tried:** waiving a silent member whenever each answering replica has received some new file was considered. It
   accepts a replica that has half of a delivery, so it was not built.
 - **Cost:** a commit waits up to 15 s after a member's last message. While a member is down, a correction or

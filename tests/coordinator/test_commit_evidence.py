@@ -64,6 +64,14 @@ def test_statement_that_the_parent_satisfies_waives_no_silent_member(dataset, op
     dataset.commit({"a": [M2, M3]}, remove=("m1/*",), expect_rows=200)
 
 
+def test_member_without_its_volume_does_not_hide_a_lagging_replica(dataset):
+    dataset.create_and_commit({"a": [M1], "b": [M1], "c": [M2], "d": [M2]}, replica_count=2)
+    disks = {"a": [M1], "b": [], "c": [M4], "d": [M4]}
+    assert dataset.expect_refusal("empty_members", disks, expect_rows=200).workers == ("b",)
+    dataset.commit(disks, "dry_run", dry_run=True, expect_rows=200, remove=("m2/*",))
+    dataset.commit(disks, files={x.path: x.block_id for x in (M1, M4)})
+
+
 def test_former_path_removes_no_block(dataset):
     dataset.create_and_commit({"a": [CURRENT]})
     dataset.commit({"a": [JANUARY]})

@@ -113,8 +113,10 @@ def test_each_offered_option_is_new_and_overcomes_its_obstacle(worker_local_path
     }
     if not worker_local_paths:
         expected.remove(("ambiguous_replicas", Option.ROW_COUNT))
-    # Different contents never have equal row counts here. test_commit_evidence.py has this remedy.
-    assert expected - offers.keys() == {("damaged_files", Option.HASHES)}
+    # These need equal row counts. test_commit_evidence.py follows their remedies.
+    assert expected - offers.keys() <= {
+        (x, Option.HASHES) for x in ("damaged_files", "empty_members")
+    }
 
 
 SHORT_Y = create_file("y", "short", row_count=5)

@@ -104,6 +104,14 @@ def test_compaction_of_common_values_is_found_beside_new_inputs(kept_count):
     assert find_repeated_files(kept, [*new, (merged + 1) % 100], 0) == []
 
 
+def test_overlap_that_duplicates_within_files_explain_is_accepted():
+    """As in freMTPL2 without its identifier, where runs of policies recur."""
+    files = [np.r_[x, x[:10]] for x in draw_distinct(np.random.default_rng(0), 40, 3000)]
+    files[-1][:1000] = files[0][1000:2000]
+    assert find_repeated_files([], files, 0) == []
+    assert find_repeated_files([], files, 0, kind="integer") == [0, 39]
+
+
 def test_reshuffle_of_many_files_is_found_in_a_first_commit():
     generator = np.random.default_rng(0)
     files = draw_distinct(generator, 2000, 100)

@@ -420,7 +420,7 @@ def find_repeats(
     pairs = list(find_equal_files(blocks, digests, new.block_ids, has_key))
     is_unique = bool((new.counts == 1).all()) and not committed.statistics.value_counts.any()
     duplicate_count = (new.counts > 1).sum() + committed.statistics.value_counts.sum()
-    is_distinct = duplicate_count <= 0.005 * (len(new.hashes) + len(committed.hashes))
+    is_distinct = duplicate_count <= 0.001 * (len(new.hashes) + len(committed.hashes))
     shared_share = 0.0
     if len(new.hashes):
         pairs += _find_doubled_files(committed, new, has_key)
@@ -432,7 +432,10 @@ def find_repeats(
             if not has_key:
                 shared_pairs += find_overlapping_files(blocks, committed, new)
                 if shared_pairs and not _has_identifier(digests.values()):
-                    shared_pairs = _select_copies(matches, shared_pairs, is_distinct)
+                    overlap = matches.shared_counts.sum() / len(new.hashes)
+                    size = len(new.hashes) + len(committed.hashes)
+                    is_excess = overlap * size >= 50 * duplicate_count
+                    shared_pairs = _select_copies(matches, shared_pairs, is_distinct and is_excess)
                 pairs += _find_contained_files(matches)
             pairs += shared_pairs
     if has_key or (is_distinct and shared_share < _RARE_SHARE):
@@ -463,7 +466,7 @@ def _find_doubled_files(committed: HashIndex, new: HashIndex, has_key: bool) -> 
         others = new.counts[(counts < limits)[new.block_indices]]
         size = len(committed.hashes) + len(others)
         duplicate_count = committed.statistics.value_counts.sum() + (others > 1).sum()
-        if size < _MINIMUM_REFERENCE_SIZE or duplicate_count > 0.005 * size:
+        if size < _MINIMUM_REFERENCE_SIZE or duplicate_count > 0.001 * size:
             return
     else:
         share = 0 if _has_identifier(committed.digests.values()) else _DOUBLED_SHARE

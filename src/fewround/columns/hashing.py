@@ -67,13 +67,20 @@ def examine_rows(values: NDArray[Any]) -> NDArray[Any]:
     return values[:: -(-len(values) // _EXAMINED_ROW_COUNT)]
 
 
-def is_identifier(column: Column, rows: slice) -> bool:
+def is_identifier(column: Column, rows: slice, duplicate_count: int = 0) -> bool:
+    """Up to `duplicate_count` of the examined values may repeat an earlier one."""
     values = column.values[rows]
     if column.kind not in ("integer", "string") or len(values) < _MINIMUM_IDENTIFIER_ROW_COUNT:
         return False
     values = examine_rows(values)
-    can_differ = column.dictionary is None or len(column.dictionary) >= len(values)
-    return can_differ and bool(np.diff(np.sort(values)).all())
+    required_count = len(values) - duplicate_count
+    can_differ = column.dictionary is None or len(column.dictionary) >= required_count
+    return can_differ and count_distinct_values(values) >= required_count
+
+
+def count_distinct_values(values: NDArray[Any]) -> int:
+    """`values` must not be empty."""
+    return 1 + int(np.count_nonzero(np.diff(np.sort(values))))
 
 
 def is_model_input(column: Column) -> bool:

@@ -38,7 +38,9 @@ def check_finished_delivery(difference: Difference) -> Iterator[Obstacle]:
         yield create_file_obstacle("temporary_files", temporary_files)
     if (replicas.silent_workers or replicas.stalled) and not is_change_stated(difference):
         yield from _check_silent_workers(difference)
-    if not difference.is_result_stated:
+    if difference.is_result_stated:
+        yield from _check_empty_members(difference)
+    else:
         yield from _check_workers(difference)
         previous = difference.previous
         partial = (x for x in difference.partial - difference.tombstones if x not in previous)
@@ -93,6 +95,26 @@ def _check_silent_workers(difference: Difference) -> Iterator[Obstacle]:
         if scan.worker in dataset.members or dataset.latest_snapshot is None
     ]:
         yield create_obstacle("stalled_scans", workers=stalled)
+
+
+def _check_empty_members(difference: Difference) -> Iterator[Obstacle]:
+    """A member without its volume hides, like a silent one, that the other replica lags."""
+    replicas = difference.replicas
+    empty = [
+        worker
+        for worker in replicas.workers.intersection(difference.dataset.members)
+        if not (replicas.inventories[worker].files or replicas.inventories[worker].table)
+    ]
+    if (
+        empty
+        and difference.added
+        and not is_change_stated(difference)
+        and any(
+            key in difference.latest and key not in difference.dropped
+            for key in replicas.copies.under_replicated
+        )
+    ):
+        yield create_obstacle("empty_members", workers=empty)
 
 
 def _check_workers(difference: Difference) -> Iterator[Obstacle]:

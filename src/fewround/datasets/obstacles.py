@@ -19,6 +19,11 @@ _MESSAGES: dict[ObstacleCode, str] = {
         "The scans of these workers make no progress, so their files are unknown: {workers}. Check "
         "their volumes for a hung mount, or stop them and run `fewround dataset retire`."
     ),
+    "empty_members": (
+        "These members have no files, and the stated result would also match a replica that has "
+        "missed a part of the delivery: {workers}. Mount their volumes, restore their files, or "
+        "remove them with `fewround dataset retire`."
+    ),
     "too_few_workers": (
         "The dataset was created with --workers {expected}, but the number of workers with files "
         "is {found}. Start the others and finish the delivery."

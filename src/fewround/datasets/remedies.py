@@ -24,6 +24,7 @@ _WITHOUT_WORKERS = "To commit without them", _STATEMENTS
 _REMEDIES: dict[ObstacleCode, tuple[str, tuple[Option, ...]]] = {
     "silent_members": ("To commit without them", (Option.HASHES,)),
     "stalled_scans": ("To commit without them", (Option.HASHES,)),
+    "empty_members": ("To commit without them", (Option.HASHES,)),
     "too_few_workers": _WITHOUT_WORKERS,
     "unreadable_files": _WITHOUT_WORKERS,
     "incomplete_pieces": _WITHOUT_WORKERS,

@@ -47,8 +47,10 @@ _RARE_SHARE = 0.01
 _MINIMUM_CONTAINED_SIZE = 100
 # The index entries needed to conclude that rows are distinct.
 _MINIMUM_REFERENCE_SIZE = 1000
-# Rows count as distinct although up to this share of them has a duplicate.
-_DUPLICATE_SHARE = 0.005
+# Rows count as distinct although up to this share of them has a duplicate. In freMTPL2, whose
+# files overlap legitimately, the share is above 0.002.
+_DUPLICATE_SHARE = 0.001
+_OVERLAP_RATIO = 50  # of a copy's share of a delivery to the share of duplicates
 
 Partners = defaultdict[str, set[str]]  # by new block, the blocks that have some of its rows
 
@@ -96,7 +98,9 @@ def find_repeats(comparison: Comparison, has_key: bool) -> Partners:
         if not has_key:
             shared_pairs += find_overlapping_files(matches)
             if shared_pairs and not has_identifier:
-                shared_pairs = _select_copies(matches, shared_pairs, is_distinct)
+                overlap = matches.shared_counts.sum() / matches.sizes.sum()
+                is_excess = overlap * matches.total_size >= _OVERLAP_RATIO * duplicate_count
+                shared_pairs = _select_copies(matches, shared_pairs, is_distinct and is_excess)
             pairs += _find_contained_files(matches)
         pairs += shared_pairs
     if has_key or (is_distinct and shared_share < _RARE_SHARE):

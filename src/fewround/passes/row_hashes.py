@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from fewround.columns.definitions import PANDAS_INDEX_PREFIX
 from fewround.columns.hashing import (
+    count_distinct_values,
     examine_rows,
     is_identifier,
     is_model_input,
@@ -39,6 +40,7 @@ from fewround.protocol.schema import ColumnTypes
 from fewround.storage.disk_cache import DiskCache
 
 _FILTER_MASK = 2**20 - 1
+_MAXIMUM_DUPLICATE_SHARE = 0.01  # of the rows of a file that has an identifier
 _DAY_MICROSECONDS = 86_400 * 10**6
 
 
@@ -119,7 +121,7 @@ def sample_row_hashes(
         found = () if is_found is None else np.unique(hashes[rows][is_found[rows]]).tolist()
         sample = replace(
             _sample_hashes(hashes[rows], maximum_hash),
-            has_identifier=any(is_identifier(column, rows) for column in columns.values()),
+            has_identifier=_has_identifier(columns, hashes, rows),
             found_hashes=tuple(found),
             search_digest=search_digest,
             mistyped_columns=mistyped_names,
@@ -127,6 +129,15 @@ def sample_row_hashes(
         )
         samples.append(sample)
     return samples
+
+
+def _has_identifier(columns: dict[str, Column], hashes: Hashes, rows: slice) -> bool:
+    """An identifier repeats only where a whole row does."""
+    examined = examine_rows(hashes[rows])
+    duplicate_count = len(examined) - count_distinct_values(examined)
+    return duplicate_count <= _MAXIMUM_DUPLICATE_SHARE * len(examined) and any(
+        is_identifier(column, rows, duplicate_count) for column in columns.values()
+    )
 
 
 def _hash_rows(

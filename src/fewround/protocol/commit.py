@@ -44,6 +44,7 @@ ObstacleCode = Literal[
     "unreadable_files",
     "silent_members",
     "stalled_scans",
+    "empty_members",
     "too_few_workers",
     "under_replicated",
     "conflicting_versions",
