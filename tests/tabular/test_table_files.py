@@ -1,10 +1,13 @@
 import datetime
 import gzip
+import random
+from argparse import ArgumentTypeError
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fewround.cli.csv_arguments import parse_date_format
 from fewround.errors import RefusalError
 from fewround.tabular.csv_cells import CsvFormat
 from fewround.tabular.table_files import read_table
@@ -245,3 +248,85 @@ def test_cells_of_several_blocks_keep_their_rows(read_text, monkeypatch):
     assert read_text("x,label\n" + text) == expected
     with pytest.raises(RefusalError, match="quotation mark"):
         read_text('x,label\n1,"a\n' + "2,b\n" * 1000)
+
+
+def create_subtotals(label, is_above=False):
+    lines = ["region,class,claims"]
+    for index, region in enumerate("ABC"):
+        rows = [f"{region},c{number},{number + index}" for number in range(1, 7)]
+        rows.insert(0 if is_above else 6, f"{region},{label},{21 + 6 * index}")
+        lines += rows
+    return "\n".join(lines)
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        ('a,b\n1,x\n2,"cut\n3,y\n4,"cut\n', "quotation mark in row 3, column 2"),
+        ('a,b,c\n1,",x\n2,",y\n', "quotation mark in row 2, column 2"),
+        ('a,b,c\n1,"x,0\n2,y,0\n3,17",0\n', "quotation mark in row 2, column 2"),
+        ('a,"b\n1,2\n3,"x"\n', "quotation mark in row 1, column 2"),
+        ('a,b\nx,y\n\ufeff"b",a\ny,x\n', "row 3 repeats the header"),
+        ("x\n4.1\n4.2\n4.10\n", "'4.10' in row 4 .* equals '4.1' .*--text"),
+        ("x\n1E2\n10E1\n", "'10E1' in row 3"),
+        ("x\n1E2\n1E400\n", "'1E400' in row 3"),
+        ("x\n0.5\n202400000000000001\n202400000000000002\n", "in row 4"),
+        ("x\nTRUE\nFalse\n#VALUE!\n", "'#VALUE!' in row 4"),
+        (create_subtotals("Total"), "row 8, with 'Total'"),
+        (create_subtotals("") + "\n,,81", "row 8, with ''"),
+        (create_subtotals("Summe", is_above=True), "row 2, with 'Summe'"),
+    ],
+)
+def test_file_that_would_lose_or_invent_values_is_refused(read_text, content, message):
+    with pytest.raises(RefusalError, match=message):
+        read_text(content, keeps_last_row=True)
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        ([' "North" ', '\t"a,""b"""'], ["North", 'a,"b"']),
+        ([' "12"'], [12]),
+        (['17" rim', '"Main St, 4\nBern"'], ['17" rim', "Main St, 4\nBern"]),
+        (['"EU"', '"NA"', "NA"], ["EU", "NA", None]),
+        (['"a,b"', "None"], ["a,b", "None"]),
+        (["EU", r"\N"], ["EU", None]),
+        (["5", "5.0", "5.00", "1e+05", "100000", ".5", "0.5"], [5, 5, 5, 1e5, 1e5, 0.5, 0.5]),
+        (["202400000000000001.00", "7.00"], [202400000000000001, 7]),
+        (["2024-12-31 23:59:59.9999999"], [datetime.datetime(2024, 12, 31, 23, 59, 59, 999999)]),
+    ],
+)
+def test_cell_keeps_its_value(read_text, cells, expected):
+    text = 'key, "x"\n' + "".join(f"k,{cell}\n" for cell in cells)
+    assert read_text(text)["x"].to_pylist() == expected
+
+
+def test_number_option_settles_codes(read_text):
+    assert read_text("x\n4.1\n4.10\n", number_columns=["x"])["x"].to_pylist() == [4.1, 4.1]
+
+
+def test_label_total_without_a_sum_is_an_observation(read_text):
+    generator = random.Random(0)
+    kinds = generator.choices(["Total", "Partial", ""], k=5000)
+    text = "".join(f"{generator.randrange(4)},{kind}\n" for kind in [*kinds, "Total"])
+    assert len(read_text("claims,loss\n" + text)) == 5001
+
+
+def test_date_format_keeps_the_utc_offset(read_text):
+    table = read_text("x\n31/01/2024 23:30 -0500\n", date_formats=["%d/%m/%Y %H:%M %z"])
+    assert table["x"].to_pylist() == ["2024-01-31 23:30:00-05:00"]
+
+
+@pytest.mark.parametrize(
+    ("invalid", "valid"), [("%Y-W%W", "%Y-W%W-%w"), ("%Y %H %p", "%Y %I %p %Z")]
+)
+def test_date_format_with_an_ignored_field_is_refused(invalid, valid):
+    assert parse_date_format(valid) == ("", valid)
+    with pytest.raises(ArgumentTypeError, match="needs"):
+        parse_date_format(invalid)
+
+
+def test_blank_rows_are_counted(tmp_path):
+    (tmp_path / "a.csv").write_text("a,b\n1,x\n,\n\n2,y\n,\n")
+    counts = []
+    assert (len(read_table(tmp_path / "a.csv", None, counts.append)), counts) == (2, [2])

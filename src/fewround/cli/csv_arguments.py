@@ -5,9 +5,10 @@ import re
 from datetime import UTC, datetime
 
 from fewround.cli.arguments import parse_count
+from fewround.client.text import format_count
 from fewround.tabular.csv_cells import CsvFormat
 
-SAMPLE_TIME = datetime(2024, 12, 31, tzinfo=UTC)
+SAMPLE_TIME = datetime(2024, 11, 23, 13, 45, 56, tzinfo=UTC)
 
 
 def add_csv_arguments(parser: argparse.ArgumentParser) -> None:
@@ -46,6 +47,13 @@ def add_csv_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="COLUMN",
         help="keep a column as text even if it looks numeric (repeatable)",
     )
+    group.add_argument(
+        "--number",
+        action="append",
+        default=[],
+        metavar="COLUMN",
+        help="read cells such as 4.1 and 4.10 as one number (repeatable)",
+    )
 
 
 def parse_delimiter(text: str) -> str:
@@ -59,11 +67,15 @@ def parse_date_format(argument: str) -> tuple[str, str]:
     """Return the column's name, which may be empty, and the format."""
     name, _, text = argument.rpartition("=")
     try:
-        is_valid = datetime.strptime(SAMPLE_TIME.strftime(text), text).year == SAMPLE_TIME.year
+        time = datetime.strptime(sample := SAMPLE_TIME.strftime(text), text).replace(tzinfo=UTC)
+        is_valid = time.year == SAMPLE_TIME.year and time.strftime(text) == sample
     except (ValueError, re.error):
         is_valid = False
-    if not is_valid:
-        message = f"expected a strptime format with a year, such as %d/%m/%Y, got {text!r}"
+    if not is_valid or ("%p" in text and "%I" not in text):
+        message = (
+            f"expected a strptime format with a year, such as %d/%m/%Y, got {text!r}. A week needs"
+            " a weekday, and %p needs %I"
+        )
         raise argparse.ArgumentTypeError(message)
     return name, text
 
@@ -78,4 +90,10 @@ def create_csv_format(arguments: argparse.Namespace) -> CsvFormat:
         keeps_last_row=arguments.keep_last_row,
         skipped_line_count=arguments.skip_lines,
         text_columns=arguments.text,
+        number_columns=arguments.number,
     )
+
+
+def describe_blank_rows(row_count: int) -> list[str]:
+    """Return the summary's line about the rows that were left out, if there are any."""
+    return [f"Skipped {format_count(row_count, 'row')} of empty cells."] if row_count else []

@@ -2,16 +2,15 @@
 
 import itertools
 from argparse import ArgumentParser, Namespace
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from msgspec.structs import replace
 
 from fewround.cli.arguments import UsageError
-from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format
+from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format, describe_blank_rows
 from fewround.cli.output import check_output_path, print_document
 from fewround.cli.result_arguments import add_result_arguments, load_verified_fit
 from fewround.errors import RefusalError
@@ -19,8 +18,15 @@ from fewround.files import stream_atomically
 from fewround.results.csv_output import format_csv
 from fewround.results.scoring import Scorer
 from fewround.storage.file_partitions import read_file_partitions
+from fewround.storage.partitions import Partitions
+from fewround.tabular.csv_scoring import ScoredCsv
 from fewround.tabular.parquet_tables import iterate_parquet_tables
-from fewround.tabular.table_files import check_names, read_table
+from fewround.tabular.table_files import (
+    check_names,
+    is_parquet_file,
+    read_table,
+    refuse_unreadable_file,
+)
 
 BATCH_ROW_COUNT = 2**18
 
@@ -49,10 +55,8 @@ def run_predict(arguments: Namespace) -> int:
     writes_csv = arguments.output.lower().endswith(".csv")
     row_counts: list[int] = []
 
-    def score_tables() -> Iterator[pa.Table]:
-        is_parquet = has_parquet_footer(path)
-        partitions = read_file_partitions(path) if is_parquet else ()
-        for table in read_parquet(path) if is_parquet else read_csv(scorer, arguments, writes_csv):
+    def score_tables(tables: Iterable[pa.Table], partitions: Partitions = ()) -> Iterator[pa.Table]:
+        for table in tables:
             if arguments.column in table.column_names:
                 message = f"{path} already has a column {arguments.column!r}. Pass --column NAME."
                 raise UsageError(message)
@@ -65,23 +69,35 @@ def run_predict(arguments: Namespace) -> int:
             row_counts.append(len(table))
             yield table.append_column(arguments.column, [predictions])
 
-    write_tables = write_csv if writes_csv else write_parquet
+    source = None
+    with refuse_unreadable_file(path):
+        if is_parquet_file(path):
+            scored = score_tables(read_parquet(path), read_file_partitions(path))
+        else:
+            source = ScoredCsv(path, create_csv_format(arguments), scorer, writes_csv)
+            scored = score_tables([source.table])
+    write_text = source.write_cells if source else write_csv
+    write_tables = write_text if writes_csv else write_parquet
     try:
-        stream_atomically(arguments.output, lambda file: write_tables(file, score_tables()))
-    except ValueError as error:  # of the input's path, column names or encoding
+        stream_atomically(arguments.output, lambda file: write_tables(file, scored))
+    except ValueError as error:  # of the input's values
         raise RefusalError("invalid_value", f"Cannot read {path}: {error}", [str(path)]) from error
-    print_summary(arguments, sum(row_counts), scorer)
+    blank_row_count = source.file.blank_row_count if source else 0
+    print_summary(arguments, sum(row_counts), blank_row_count, scorer)
     return 0
 
 
-def print_summary(arguments: Namespace, row_count: int, scorer: Scorer) -> None:
+def print_summary(
+    arguments: Namespace, row_count: int, blank_row_count: int, scorer: Scorer
+) -> None:
     fallback_row_counts, extrapolation = dict(scorer.fallback_row_counts), scorer.extrapolation
     path = arguments.output
     lines = [f"Wrote {row_count:,} rows with the column {arguments.column!r} to {path}."]
-    lines += scorer.list_notices()
+    lines += [*describe_blank_rows(blank_row_count), *scorer.list_notices()]
     document = {
         "path": path,
         "row_count": row_count,
+        "blank_row_count": blank_row_count,
         "fallback_row_counts": fallback_row_counts,
         "extrapolated_row_count": extrapolation.row_count,
         "extrapolated_row_counts": dict(extrapolation.row_counts),
@@ -98,25 +114,13 @@ def has_parquet_footer(path: Path) -> bool:
 
 def read_parquet(path: Path) -> Iterator[pa.Table]:
     """Yield at least one table, so that an empty file keeps its columns."""
-    try:
+    with refuse_unreadable_file(path):
+        if not has_parquet_footer(path):  # it is compressed or truncated
+            yield read_table(path)
+            return
         for table in iterate_parquet_tables(path, BATCH_ROW_COUNT):
             check_names(table.column_names)
             yield table
-    except (OSError, pa.ArrowException) as error:  # Arrow reports a damaged page as either
-        raise ValueError(str(error)) from error
-
-
-def read_csv(scorer: Scorer, arguments: Namespace, keeps_text: bool) -> Iterator[pa.Table]:
-    """A column that was text in the fit stays text, even if it has only digits.
-
-    With `keeps_text`, so does every column that the model does not read.
-    """
-    csv_format = replace(
-        create_csv_format(arguments),
-        text_columns={*arguments.text, *scorer.list_text_columns()},
-        typed_columns=scorer.column_names if keeps_text else None,
-    )
-    yield scorer.restore_padding(read_table(arguments.input, csv_format))
 
 
 def write_csv(file: BinaryIO, tables: Iterator[pa.Table]) -> None:

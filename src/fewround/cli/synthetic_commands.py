@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from fewround.cli.arguments import UsageError, parse_count
-from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format
+from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format, describe_blank_rows
 from fewround.cli.output import print_json, print_text
 from fewround.client.text import format_count, format_table
 from fewround.client.validation import reword_expectation
@@ -142,7 +142,8 @@ def add_partition_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_partition(arguments: argparse.Namespace) -> int:
-    table = read_table(arguments.file, create_csv_format(arguments))
+    blank_row_counts: list[int] = []
+    table = read_table(arguments.file, create_csv_format(arguments), blank_row_counts.append)
     if not len(table):
         raise UsageError(f"{arguments.file} has no rows.")
     stem = arguments.file.name.removesuffix(".gz").rsplit(".", 1)[0]
@@ -157,9 +158,15 @@ def run_partition(arguments: argparse.Namespace) -> int:
         for field, column in zip(table.schema, table.columns, strict=True)
     ]
     if arguments.json:
-        counts = {"row_count": len(table), "worker_row_counts": row_counts}
+        counts = {
+            "row_count": len(table),
+            "blank_row_count": sum(blank_row_counts),
+            "worker_row_counts": row_counts,
+        }
         print_json({"dataset": name} | counts | {"columns": columns})
         return 0
+    for line in describe_blank_rows(sum(blank_row_counts)):
+        print_text(line)
     rows = ([str(value) for value in column.values()] for column in columns)
     print_text(
         f"{format_table(('Column', 'Type', 'Nulls'), rows, 2)}\n\n"

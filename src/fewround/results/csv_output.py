@@ -17,11 +17,11 @@ _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 
 def format_csv(table: pa.Table, has_header: bool = True) -> bytes:
     """Return `table` as UTF-8, with an apostrophe before text that would start a formula."""
-    names = _escape_formulas(pa.array(table.column_names)).to_pylist()
+    names = escape_formulas(pa.array(table.column_names)).to_pylist()
     columns = []
     for name, column in zip(table.column_names, table.columns, strict=True):
         try:
-            columns.append(_escape_formulas(column))
+            columns.append(escape_formulas(column))
         except pa.ArrowException:
             message = f"CSV cannot hold the {column.type} column {name!r}. Write Parquet instead."
             raise RefusalError("invalid_value", message, [name]) from None
@@ -32,7 +32,7 @@ def format_csv(table: pa.Table, has_header: bool = True) -> bytes:
     return bytes(stream.getvalue())
 
 
-def _escape_formulas(column: Any) -> Any:
+def escape_formulas(column: Any) -> Any:
     value_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
     if pa.types.is_primitive(value_type) or pa.types.is_decimal(value_type):
         return column
@@ -42,6 +42,14 @@ def _escape_formulas(column: Any) -> Any:
         pc.match_substring_regex(text, _NUMBER_PATTERN),
     )
     return pc.if_else(is_formula, pc.binary_join_element_wise("'", text, ""), text)
+
+
+def remove_escapes(texts: pa.Array) -> pa.Array:
+    """Return the text for which `escape_formulas` writes each of `texts`."""
+    is_escaped = pc.and_(
+        pc.starts_with(texts, "'"), pc.match_substring_regex(texts, _FORMULA_PATTERN)
+    )
+    return pc.if_else(is_escaped, pc.utf8_slice_codeunits(texts, 1), texts)
 
 
 def format_rating_tables(

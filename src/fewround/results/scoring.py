@@ -8,7 +8,6 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column
@@ -25,6 +24,7 @@ from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
 from fewround.protocol.rows import Batch, Column
 from fewround.results.design_matrix import compute_predictor, tabulate_term
+from fewround.results.input_labels import InputLabels, collect_input_labels
 from fewround.storage.partitions import Partitions, create_partition_column
 
 _ROUNDING = 1e-7  # relative; a limit that was stored as float32 is still within the range
@@ -43,6 +43,7 @@ class Scorer:
         )
         self.extrapolation = ExtrapolationCounter(design)
         self._encoder = Encoder(self._design, fallback_row_counts=self.fallback_row_counts)
+        self._merged_levels = fit.merged_levels
         self.column_names = self._encoder.column_names
 
     def predict_table(self, table: pa.Table, partitions: Partitions = ()) -> FloatArray:
@@ -126,21 +127,8 @@ class Scorer:
             names.update(_find_text_columns(item.expression, False) if item else ())
         return names
 
-    def restore_padding(self, table: pa.Table) -> pa.Table:
-        """Give trimmed CSV cells the spaces that their levels have, as fixed-width codes do."""
-        for factor in self._design.factors:
-            name = factor.expression.operator == "column" and factor.expression.constants[0]
-            labels = [x for x in factor.levels if isinstance(x, str) and x.strip()]
-            if name not in table.column_names or all(x == x.strip() for x in labels):
-                continue
-            trimmed = [label.strip() for label in labels]
-            if len(set(trimmed)) < len(trimmed):
-                message = f"Levels of {factor.name} differ only in spaces. Score a Parquet file."
-                raise RefusalError("invalid_value", message, [factor.name])
-            padded = pa.array(labels).take(pc.index_in(table[name], pa.array(trimmed)))
-            index = table.column_names.index(name)
-            table = table.set_column(index, name, pc.coalesce(padded, table[name]))
-        return table
+    def collect_labels(self) -> dict[str, InputLabels]:
+        return collect_input_labels(self._design, self._merged_levels)
 
     def _read_partition(self, name: str, text: str | None, row_count: int) -> Column:
         if text is not None and name in self.list_text_columns():

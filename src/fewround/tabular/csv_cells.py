@@ -7,14 +7,16 @@ import itertools
 import re
 import shutil
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from dataclasses import dataclass
-from functools import reduce
+from dataclasses import dataclass, replace
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 from msgspec import Struct
+
+from fewround.tabular.csv_quotes import QUOTED_PREFIX, mark_quoted_cells
 
 DELIMITERS = (",", ";", "\t", "|")
 DELIMITER_DECLARATION = r'(?i)"?sep=([\t -~])"?\s*'  # Excel's line before the header
@@ -35,6 +37,7 @@ class CsvFormat(Struct, frozen=True, kw_only=True):
     skipped_line_count: int = 0  # before the header
     keeps_last_row: bool = False  # even if it looks like a row of totals
     text_columns: Collection[str] = ()  # kept as text even if they look like numbers
+    number_columns: Collection[str] = ()  # numbers even if they look like codes, or are all null
     typed_columns: Collection[str] | None = None  # if given, every other column is kept as text
 
 
@@ -45,6 +48,8 @@ class Cells:
     name: str
     values: pa.StringArray
     indices: pa.Int32Array  # into `values`, one per row
+    untrimmed_values: pa.StringArray
+    is_quoted: pa.BooleanArray  # for each of `values`
 
     def describe_first(self, is_reported: pa.BooleanArray) -> str:
         """Quote the first cell whose entry in `values` `is_reported`. The header is row 1."""
@@ -57,6 +62,16 @@ class Cells:
         return bool((pc.mean(is_counted.take(self.indices)).as_py() or 0) > 0.5)
 
 
+@dataclass(frozen=True, slots=True)
+class CsvFile:
+    columns: list[Cells]
+    delimiter: str
+    blank_row_count: int  # of the rows of empty cells that `columns` leave out
+
+    def has_unquoted_cell(self) -> bool:
+        return any(cells.is_quoted.take(cells.indices).false_count for cells in self.columns)
+
+
 def match_values(values: pa.Array, pattern: str) -> pa.BooleanArray:
     return pc.match_substring_regex(values, f"^(?:{pattern})$")
 
@@ -67,8 +82,8 @@ def has_only_matches(values: pa.Array, pattern: str) -> bool:
     return all(pc.all(match_values(part, pattern), min_count=0).as_py() for part in parts)
 
 
-def read_cells(path: Path, csv_format: CsvFormat) -> tuple[list[Cells], str]:
-    """Return the columns, without blank rows, and the delimiter."""
+def read_cells(path: Path, csv_format: CsvFormat, keeps_blank_rows: bool) -> CsvFile:
+    """With `keeps_blank_rows`, only the rows of empty cells that end the file are left out."""
     body = io.BytesIO()
     try:
         with io.TextIOWrapper(pa.input_stream(path), csv_format.encoding) as text:
@@ -76,21 +91,26 @@ def read_cells(path: Path, csv_format: CsvFormat) -> tuple[list[Cells], str]:
             shutil.copyfileobj(text, codecs.getwriter("utf-8")(body))
     except (UnicodeError, LookupError) as error:
         raise ValueError(f"{error}. {ENCODING_HINT}") from error
-    # pyarrow accepts a quoted cell that is never closed. Such a cell absorbs this blank row too.
-    body.write(f'\n""{delimiter * (len(names) - 1)}\n'.encode())
+    if body.getvalue()[-1:] not in (b"", b"\n"):
+        body.write(b"\n")
+    body.write(f'""{delimiter * (len(names) - 1)}\n'.encode())  # pyarrow needs at least one row
     chunked_columns = parse_rows(body.getvalue(), delimiter, len(names)).columns
     body.close()
-    columns = []
-    for name in names:
-        column = chunked_columns.pop(0).combine_chunks()
-        columns.append(Cells(name, pc.utf8_trim_whitespace(column.dictionary), column.indices))
-    is_filled = reduce(pc.or_, (pc.not_equal(c.values, "").take(c.indices) for c in columns))
-    if is_filled[-1].as_py():
-        row = len(is_filled) + 1
-        raise ValueError(f"a quotation mark in row {row} is never closed. Correct the row.")
-    for index, cells in enumerate(columns):
-        columns[index] = Cells(cells.name, cells.values, cells.indices.filter(is_filled))
-    return columns, delimiter
+    columns = [create_cells(name, chunked_columns.pop(0).combine_chunks()[:-1]) for name in names]
+    # In a file of one column, writers put "" for a null so that its row is not an empty line.
+    is_kept = pc.and_(columns[0].is_quoted, len(columns) == 1).take(columns[0].indices)
+    for cells in columns:
+        is_kept = pc.or_(is_kept, pc.not_equal(cells.values, "").take(cells.indices))
+    if keeps_blank_rows:
+        is_kept = pa.array(np.logical_or.accumulate(np.asarray(is_kept)[::-1])[::-1])
+    columns = [replace(cells, indices=cells.indices.filter(is_kept)) for cells in columns]
+    return CsvFile(columns, delimiter, is_kept.false_count)
+
+
+def create_cells(name: str, column: pa.DictionaryArray) -> Cells:
+    texts = pc.utf8_ltrim(column.dictionary, QUOTED_PREFIX)
+    is_quoted = pc.starts_with(column.dictionary, QUOTED_PREFIX)
+    return Cells(name, pc.utf8_trim_whitespace(texts), column.indices, texts, is_quoted)
 
 
 def read_header(text: Iterator[str], csv_format: CsvFormat) -> tuple[list[str], str]:
@@ -112,7 +132,11 @@ def read_header(text: Iterator[str], csv_format: CsvFormat) -> tuple[list[str], 
     delimiter = delimiter or max(
         DELIMITERS, key=lambda mark: len(next(csv.reader([header], delimiter=mark)))
     )
-    names = next(csv.reader(itertools.chain([header], text), delimiter=delimiter))
+    parsed_lines, header_lines = itertools.tee(itertools.chain([header], text))
+    reader = csv.reader(parsed_lines, delimiter=delimiter, skipinitialspace=delimiter != " ")
+    names = next(reader)
+    header = "".join(itertools.islice(header_lines, reader.line_num))
+    mark_quoted_cells(header.encode(), delimiter, len(names), 1)  # refuses a stray quotation mark
     return [name.strip() for name in names], delimiter
 
 
@@ -131,19 +155,24 @@ def parse_rows(body: bytes, delimiter: str, column_count: int) -> pa.Table:
     types = {str(index): pa.dictionary(pa.int32(), pa.string()) for index in range(column_count)}
     try:
         return pyarrow.csv.read_csv(
-            pa.BufferReader(body),
+            pa.BufferReader(mark_quoted_cells(body, delimiter, column_count, 2)),
             # Threads would leave an invalid row without a number.
             pyarrow.csv.ReadOptions(
                 column_names=list(types), block_size=BLOCK_BYTES, use_threads=False
             ),
             pyarrow.csv.ParseOptions(
-                delimiter=delimiter, newlines_in_values=True, invalid_row_handler=handle_invalid_row
+                delimiter=delimiter,
+                newlines_in_values=True,
+                ignore_empty_lines=column_count > 1,
+                invalid_row_handler=handle_invalid_row,
             ),
             pyarrow.csv.ConvertOptions(column_types=types),
         )
     except pa.ArrowInvalid as error:
         if not invalid_rows:
-            raise ValueError(f"a quotation mark is probably never closed ({error}).") from error
+            raise ValueError(
+                f"a row is too long, or a quotation mark is misplaced ({error})."
+            ) from error
         raise ValueError(
             f"row {invalid_rows[0].number + 1} has {invalid_rows[0].actual_columns} fields and the "
             f"header (row 1) has {column_count}, with delimiter {delimiter!r}. Correct the row, "

@@ -45,12 +45,12 @@ def convert_dates(cells: Cells, csv_format: CsvFormat) -> pa.Array | None:
     if named_format := csv_format.column_date_formats.get(cells.name):
         times = parse_formatted_times(cells.values, named_format)
         check_all_dates(cells, times, named_format)
-        return create_time_array(times)
+        return create_formatted_array(cells.values, times, named_format)
     sample = cells.values[:SAMPLE_VALUE_COUNT]
     formats = [item for item in csv_format.date_formats if has_format(sample, item)]
     readings = [parse_formatted_times(cells.values, item) for item in formats]
     if (stated := select_reading(cells, readings, " or ".join(formats))) is not None:
-        return create_time_array(readings[stated])
+        return create_formatted_array(cells.values, readings[stated], formats[stated])
     sample = pc.utf8_lower(sample)
     if not (layouts := [item for item in LAYOUTS if match_values(sample, item + TIME).true_count]):
         return None
@@ -117,7 +117,7 @@ def has_format(values: pa.Array, date_format: str) -> bool:
 def parse_formatted_times(values: pa.Array, date_format: str) -> Times:
     """Return the time of each value that has `date_format`. A time of day may follow a date."""
     time_of_day = np.zeros(len(values), "m8[us]")
-    if not re.search("%[HIXc]", date_format):
+    if not re.search("%[HIXcz]", date_format):
         parts = pc.extract_regex(values, f"(?is)^(?P<date>.*?)(?P<time>{TIME})$")
         values, clock = pc.struct_field(parts, "date"), pc.utf8_lower(parts.field("time"))
         on_epoch = pc.binary_join_element_wise("1970-01-01", clock, "")
@@ -155,7 +155,8 @@ def parse_times(values: pa.Array, date_pattern: str) -> tuple[Times, NDArray[np.
     year, day, hour, minute = (
         convert_field(fields.field(name)) for name in ("year", "day", "hour", "minute")
     )
-    second = np.asarray(pc.utf8_lpad(fields.field("second"), 1, "0").cast(pa.float64()))
+    second_text = pc.utf8_slice_codeunits(fields.field("second"), 0, len("59.999999"))
+    second = np.asarray(pc.utf8_lpad(second_text, 1, "0").cast(pa.float64()))
     is_short = np.asarray(pc.utf8_length(fields.field("year"))) == 2
     has_ambiguous_year[rows] = is_short & np.isin(year, AMBIGUOUS_YEARS)
     year = year + is_short * np.where(year < AMBIGUOUS_YEARS.stop, 2000, 1900)
@@ -168,6 +169,14 @@ def parse_times(values: pa.Array, date_pattern: str) -> tuple[Times, NDArray[np.
     microseconds = np.round(1e6 * (3600 * hour + 60 * minute + second)).astype("m8[us]")
     times[rows[is_valid]] = (days + microseconds)[is_valid]
     return times, has_ambiguous_year
+
+
+def create_formatted_array(values: pa.Array, times: Times, date_format: str) -> pa.Array:
+    """`times` are the local times of `values`. With a UTC offset, return ISO 8601 text instead."""
+    if "%z" not in date_format:
+        return create_time_array(times)
+    texts = (text and str(datetime.strptime(text, date_format)) for text in values.to_pylist())
+    return pa.array(texts, pa.string())
 
 
 def create_time_array(times: Times) -> pa.Array:

@@ -1,6 +1,7 @@
 """Numbers in CSV cells: the file's decimal mark, and the conversion of a column."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -11,6 +12,8 @@ GROUP_MARKS = {".": r"[,' \x{a0}\x{202f}\x{2019}]", ",": r"[.' \x{a0}\x{202f}\x{
 SIGN = r"[-+\x{2212}]?"
 PLAIN_INTEGER = r"0|-?[1-9]\d*"
 CODE = r"0\d+"
+NUMERIC_CODE = r"\d+(\.\d+|[eE]\d+)?"
+WHOLE_NUMBER, LONG_NUMBER = r"-?\d+(\.0*)?", r"-?\d{16}.*"  # float64 may round a long one
 FRACTION = r"\d*[.,]\d+"
 UNIT = r"[\p{Sc}%()\s\x{a0}\x{202f}]|EUR|USD|GBP|CHF"
 DECORATED_NUMBER = rf"({UNIT}|[-+\x{{2212}}])*[.,]?\d([\d.,' \x{{a0}}\x{{202f}}]*\d)?({UNIT}|-)*"
@@ -55,26 +58,51 @@ def detect_decimal_mark(columns: Iterable[Cells], delimiter: str) -> str:
     return next(iter(examples), ".")
 
 
-def convert_numbers(cells: Cells, decimal_mark: str) -> pa.Array | None:
-    """Return `cells.values` as numbers, or None for labels. Raises ValueError for a mixture."""
-    values = cells.values
-    if has_only_matches(values, PLAIN_INTEGER):
-        return convert_integers(values)
-    pattern = get_number_pattern(decimal_mark)
-    if not has_only_matches(values, pattern):
-        check_labels(cells, match_values(values, pattern), decimal_mark)
-        return None
-    plain = pc.replace_substring_regex(values, rf"^\+|{GROUP_MARKS[decimal_mark]}", "")
-    plain = pc.replace_substring(pc.replace_substring(plain, decimal_mark, "."), "\u2212", "-")
-    is_integer = has_only_matches(plain, r"-?\d+")
-    return convert_integers(plain) if is_integer else plain.cast(pa.float64())
+def convert_numbers(cells: Cells, decimal_mark: str, is_declared: bool) -> pa.Array | None:
+    """Return `cells.values` as numbers, or None for labels. Raises ValueError for a mixture.
+
+    `is_declared` states that the column has numbers, and no codes that look like them.
+    """
+    plain = cells.values
+    if not has_only_matches(plain, PLAIN_INTEGER):
+        pattern = get_number_pattern(decimal_mark)
+        if not has_only_matches(plain, pattern):
+            check_labels(cells, match_values(plain, pattern), decimal_mark)
+            return None
+        plain = pc.replace_substring_regex(plain, rf"^\+|{GROUP_MARKS[decimal_mark]}", "")
+        plain = pc.replace_substring(pc.replace_substring(plain, decimal_mark, "."), "\u2212", "-")
+        if has_only_matches(plain, WHOLE_NUMBER) and match_values(plain, LONG_NUMBER).true_count:
+            plain = pc.replace_substring_regex(plain, r"\.0*$", "")
+    if has_only_matches(plain, r"-?\d+"):
+        return convert_integers(plain, is_declared)
+    numbers = plain.cast(pa.float64())
+    if not is_declared:
+        check_distinct_codes(cells, plain, numbers)
+    return numbers
 
 
-def convert_integers(values: pa.Array) -> pa.Array | None:
-    try:
-        return values.cast(pa.int64())
-    except pa.ArrowInvalid:  # identifiers beyond 64 bits, which float64 would round
-        return None
+def convert_integers(values: pa.Array, is_declared: bool) -> pa.Array | None:
+    """Return None for identifiers beyond 64 bits, which float64 would round."""
+    for integer_type in (pa.int64(), pa.uint64()) if is_declared else (pa.int64(),):
+        with suppress(pa.ArrowInvalid):
+            return values.cast(integer_type)
+    return None
+
+
+def check_distinct_codes(cells: Cells, plain: pa.Array, numbers: pa.Array) -> None:
+    """Raise ValueError if codes such as 4.1 and 4.10, or 1E2 and 10E1, would be one number."""
+    is_code = match_values(plain, NUMERIC_CODE)
+    codes = pc.if_else(is_code, pc.replace_substring_regex(plain, r"\.0*$", ""), None)
+    numbers = pc.if_else(is_code, numbers, None)
+    first_indices = pc.index_in(numbers, numbers)
+    is_merged = pc.not_equal(codes, codes.take(first_indices))
+    hint = f"Pass --text {cells.name!r} if the column has codes, or --number {cells.name!r}."
+    if is_merged.true_count:
+        row = pc.index(is_merged.take(cells.indices), True).as_py()
+        other = cells.values.take(first_indices)[cells.indices[row].as_py()].as_py()
+        raise ValueError(f"{cells.describe_first(is_merged)} equals {other!r} as a number. {hint}")
+    if (is_infinite := pc.is_inf(numbers)).true_count:
+        raise ValueError(f"{cells.describe_first(is_infinite)} is infinite as a number. {hint}")
 
 
 def check_labels(cells: Cells, is_number: pa.BooleanArray, decimal_mark: str) -> None:

@@ -1,13 +1,16 @@
-"""Recognizes a last row of totals, which would enter a fit as one huge observation."""
+"""Recognizes rows of totals, which would enter a fit as huge observations."""
 
 from collections.abc import Iterable, Mapping
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from fewround.errors import abbreviate_names
 
 TOTAL_LABELS = ("total", "totals", "grand total", "sum")  # also found without a matching sum
+SUBTOTAL_LABEL = r"(?i)total|\bsum\b|summe|somme|gesamt|ergebnis|^all$"  # anywhere in a cell
 ROUNDING_TOLERANCE = 1e-3  # relative: a spreadsheet adds the values before it rounds them
 CONCLUSIVE_TERM_COUNT = 10  # so many nonzero values do not add up to the next one by chance
 
@@ -51,3 +54,45 @@ def has_label(columns: Iterable[pa.Array]) -> bool:
         or (column.type == pa.string() and pc.index(column, column[-1]).as_py() == len(column) - 1)
         for column in columns
     )
+
+
+def check_subtotals(columns: Mapping[str, pa.Array]) -> None:
+    """Raise ValueError if most rows with a label such as `Total`, or with a null, sum a group."""
+    numbers = {
+        name: np.nan_to_num(np.asarray(column, np.float64), posinf=0, neginf=0)
+        for name, column in columns.items()
+        if column.type in (pa.int64(), pa.float64())
+    }
+    for label_name, column in columns.items():
+        candidates = [(column.is_null(), CONCLUSIVE_TERM_COUNT)]
+        if column.type == pa.string():
+            labels = column.unique()
+            labels = labels.filter(pc.match_substring_regex(labels, SUBTOTAL_LABEL))
+            candidates.append((pc.is_in(column, labels), 0))
+        for is_candidate, minimum_term_count in candidates:
+            rows = np.flatnonzero(is_candidate)
+            for name, values in numbers.items() if len(rows) > 1 else ():
+                if (row := find_subtotal(values, rows, minimum_term_count)) is not None:
+                    raise ValueError(
+                        f"row {row + 2}, with {column[row].as_py() or ''!r} in column"
+                        f" {label_name!r}, is the sum of a group of rows in {name!r}. Delete every"
+                        " row of subtotals."
+                    )
+
+
+def find_subtotal(
+    values: NDArray[np.float64], rows: NDArray[np.intp], minimum_term_count: int
+) -> int | None:
+    """Return the first subtotal, if most of `rows` are the sum of the values between them."""
+    terms = np.append(values, 0)
+    terms[rows] = 0
+    with np.errstate(over="ignore", invalid="ignore"):
+        sums, counts = (np.add.reduceat(x, np.append(0, rows + 1)) for x in (terms, terms != 0))
+        for groups in (slice(None, -1), slice(1, None)):  # those above the rows, and those below
+            is_tested = counts[groups] >= 2
+            is_sum = is_tested & np.isclose(sums[groups], values[rows], ROUNDING_TOLERANCE, 0)
+            is_sum &= values[rows] != 0
+            is_conclusive = counts[groups][is_sum].sum() >= minimum_term_count
+            if is_conclusive and is_sum.sum() > max(is_tested.sum() / 2, 1):
+                return int(rows[is_sum][0])
+    return None

@@ -1,0 +1,82 @@
+"""The label of a fit that each CSV cell stands for. CSV hides padding, empty text and nulls."""
+
+import re
+from collections import defaultdict
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fewround.columns.text import compose_accents
+from fewround.results.csv_output import remove_escapes
+from fewround.results.input_labels import InputLabels
+from fewround.tabular.csv_cells import Cells, CsvFile, has_only_matches
+from fewround.tabular.csv_types import MISSING, mark_null_labels
+
+
+def match_labels(file: CsvFile, cells: Cells, known: InputLabels, is_declared: bool) -> pa.Array:
+    """Return the label or null of each row, or raise `ValueError` if a cell has two readings.
+
+    `is_declared` states that a cell such as `NA` is a label, even if the fit does not have it.
+    """
+    matcher = _LabelMatcher(known, is_declared, _has_quoted_labels(file, cells))
+    arrays = (
+        cells.untrimmed_values,
+        remove_escapes(cells.untrimmed_values),
+        cells.is_quoted,
+        mark_null_labels(cells, file.delimiter),
+    )
+    entries = list(zip(*(array.to_pylist() for array in arrays), strict=True))
+    labels: list[str | None] = [None] * len(entries)
+    for index in cells.indices.unique().to_pylist():
+        labels[index], *others = readings = matcher.list_readings(*entries[index])
+        if others:
+            cell = cells.describe_first(pa.array(np.arange(len(entries)) == index))
+            names = ("a null" if label is None else f"the label {label!r}" for label in readings)
+            hint = "Score a Parquet file."
+            if None in readings and any(readings):
+                hint = f"Leave a missing value empty, or pass --text {cells.name!r}."
+            raise ValueError(f"{cell} may be {' or '.join(names)}. {hint}")
+    return pa.array(labels, pa.string()).take(cells.indices)
+
+
+def _has_quoted_labels(file: CsvFile, cells: Cells) -> bool:
+    """Return whether the writer quotes every label, but not every cell."""
+    unquoted = cells.values.filter(pc.invert(cells.is_quoted))
+    has_quotes = cells.is_quoted.take(cells.indices).true_count > 0
+    return has_quotes and has_only_matches(unquoted, MISSING) and file.has_unquoted_cell()
+
+
+def _trim_label(label: str) -> str:
+    return compose_accents(re.sub(r"\r\n?", "\n", label).strip())
+
+
+class _LabelMatcher:
+    def __init__(self, known: InputLabels, is_declared: bool, has_quoted_labels: bool) -> None:
+        self._known = known
+        self._is_declared = is_declared
+        self._has_quoted_labels = has_quoted_labels
+        self._by_trimmed: dict[str, list[str]] = defaultdict(list)
+        for label in sorted(known.labels):
+            self._by_trimmed[_trim_label(label)].append(label)
+
+    def list_readings(
+        self, text: str, unescaped: str, is_quoted: bool, is_null: bool
+    ) -> list[str | None]:
+        """`is_null` is the reading of the cell without a fit."""
+        trimmed = text.strip()
+        if not trimmed and text in self._known.labels:
+            if self._has_quoted_labels:
+                return [text if is_quoted else None]
+            return [text] if text else [None, text]
+        if is_null and (self._has_quoted_labels or text not in self._known.labels):
+            return [None]
+        if labels := {*self._find_labels(text), *self._find_labels(unescaped)}:
+            return [*sorted(labels)]
+        is_label = self._is_declared or (is_quoted and self._has_quoted_labels)
+        if is_label or not re.fullmatch(MISSING, trimmed):
+            return [trimmed]
+        return [None] if self._known.is_complete else [None, trimmed]
+
+    def _find_labels(self, text: str) -> list[str]:
+        return [text] if text in self._known.labels else self._by_trimmed.get(_trim_label(text), [])
