@@ -51,7 +51,7 @@ def list_count_times(monkeypatch, busy_seconds, admission_seconds=()):
     registry = SimpleNamespace(list_workers=lambda *_: ["w0"])
     leader = SimpleNamespace(
         driver=SimpleNamespace(core=SimpleNamespace(registry=registry)),
-        repository=SimpleNamespace(datasets={"claims": None}),
+        repository=SimpleNamespace(datasets={"claims": None}, get_failure_time=lambda *_: None),
         jobs=SimpleNamespace(active={}),
         admission_count=0,
         is_serving=True,

@@ -83,3 +83,20 @@ def test_failover_needs_only_one_worker(cluster):
     for _ in range(2):
         cluster.kill(cluster.get_leader())
         wait_until(lambda: cluster.client.get_status()["is_store_confirmed"])
+
+
+@pytest.mark.xfail(strict=True, reason="No connected node has a trace of the later write.")
+def test_old_image_is_detected_after_a_write_that_most_workers_missed(cluster, tmp_path):
+    for name in ("w0", "w1", "coordinator-1"):
+        cluster.kill(name)
+    directory = cluster.get_node("coordinator-1").state_directory
+    shutil.copytree(directory, tmp_path / "image")
+    cluster.restart("coordinator-1")
+    cluster.client.confirm_store()
+    cluster.client.create_dataset("later", 1)
+    cluster.kill("coordinator-1")
+    shutil.rmtree(directory)
+    (tmp_path / "image").rename(directory)
+    cluster.restart("w0", "w1", "coordinator-1")
+    wait_until(lambda: read_status_error(cluster) in (None, "store_behind"))
+    assert read_status_error(cluster) == "store_behind"
