@@ -1,7 +1,8 @@
 # Retransmitted and delayed requests had a second effect
 
 - **Found by:** An independent tester (a model), on faults around commits.
-- **Scripts:** `faults/lost_response_refuses_unchanged_commit`, `faults/retire_after_lost_response`.
+- **Scripts:** `faults/lost_response_refuses_unchanged_commit`, `faults/retire_after_lost_response`,
+  `operator/delayed_create_reverts_key`, `operator/delayed_retire_drops_returned_member`.
 - **Symptom:** After a lost response, a commit without changes got `reused_key`, and `dataset retire` got `not_found`.
   By reading: a delayed duplicate could commit after a refusal, restart a cancelled job, undo a later `--key`, or
   retire a worker that had returned.

@@ -52,7 +52,9 @@ class Scenario:
                     self.scans[worker].append(scan)
                     if worker not in self.paused | self.hashing:
                         inventory = self.inventories[worker]
-                        reply = ScanReply(scan.scan_id, "claims", None, 100.0, "v", inventory)
+                        reply = ScanReply(
+                            scan.scan_id, "claims", scan.job_id, 100.0, "v", inventory
+                        )
                         self.handle_event(events.MessageReceived(worker, reply))
                 case events.Send(worker, Task() as task):
                     self.tasks[worker].append(task)

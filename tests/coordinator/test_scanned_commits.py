@@ -1,20 +1,25 @@
 """Commits of real directories: Delta tables, job markers, links and reserved names."""
 
 import json
+import math
 import shutil
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from deltalake.transaction import AddAction
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.file_check import FileCheck
 from fewround.coordinator.core.work_budget import WorkBudget
 from fewround.coordinator.datasets import commit_dataset
+from fewround.model.design.column_types import convert_to_type
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.messages import ScanReply
 from fewround.storage.scanner import Scanner
-from tests.support.blocks import DATASET, DataDirectory
+from fewround.storage.split import split_block
+from tests.support.blocks import DATASET, DataDirectory, expand_column
 
 
 class Workers:
@@ -46,7 +51,9 @@ class Workers:
         check = FileCheck(snapshot, locations, record.table_versions)
         for name, inventory in self.scan_workers(names).items():
             locations.record_scan(name, ScanReply(1, "claims", None, 0.0, "v", inventory))
-            check.add_inventory(name, inventory, committed_ids, record.get_commit_time(name), 1e12)
+            check.add_inventory(
+                name, inventory, committed_ids, record.get_commit_time(name), math.inf
+            )
         assert check.run_checks(WorkBudget())
         return bool(check.uncommitted_paths)
 
@@ -175,6 +182,37 @@ def test_repeated_append_is_new_after_the_table_was_vacuumed(workers):
     assert workers.commit_files("ab", expect_rows=1) == 1
     workers.write_month(1)
     assert workers.commit_files("ab", expect_rows=2) == 2
+
+
+@pytest.mark.parametrize("is_vacuumed", [False, True])
+def test_pieces_leave_with_their_deleted_file(workers, is_vacuumed):
+    for month in (1, 2):
+        workers.write_month(month)
+    workers.commit_files()
+    split_block(next(workers.data["a"].directory.glob("month=2/*")), 1, workers.data["b"].directory)
+    workers.data["b"].write_file("month=3/plain", {"x": [3]})
+    assert workers.commit_files("ab") == 3
+    workers.open_table().delete("month = 2")
+    if is_vacuumed:
+        workers.open_table().vacuum(0, dry_run=False, enforce_retention_duration=False)
+    assert workers.has_uncommitted_changes("ab")
+    assert workers.commit_files("ab") == {"missing_blocks"}
+    assert workers.commit_files("ab", expect_rows=2) == workers.commit_files("ab") == 2
+    assert not workers.has_uncommitted_changes("ab")
+
+
+@pytest.mark.parametrize(("table_zone", "expected"), [("UTC", 0), (None, -3600 * 10**6)])
+def test_declared_zone_reads_int96_by_the_type_of_the_table(workers, table_zone, expected):
+    data, rows = workers.data["a"], pa.table({"t": pa.array([0], pa.timestamp("us", table_zone))})
+    table, path = DeltaTable.create(data.directory, rows.schema), data.directory / "a"
+    pq.write_table(rows, path, use_deprecated_int96_timestamps=True, store_schema=False)
+    action = AddAction("a", path.stat().st_size, {}, 0, True, '{"numRecords": 1}')
+    table.create_write_transaction([action], "append", table.schema())
+    assert workers.commit_files(column_types={"t": "timestamp:Europe/Paris"}) == 1
+    record = workers.dataset.open_repository().datasets["claims"]
+    column = next(data.iterate_batches(data.scan_files()["a"], ["t"])).columns["t"]
+    column = convert_to_type(column, record.get_schema(record.latest_snapshot)["t"].type)
+    assert expand_column(column) == [expected]
 
 
 def write_marker(data, job_id, added, removed=()):

@@ -13,7 +13,7 @@ from msgspec.structs import asdict, replace
 
 from fewround.datasets.copies import HeldCopies, get_file_identity
 from fewround.datasets.delta_rule import compute_table_versions
-from fewround.datasets.delta_tables import DeltaTables
+from fewround.datasets.delta_tables import DeltaTables, hide_removed_pieces
 from fewround.datasets.difference import Difference, compute_difference
 from fewround.datasets.obstacles import create_obstacle
 from fewround.datasets.outcome import (
@@ -77,6 +77,9 @@ class ReplicaCache:
             current = DeltaTables(dataset, inventories).hide_lagging_files()
             copies = HeldCopies(dataset, current, self._copies.get(dataset.name), latest.entries)
             self._copies[dataset.name] = copies
+            if changed := hide_removed_pieces(current, copies, latest):
+                current = {**current, **changed}
+                copies = HeldCopies(dataset, current, copies, latest.entries)
             return ReplicaIndex(dataset, current, copies)
 
         async with self._locks[dataset.name]:

@@ -52,7 +52,7 @@ def _list_rollbacks(difference: Difference) -> Iterator[tuple[str, HeldBlock, st
 def _describe_rollback(difference: Difference, tables: DeltaTables, worker: str) -> str:
     """Return why the files of `worker` may be outdated, or an empty string."""
     if (table := tables.tables.get(worker)) is None:
-        files = difference.replicas.inventories[worker].files
+        files = (x for x in difference.replicas.inventories[worker].files if not x.piece)
         blocks = filter(None, (difference.latest.get(get_file_identity(file)) for file in files))
         had_table = worker in tables.committed or any(
             worker not in block.holders and not tables.committed.keys().isdisjoint(block.holders)

@@ -5,9 +5,10 @@ from collections.abc import Mapping, Set
 
 from msgspec.structs import replace
 
+from fewround.datasets.copies import HeldCopies
 from fewround.protocol.datasets import Inventory, TableVersion
 from fewround.protocol.file_table import FileTable
-from fewround.store.records import DatasetRecord
+from fewround.store.records import DatasetRecord, HeldBlock
 
 
 def follows_version(table: TableVersion, earlier: TableVersion) -> bool:
@@ -28,6 +29,31 @@ def _compare_histories(table: TableVersion, earlier: TableVersion) -> bool | Non
     if distance >= len(table.checksums) or not earlier.checksums:
         return None
     return table.checksums[-1 - distance] == earlier.checksums[-1]
+
+
+def hide_removed_pieces(
+    inventories: Mapping[str, Inventory], copies: HeldCopies, latest: Mapping[str, HeldBlock]
+) -> dict[str, Inventory]:
+    """Return the inventories that have pieces of a table's removed file, with those not live."""
+    tables = {worker: x for worker, x in inventories.items() if x.table}
+    if not (tables and (candidates := {key for key in copies.pieces if key not in copies.whole})):
+        return {}
+    files = (file for inventory in tables.values() for file in inventory.files if not file.piece)
+    removed = candidates.intersection(file.block_id for file in files)
+    problem_paths = {problem.path for x in tables.values() for problem in x.problems}
+    for block in filter(None, map(latest.get, candidates)):  # `VACUUM` may have deleted the file
+        if block.path not in problem_paths and not tables.keys().isdisjoint(block.holders):
+            removed.add(block.id)
+    return {
+        worker: replace(
+            inventories[worker],
+            files=FileTable(
+                replace(file, is_live=False) if file.block_id in removed else file
+                for file in inventories[worker].files
+            ),
+        )
+        for worker in {worker for key in removed for worker, _, _ in copies.pieces[key]}
+    }
 
 
 class DeltaTables:

@@ -15,6 +15,7 @@ from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import create_obstacle
 from fewround.errors import abbreviate_names, suggest_match
 from fewround.protocol.commit import Obstacle
+from fewround.protocol.rows import UTC_ZONE
 from fewround.protocol.schema import (
     ColumnDefinition,
     ColumnType,
@@ -77,6 +78,11 @@ class SchemaChange:
                 if name in self.schema
                 else infer_definition(definitions)
             )
+        # Spark's INT96 has no zone, so only a Delta table's schema shows that these are instants.
+        inventories = difference.replicas.inventories.values()
+        for name in self.schema.keys() & {name for x in inventories for name in x.utc_columns}:
+            if (item := self.schema[name]).type.time_zone not in (None, UTC_ZONE):
+                self.schema[name] = replace(item, type=replace(item.type, stores_utc=True))
 
     @property
     def is_changed(self) -> bool:

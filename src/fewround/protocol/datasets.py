@@ -59,6 +59,7 @@ class TableVersion(Struct, frozen=True, array_like=True):
     version: int
     # Of the log's last files, ending with that of `version`. Earlier ones may have expired.
     checksums: tuple[int, ...] = ()
+    paths_digest: int = 0  # of the live files
 
 
 class IncompleteJob(Struct, frozen=True, order=True, array_like=True):
@@ -80,6 +81,8 @@ class Inventory(Struct, frozen=True):
     table: TableVersion | None = None  # of a Delta table whose log is readable
     linked_paths: tuple[tuple[str, ...], ...] = ()  # of each inode that is several blocks
     incomplete_jobs: tuple[IncompleteJob, ...] = ()
+    utc_columns: tuple[str, ...] = ()  # instants in the Delta table, but without a zone in a file
+    empty_directories: tuple[tuple[str, float], ...] = ()  # each path with its modification time
 
     def __post_init__(self) -> None:
         if isinstance(self.files, list):

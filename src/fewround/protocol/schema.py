@@ -26,6 +26,7 @@ class ColumnType(Struct, frozen=True, omit_defaults=True):
     is_factor: bool = False  # a categorical whose labels are not text
     # Only in a model that applies `<` or `>` to the text: its labels, or () for code points.
     order: tuple[str, ...] | None = None
+    stores_utc: bool = False  # a stored timestamp without a zone is UTC, not a local time
 
     def has_same_values(self, other: "ColumnType") -> bool:
         return (self.kind, self.time_zone) == (other.kind, other.time_zone)

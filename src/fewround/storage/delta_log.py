@@ -15,10 +15,11 @@ from typing import NamedTuple
 from urllib.parse import unquote
 
 import pyarrow as pa
+import xxhash
 
 from fewround.columns.definitions import describe_field
 from fewround.protocol.datasets import TableVersion
-from fewround.protocol.schema import ColumnDefinition, decode_schema, encode_schema
+from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema, encode_schema
 from fewround.storage.checksums import Signature, get_signature
 from fewround.storage.delta_history import History, check_file_counts, read_history
 from fewround.storage.partitions import Partitions, parse_partitions
@@ -53,6 +54,7 @@ class DeltaLog:
     table: TableVersion | None = None
     modified_ns: int = 0  # the latest modification time of a version or checkpoint
     column_names: frozenset[str] = frozenset()  # in lowercase, since Delta ignores their case
+    utc_columns: frozenset[str] = frozenset()
     # The files that a remaining version has removed, with their values if the log still has them.
     removed_files: Mapping[str, Partitions | None] = field(default_factory=dict)
 
@@ -62,6 +64,16 @@ class DeltaLog:
     def list_hidden_names(self, names: Iterable[str]) -> tuple[str, ...]:
         """Return the `names` that the table's schema lacks, such as materialized row ids."""
         return tuple(name for name in names if name.lower() not in self.column_names)
+
+    def list_unmarked_instants(self, schemas: Iterable[bytes]) -> tuple[str, ...]:
+        """Return the `utc_columns` that one of the files' encoded `schemas` has without a zone."""
+        names = {
+            name
+            for schema in map(decode_schema, schemas)
+            for name in self.utc_columns.intersection(schema)
+            if schema[name].type.has_same_values(ColumnType("timestamp"))
+        }
+        return tuple(sorted(names))
 
     def get_partitions(self, path: str) -> Partitions:
         """Return the log's values for a file, or else those of its directories.
@@ -203,11 +215,15 @@ def _load_latest_version(
     }
     check_file_counts(directory / LOG_DIRECTORY, sizes, table.version(), len(actions))
     history = read_history(directory / LOG_DIRECTORY, sizes, table.version(), on_progress)
+    paths_digest = sum(xxhash.xxh3_64_intdigest(path.encode()) for path in live_files) % 2**63
     created_at = (metadata.created_time or 0) / 1000
     log = DeltaLog(
         live_files,
         pa.schema(map(schema.field, names)),
-        table=TableVersion(str(metadata.id), created_at, table.version(), history.checksums),
+        table=TableVersion(
+            str(metadata.id), created_at, table.version(), history.checksums, paths_digest
+        ),
+        utc_columns=frozenset(item.name for item in schema if getattr(item.type, "tz", None)),
         column_names=frozenset(map(str.lower, schema.names)),
     )
     return _apply_history(log, history)

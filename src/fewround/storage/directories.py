@@ -55,6 +55,7 @@ class Listing:
     unchanged_paths: list[str] = field(default_factory=list)
     problems: list[FileProblem] = field(default_factory=list)
     temporary_paths: list[str] = field(default_factory=list)
+    empty_directories: list[tuple[str, float]] = field(default_factory=list)
     incomplete_jobs: list[IncompleteJob] = field(default_factory=list)
 
 
@@ -106,6 +107,8 @@ def list_files(
                     pending.append((child, child_ancestors))
             listing.temporary_paths += [_escape_path(prefix + name) for name in jobs.unfinished]
             listing.incomplete_jobs += jobs.incomplete_jobs
+            if ancestors and not visible_names:
+                listing.empty_directories.append((path, status.st_mtime))
             continue
         except FileNotFoundError:
             if not Path(full_path).is_symlink():

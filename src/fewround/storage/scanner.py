@@ -354,6 +354,8 @@ def _create_inventory(
         table=log.table if log else None,
         linked_paths=() if log else _find_linked_paths(records),
         incomplete_jobs=tuple(sorted(listing.incomplete_jobs)),
+        utc_columns=log.list_unmarked_instants(used) if log else (),
+        empty_directories=tuple(sorted(listing.empty_directories)),
     )
 
 

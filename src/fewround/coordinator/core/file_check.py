@@ -1,5 +1,6 @@
 """A job's check of the workers' inventories for files that are not committed."""
 
+import math
 from collections import deque
 from collections.abc import Container, Generator, Mapping
 from itertools import islice
@@ -78,7 +79,7 @@ class FileCheck:
         paths.update(file.path for file in files if is_rewritten(file, committed_ids))
         suspects = {file.path for file in files if file.changed_at > committed_time}
         suspects.update(x.path for x in inventory.problems if x.changed_at <= cutoff)
-        if table and not (committed and follows_version(committed, table)):
+        if table and not (committed and committed.paths_digest == table.paths_digest):
             examined_count += len(inventory.files)
             paths.update(
                 x.path for x in inventory.files if x.changed_at <= cutoff and self._is_removed(x)
@@ -87,6 +88,16 @@ class FileCheck:
         for path in sorted(suspects - paths):
             if not (yield from self._is_committed_path(path)):
                 paths.add(path)
+        # `VACUUM` may have deleted a removed file, of which another worker has a copy or pieces.
+        if (
+            not paths
+            and table
+            and committed
+            and cutoff == math.inf
+            and table.version > committed.version
+            and table.paths_digest != committed.paths_digest
+        ):
+            paths.add("_delta_log")
         if paths:
             self.uncommitted_paths[worker] = sorted(paths)
 

@@ -1,14 +1,20 @@
 """Detects that a job waits for blocks that a later commit has removed, and that no worker has."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
+from pathlib import PurePosixPath
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import LatestCommit, Send
 from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.reasons import list_block_paths
-from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
+from fewround.coordinator.core.worker_registry import (
+    BRIEF_SILENCE_SECONDS,
+    Liveness,
+    WorkerRegistry,
+)
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.messages import RowRange, Scan, ScanReply
+from fewround.store.records import HeldBlock
 
 
 class RemovalCheck:
@@ -32,6 +38,7 @@ class RemovalCheck:
         self._commit: LatestCommit | None = None
         self._block_ids: set[str] = set()  # removed, and with rows that have no holder
         self._first_scan_id = 0  # of the scans that were requested after `_block_ids` last grew
+        self._grown_at = 0.0  # when `_block_ids` last grew
         # Those that answered a scan from `_first_scan_id` on, on their current connection.
         self._scanned_workers: set[str] = set()
 
@@ -62,6 +69,7 @@ class RemovalCheck:
         scans = (each.message for each in instructions if isinstance(each.message, Scan))
         self._first_scan_id = min((scan.scan_id for scan in scans), default=0)
         self._scanned_workers.clear()
+        self._grown_at = self._registry.now
         return instructions
 
     def find_lost_blocks(self) -> Set[str]:
@@ -87,4 +95,20 @@ class RemovalCheck:
             )
             # A volume that is not mounted looks like an empty directory.
             and (bool(inventory.files) or not commit.has_holder(worker))
+            and not self._may_lack_volume(dict(inventory.empty_directories))
+        )
+
+    def _may_lack_volume(self, empty_directories: Mapping[str, float]) -> bool:
+        """Return whether an empty directory above a removed block may be a mount point.
+
+        Deleting a file updates its directory's modification time, so a directory that is older than
+        the block never had it. A later one may be a new mount point, so it counts briefly.
+        """
+        is_recent = self._registry.now - self._grown_at <= BRIEF_SILENCE_SECONDS
+        entries = self._snapshot.table.entries.create_view(HeldBlock)
+        blocks = map(entries.get, self._block_ids if empty_directories else ())
+        return any(
+            is_recent or empty_directories[path] < block.modified_at
+            for block in filter(None, blocks)
+            for path in empty_directories.keys() & map(str, PurePosixPath(block.path).parents)
         )

@@ -227,6 +227,8 @@ def _convert_to_date(column: Column, _: ColumnType) -> Column:
 
 def _convert_to_timestamp(column: Column, column_type: ColumnType) -> Column:
     """A timestamp without a zone may be a local time or UTC, unless those are the same."""
+    if column_type.stores_utc and column.kind == "timestamp" and column.time_zone is None:
+        column = dataclasses.replace(column, time_zone=UTC_ZONE)
     zones = {column.time_zone, column_type.time_zone}
     is_ambiguous = column.kind == "timestamp" and None in zones and UTC_ZONE not in zones
     if is_ambiguous and not column_type.is_declared:

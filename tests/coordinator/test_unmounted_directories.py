@@ -1,0 +1,48 @@
+"""An empty directory above a removed block may be a volume that is not mounted."""
+
+import itertools
+import os
+
+import pytest
+
+from fewround.coordinator.core.block_locations import BlockLocations
+from fewround.coordinator.core.events import LatestCommit
+from fewround.coordinator.core.inventory_scan import InventoryScan
+from fewround.coordinator.core.removed_blocks import RemovalCheck
+from fewround.coordinator.core.worker_registry import BRIEF_SILENCE_SECONDS, WorkerRegistry
+from fewround.protocol.block_table import OrderedBlocks
+from fewround.protocol.datasets import Snapshot
+from fewround.protocol.messages import ScanReply
+from fewround.store.changelog import pack_blocks
+from fewround.store.records import HeldBlock
+from tests.support.blocks import DATASET, DataDirectory
+
+BLOCK = HeldBlock("0" * 32, "archive/month=1/a", 1, ("worker",), modified_at=100.0)
+
+
+@pytest.mark.parametrize(
+    ("name", "modified_at", "expected"),
+    [("archive", 50, [False, False]), ("archive", 150, [False, True]), ("other", 50, [True, True])],
+)
+def test_block_is_lost_unless_its_directory_may_be_a_mount_point(
+    tmp_path, name, modified_at, expected
+):
+    data, registry, locations = DataDirectory(tmp_path), WorkerRegistry(), BlockLocations()
+    (data.directory / name).mkdir()
+    os.utime(data.directory / name, (modified_at, modified_at))
+    registry.add_worker("worker")
+    scan = InventoryScan(DATASET, "job", registry, locations, itertools.count())
+    check = RemovalCheck(
+        Snapshot(DATASET, "1", OrderedBlocks(pack_blocks({BLOCK.id: BLOCK}))),
+        scan,
+        registry,
+        locations,
+    )
+    check.record_unreachable_rows([(BLOCK.id, 0, 1)], LatestCommit(["worker"], {}))
+    reply = ScanReply(9, DATASET, "job", 0.0, "v", data.scanner.scan_dataset(DATASET))
+    locations.record_scan("worker", reply)
+    check.record_scan("worker", reply)
+    for is_lost in expected:
+        assert bool(check.find_lost_blocks()) == is_lost
+        registry.advance_clock(2 * BRIEF_SILENCE_SECONDS)
+        registry.record_message("worker")
