@@ -134,6 +134,14 @@ def test_new_band_and_missing_label_are_added():
     assert document["deviance"] == pytest.approx(fit_claims(frame, terms)["deviance"])
 
 
+def test_bands_keep_their_order_after_one_left_and_another_arrived():
+    frame, terms = create_policies(), "C(cut(age, [0, 30, 45, 60, 99]))"
+    document, rows = fit_claims(frame.query("not 30 < age <= 45"), terms), frame.query("age <= 60")
+    for _ in range(2):
+        document = refit_locally(document, rows)
+        assert get_levels(document) == get_levels(fit_claims(rows, terms))
+
+
 def test_fallback_merges_a_new_label():
     old, new = create_policies(), create_policies(500, seed=1).assign(area="E")
     document = refit_locally(fit_claims(old, "C(area, fallback='B')"), old, new)

@@ -19,7 +19,7 @@ OPTIONS = {"exposure": "exposure", "weights": "w", "offset": "o"}
     ("name", "value", "is_kept"),
     [
         ("x", 1.5, True),
-        ("a", "other", True),
+        ("a", "other", False),
         ("a", None, True),
         ("o", np.nan, True),
         ("o", np.inf, True),

@@ -27,12 +27,11 @@ def follow_levels(saved: Factor, observed: Factor, component: Component) -> list
     if component.levels is not None:
         return list(saved.levels)
     is_open = observed.expression.operator == "cut" or component.credibility is not None
-    levels = [
+    return [
         kept.get(label, label)  # 2030 stays an integer if a file stores it as 2030.0
         for label in observed.levels
         if label in kept or is_open or label == observed.missing_label or is_period(saved, label)
     ]
-    return levels if len(levels) > len(kept) else list(kept)
 
 
 def restore_levels(design: Design, approved_levels: Mapping[str, Sequence[Label]]) -> Design:
