@@ -37,7 +37,17 @@ def test_negative_binomial_log_likelihood_is_that_of_its_distribution(shape):
 
 
 @pytest.mark.parametrize(
-    ("power", "unit"), [(None, 1.0), (1.02, 1.0), (1.2, 1e-6), (1.5, 1.0), (1.9, 1e6), (1.999, 1.0)]
+    ("power", "unit"),
+    [
+        (None, 1.0),
+        (1.005, 1.0),
+        (1.01, 1.0),
+        (1.02, 1.0),
+        (1.2, 1e-6),
+        (1.5, 1.0),
+        (1.9, 1e6),
+        (1.999, 1.0),
+    ],
 )
 def test_dispersion_maximizes_the_likelihood(power, unit):
     frame = create_policies(600).eval(f"y = {'loss' if power else 'cost'} * {unit}")

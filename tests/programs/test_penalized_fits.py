@@ -174,7 +174,9 @@ def test_estimated_credibility_removes_a_factor_without_effect():
 @pytest.mark.parametrize("l1_ratio", [None, 0.5])
 @pytest.mark.parametrize("family", ["poisson", "gamma", "binomial", "gaussian"])
 @pytest.mark.parametrize(("function", "sign"), [("increasing", 1), ("decreasing", -1)])
-@pytest.mark.parametrize("term", ["C(a)", "bs(x, knots=[-1, 0, 1])"])
+@pytest.mark.parametrize(
+    "term", ["C(a)", "bs(x, knots=[-1, -0.6, -0.3, 0, 0.3, 0.6, 1], degree=2)"]
+)
 def test_monotonic_term_is_the_constrained_maximum(term, function, sign, family, l1_ratio):
     frame = create_frame(family, slope=0.1 * sign)
     fields = {} if l1_ratio is None else {"alpha": 0.001, "l1_ratio": l1_ratio}

@@ -9,6 +9,7 @@ import pytest
 
 from fewround import RefusalError
 from fewround.passes.inference.dense_sums import CHUNK_ROW_COUNT
+from fewround.programs.inference import recomputation
 from fewround.programs.inference.recomputation import recompute_fit
 from tests.support.fits import (
     MODELS,
@@ -104,3 +105,17 @@ def test_no_kernel_is_imported():
     script = "import sys, fewround.programs.inference.recomputation; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert not [name for name in modules if name.startswith("fewround.kernels")]
+
+
+def test_row_count_is_that_of_the_rows_that_the_dense_pass_reads(policies, monkeypatch):
+    fit, sources = fit_family(policies, "poisson", TERMS), split_frame(policies)
+    summarize_inputs = recomputation.summarize_inputs
+
+    def remove_rows_after_validation(*arguments):
+        statistics = yield from summarize_inputs(*arguments)
+        del sources[0]
+        return statistics
+
+    monkeypatch.setattr(recomputation, "summarize_inputs", remove_rows_after_validation)
+    result = run_program(recompute_fit(fit), sources)
+    assert result["row_count"] == sum(source.row_count for source in sources) < len(policies)

@@ -72,3 +72,8 @@ def test_rounding_error_is_no_degree_of_freedom(rate):
 def test_score_test_does_not_omit_a_nearly_spanned_column():
     with pytest.raises(RefusalError, match="nearly spans a column of square"):
         compute_changes("day", ["square"], FRAME.assign(square=FRAME.day**2 + FRAME.urban * 1000))
+
+
+def test_covariance_that_overflows_is_refused():
+    with pytest.raises(RefusalError, match="covariance exceeds the range of float64"):
+        fewround.fit(FRAME, "I(claims * 1e139) ~ I(year * 1e-25)", family="gaussian")

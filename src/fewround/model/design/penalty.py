@@ -2,7 +2,8 @@
 
 It is added to half the deviance. Its coordinates make every kink and constraint that of a single
 coordinate at zero: a penalized coefficient is a coordinate, a monotonic term has the differences of
-its adjacent coefficients, and the other coordinates are working parameters.
+its adjacent coefficients, and the other coordinates are working parameters. The differences of a
+spline of degree 3 or more, a *curve*, may have the wrong sign if they meet `curve_constraints`.
 """
 
 from collections.abc import Sequence
@@ -12,14 +13,18 @@ from functools import cached_property
 import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
+from scipy.linalg import block_diag
 
 from fewround.errors import RefusalError
 from fewround.model.design.aliases import find_aliases
+from fewround.model.design.curve_constraints import create_curve_constraints
 from fewround.model.design.design import Design, Term
 from fewround.model.design.predictor_bounds import IndexArray
 from fewround.protocol.aggregate import FloatArray
 
 Mask = NDArray[np.bool_]
+
+_CURVE_ROUNDING = 1e-10
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,6 +52,8 @@ class Penalty:
     differences: FloatArray  # a restricted coordinate is its entry of differences @ coefficients
     accumulation: FloatArray  # its inverse
     directions: FloatArray  # 1 if the coordinate cannot be negative, -1 if not positive, else 0
+    is_curve: Mask
+    curve_constraints: FloatArray  # curve_constraints @ u[is_curve] >= 0
     is_restricted: Mask  # penalized, or part of a monotonic term
     net_weights: FloatArray  # of each coefficient in the elastic net: 0 or 1
     groups: tuple[CredibilityGroup, ...]
@@ -85,6 +92,11 @@ class Penalty:
         return np.where(self.directions > 0, np.inf, self.lasso_weights)
 
     @cached_property
+    def curve_slopes(self) -> FloatArray:
+        """The gradient of the curves' L1 norm, which is linear within their constraints."""
+        return np.asarray(self.is_curve * self.directions * self.lasso_weights)
+
+    @cached_property
     def has_kink(self) -> Mask:
         return self.positive_slopes + self.negative_slopes > 0
 
@@ -119,23 +131,33 @@ class Penalty:
         """Return the penalty of working parameters that meet the constraints."""
         point = self.to_coordinates @ estimate
         point *= np.abs(point) > 1e-13 * np.abs(point).max()  # an unbounded alpha needs exact zeros
-        return float(point @ self.matrix @ point / 2 + self.lasso_weights @ np.abs(point))
+        return float(point @ self.matrix @ point / 2 + self._compute_lasso_gradient(point) @ point)
 
     def compute_slope(self, origin: FloatArray, step: FloatArray, length: float) -> float:
         """Return the derivative in `length` at `origin + length * step`, just before `length`."""
         start, change = self.to_coordinates @ origin, self.to_coordinates @ step
         point = start + length * (1 - 1e-9) * change
-        return float((self.matrix @ point + self.lasso_weights * np.sign(point)) @ change)
+        return float((self.matrix @ point + self._compute_lasso_gradient(point)) @ change)
+
+    def _compute_lasso_gradient(self, point: FloatArray) -> FloatArray:
+        return np.where(self.is_curve, self.curve_slopes, self.lasso_weights * np.sign(point))
+
+    def _find_violations(self, point: FloatArray) -> Mask:
+        """Return the coordinates of the wrong sign, except those of curves that are monotonic."""
+        values = point[self.is_curve]
+        margin = _CURVE_ROUNDING * np.abs(values).max(initial=0.0)
+        is_monotonic = (self.curve_constraints @ values >= -margin).all()
+        return np.asarray((point * self.directions < 0) & ~(self.is_curve & is_monotonic))
 
     def project_estimate(self, estimate: FloatArray) -> FloatArray:
         """Return `estimate` with each difference that violates a constraint set to zero."""
         point = self.to_coordinates @ estimate
-        return estimate - self.to_parameters @ (point * (point * self.directions < 0))
+        return estimate - self.to_parameters @ (point * self._find_violations(point))
 
     def project_direction(self, direction: FloatArray) -> FloatArray:
         """Return the part of `direction` along which the penalty stays constant at any length."""
         point = self.to_coordinates @ direction
-        return self.to_parameters @ (point * (~self.is_shrunk & (point * self.directions >= 0)))
+        return self.to_parameters @ (point * (~self.is_shrunk & ~self._find_violations(point)))
 
     def is_constant_along(self, direction: FloatArray) -> bool:
         point = np.abs(self.to_coordinates @ direction)
@@ -144,7 +166,8 @@ class Penalty:
     def compute_coefficients(self, transform: FloatArray, point: FloatArray) -> FloatArray:
         """Return the user's coefficients at the coordinates `point`, with exact zeros and ties."""
         coefficients = transform @ (self.to_parameters @ point)
-        return np.where(self.is_restricted, self.accumulation @ point + 0.0, coefficients)
+        sums = (self.accumulation * point).sum(axis=1)  # BLAS can round equal rows differently
+        return np.where(self.is_restricted, sums + 0.0, coefficients)
 
 
 def is_penalized(design: Design) -> bool:
@@ -165,7 +188,7 @@ def create_penalty(
         terms_by_name.setdefault(term.name, []).append(term)
     differences, directions = np.eye(size), np.zeros(size)
     net_weights, is_restricted = np.zeros(size), np.zeros(size, np.bool_)
-    groups = []
+    groups, curves = [], []
     for name, terms in terms_by_name.items():
         first = terms[0]
         indices = np.array([i for term in terms for i in term.parameter_indices if i >= 0], np.intp)
@@ -185,11 +208,17 @@ def create_penalty(
                 )
                 raise RefusalError("invalid_model", message, [name])
             _add_differences(differences, directions, sequence, first.direction)
+            if (spline := design.splines.get(name)) and spline.options.degree > 2:
+                curves.append(terms)
+    accumulation = np.asarray(np.linalg.inv(differences)) if directions.any() else differences
+    is_curve, curve_constraints = _constrain_curves(design, curves, accumulation, directions)
     aliases = find_aliases(design)
     return Penalty(
         *_relate_coordinates(differences, is_restricted, transform),
         differences=differences,
-        accumulation=np.asarray(np.linalg.inv(differences)) if directions.any() else differences,
+        accumulation=accumulation,
+        is_curve=is_curve,
+        curve_constraints=curve_constraints,
         directions=directions,
         is_restricted=is_restricted,
         net_weights=net_weights,
@@ -224,6 +253,28 @@ def _relate_coordinates(
 ) -> tuple[FloatArray, FloatArray]:
     matrix = np.where(is_restricted[:, None], differences @ transform, np.eye(len(transform)))
     return matrix, np.asarray(np.linalg.inv(matrix))
+
+
+def _constrain_curves(
+    design: Design,
+    curves: Sequence[Sequence[Term]],
+    accumulation: FloatArray,
+    directions: FloatArray,
+) -> tuple[Mask, FloatArray]:
+    """Return `Penalty.is_curve` and `Penalty.curve_constraints`, given the terms of each curve."""
+    is_curve, blocks, order = np.zeros(len(directions), np.bool_), [np.zeros((0, 0))], []
+    for terms in curves:
+        indices = np.array([term.parameter_indices[0] for term in terms])
+        columns = [design.variables[term.variable_index or 0].expression for term in terms]
+        rows, coordinates = create_curve_constraints(columns), indices[directions[indices] != 0]
+        if design.specification.alpha and design.specification.l1_ratio:
+            rows = np.vstack([rows, np.eye(len(indices))])  # known signs make the L1 norm linear
+        rows = terms[0].direction * rows @ accumulation[np.ix_(indices, coordinates)]
+        rows[np.abs(rows) < _CURVE_ROUNDING] = 0.0
+        blocks.append(rows[np.count_nonzero(rows, axis=1) > 0])
+        is_curve[coordinates] = True
+        order += coordinates.tolist()
+    return is_curve, block_diag(*blocks)[:, np.argsort(order)]
 
 
 def _convert_aliases(aliases: FloatArray, transform: FloatArray) -> FloatArray:

@@ -6,6 +6,7 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.errors import RefusalError
 from fewround.model.matrices import multiply_nearly_diagonal
 from fewround.protocol.aggregate import FloatArray
 
@@ -23,7 +24,14 @@ class Covariance:
     def matrix(self) -> FloatArray:
         """Of the user's coefficients, with NaN in the row and column of a withheld one."""
         root = multiply_nearly_diagonal(self.transform, self.root)
-        matrix = root @ root.T
+        with np.errstate(over="ignore", invalid="ignore"):
+            matrix = root @ root.T
+        if not np.isfinite(matrix).all():
+            message = (
+                "The covariance exceeds the range of float64. Rescale a very large response or a"
+                " very small numeric column."
+            )
+            raise RefusalError("invalid_value", message)
         if self.is_kept is not None:
             matrix[~self.is_kept] = matrix[:, ~self.is_kept] = np.nan
         return matrix

@@ -38,6 +38,9 @@ def certify_penalized_step(
     lower = np.where(step.point > 0, penalty.positive_slopes, -penalty.negative_slopes)
     residual = score - np.clip(score, lower, upper)  # the solver's rounding error
     slack, opposite_slack = np.sort([upper - score, score - lower], axis=0)
+    # The constraints of a curve are not those of single coordinates, so none of them is fixed.
+    residual[penalty.is_curve] = (score - penalty.curve_slopes - step.curve_score)[penalty.is_curve]
+    slack[penalty.is_curve] = opposite_slack[penalty.is_curve] = 0.0
     deviations = compute_column_norms(model.information)
     couplings = np.sqrt(penalty.matrix.diagonal()) * (penalty.directions != 0)
     required = _INITIAL_SLACK * deviations

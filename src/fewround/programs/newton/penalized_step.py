@@ -18,6 +18,7 @@ from fewround.model.matrices import (
     multiply_nearly_diagonal,
 )
 from fewround.programs.newton.active_set import minimize_kinked_quadratic
+from fewround.programs.newton.monotonic_curves import minimize_over_curves
 from fewround.programs.newton.quadratic_model import SUM_INFLATION_LIMIT, QuadraticModel
 from fewround.protocol.aggregate import FloatArray
 
@@ -58,6 +59,7 @@ class PenalizedStep:
     penalty: Penalty
     model: QuadraticModel
     point: FloatArray  # the minimum, in the penalty's coordinates, with exact zeros
+    curve_score: FloatArray | float = 0.0  # the score that the constraints of curves balance
 
     @cached_property
     def step(self) -> FloatArray:
@@ -80,9 +82,7 @@ class PenalizedStep:
     @cached_property
     def smooth_score(self) -> FloatArray:
         """The score of the model and of the quadratic penalty at `point`."""
-        model = self.model
-        change = model.multiply_information(self.point - model.origin)
-        return np.asarray(model.score - change - self.penalty.matrix @ self.point)
+        return self.model.compute_score(self.penalty, self.point)
 
     @property
     def deviance_decrease(self) -> float:
@@ -125,6 +125,9 @@ def solve_penalized_step(
     )
     if point is None:
         return None
+    curve_score: FloatArray | float = 0.0
+    if penalty.is_curve.any():
+        point, curve_score = minimize_over_curves(penalty, model, point)
     scores = np.abs(point) * (model.information.diagonal() + penalty.matrix.diagonal())
     point[scores < _NEGLIGIBLE_SHARE * penalty.lasso_weights] = 0.0
-    return PenalizedStep(penalty, model, point)
+    return PenalizedStep(penalty, model, point, curve_score)

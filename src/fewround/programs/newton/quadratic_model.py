@@ -56,6 +56,10 @@ class QuadraticModel:
         """Return `information @ change`, without a rounding error along an alias."""
         return self.hessian @ (self.basis @ change) @ self.basis
 
+    def compute_score(self, penalty: Penalty, point: FloatArray) -> FloatArray:
+        """Return the score at `point`, with that of the quadratic part of `penalty`."""
+        return self.score - self.multiply_information(point - self.origin) - penalty.matrix @ point
+
     def invert_information(
         self, penalty: Penalty, is_included: Mask
     ) -> tuple[FloatArray, float] | None:
@@ -83,8 +87,7 @@ class QuadraticModel:
         """Return the minimum with the quadratic part of `penalty`, along `inverse_root`."""
         point = self.origin
         for _ in range(_REFINEMENT_COUNT):
-            score = self.score - self.multiply_information(point - self.origin)
-            point = point + inverse_root @ ((score - penalty.matrix @ point) @ inverse_root)
+            point = point + inverse_root @ (self.compute_score(penalty, point) @ inverse_root)
         return point
 
 

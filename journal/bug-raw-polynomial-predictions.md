@@ -1,0 +1,10 @@
+# Saved coefficients did not reproduce their fit
+
+- **Found by:** An independent tester (a model), on statistics. Scripts: `raw_polynomial_gives_wrong_predictions`.
+- **Showed:** `poly(year, 6, raw=True)` passed `verify`, and `predict` was 38% off.
+- **Cause:** The fit uses shifted powers. The coefficients of the unshifted ones cancel beyond the precision of float64.
+- **Fix:** `check_coefficient_precision` refuses such a fit, and names `poly()` without `raw`, which is the same model.
+  Saving the working estimate would repair only `predict`, and not the coefficients that users copy. A covariance that
+  overflows is refused too.
+- **Cost:** Those models are refused. Their saved results of earlier releases keep their wrong predictions.
+- **Test:** `tests/programs/test_uncentred_terms.py`.
