@@ -2,7 +2,7 @@
 
 - **Found by:** An independent tester (a model), on faults around commits and on monitoring.
 - **Scripts:** `faults/lost_state_hides_delta_delete`, `monitoring/late_mount_hides_delta_delete`,
-  `monitoring/late_mount_loses_earlier_delta_snapshot`.
+  `monitoring/late_mount_loses_earlier_delta_snapshot`, `history/replacement_worker_hides_delta_delete`.
 - **Symptom:** After a lost state directory or one scan without the volume, a fit included deleted rows, and an
   earlier snapshot became unreadable.
 - **Cause:** The time of a removal and a removed file's partition values were only in the worker's records, which an

@@ -74,6 +74,13 @@ def test_retransmission_of_an_unchanged_commit_ignores_later_files(dataset):
     dataset.expect_refusal("reused_key", {"a": [X, Y]}, request_id=OTHER_REQUEST_ID, **options)
 
 
+def test_repeated_creation_keeps_the_members(dataset):
+    dataset.create(1)
+    dataset.commit({"a": [X], "b": [Y]}, "dry_run", dry_run=True)
+    dataset.create(1)
+    dataset.expect_refusal("silent_members", {"a": [X]})
+
+
 def test_delayed_creation_does_not_undo_a_later_key(dataset):
     dataset.create_and_commit({"a": [X]})
     for _ in range(2):

@@ -48,7 +48,7 @@ class Workers:
         record, locations = repository.datasets["claims"], BlockLocations()
         snapshot = run(repository.load_snapshot("claims", record.latest_snapshot))
         committed_ids = run(repository.load_committed_ids("claims"))
-        check = FileCheck(snapshot, locations, record.table_versions)
+        check = FileCheck(snapshot, locations, record.table_versions, record.worker_local_paths)
         for name, inventory in self.scan_workers(names).items():
             locations.record_scan(name, ScanReply(1, "claims", None, 0.0, "v", inventory))
             check.add_inventory(
@@ -232,6 +232,37 @@ def test_each_part_of_a_new_job_must_be_on_some_worker(workers):
     path.unlink()
     assert workers.commit_files("ab", remove=(names[1],)) == 1
     assert workers.commit_files("ab") == 1
+
+
+def test_pieces_leave_with_a_part_that_a_marker_removes(workers):
+    data, names = workers.data["a"], [f"part-00000-tid-{x}-a.parquet" for x in (1, 2)]
+    split_block(data.write_file(names[0], {"x": [1]}), 1, workers.data["b"].directory)
+    assert workers.commit_files("ab") == 1
+    data.write_file(names[1], {"x": [2, 3]})
+    write_marker(data, 2, names[1:], names[:1])
+    assert workers.commit_files("ab") == {"missing_blocks"}
+    assert workers.commit_files("ab", expect_rows=2) == 2
+
+
+def test_pieces_in_another_tables_directory_hold_their_block(workers):
+    workers.write_month(1)
+    workers.write_month(2, name="b")
+    workers.commit_files("ab")
+    split_block(next(workers.data["a"].directory.glob("month=1/*")), 1, workers.data["b"].directory)
+    workers.dataset.retire("a")
+    assert workers.commit_files("b") == 2
+    workers.write_month(3, name="b")
+    assert (workers.commit_files("b"), workers.has_uncommitted_changes("b")) == (3, False)
+
+
+def test_local_path_of_another_worker_hides_no_uncommitted_file(workers):
+    workers.dataset.create(1, worker_local_paths=True)
+    path = workers.data["a"].write_file("part-0", {"x": [1]})
+    assert workers.commit_files("ab") == 1
+    path.write_bytes(b"PAR1")
+    assert not workers.has_uncommitted_changes("ab")  # a damaged copy
+    shutil.copy(path, workers.data["b"].directory)
+    assert workers.has_uncommitted_changes("ab")
 
 
 def test_truncated_marker_refuses_the_commit(workers):

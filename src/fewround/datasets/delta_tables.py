@@ -6,7 +6,7 @@ from collections.abc import Mapping, Set
 from msgspec.structs import replace
 
 from fewround.datasets.copies import HeldCopies
-from fewround.protocol.datasets import Inventory, TableVersion
+from fewround.protocol.datasets import Inventory, TableVersion, hash_removed_path
 from fewround.protocol.file_table import FileTable
 from fewround.store.records import DatasetRecord, HeldBlock
 
@@ -34,16 +34,17 @@ def _compare_histories(table: TableVersion, earlier: TableVersion) -> bool | Non
 def hide_removed_pieces(
     inventories: Mapping[str, Inventory], copies: HeldCopies, latest: Mapping[str, HeldBlock]
 ) -> dict[str, Inventory]:
-    """Return the inventories that have pieces of a table's removed file, with those not live."""
-    tables = {worker: x for worker, x in inventories.items() if x.table}
-    if not (tables and (candidates := {key for key in copies.pieces if key not in copies.whole})):
+    """Return the inventories that have pieces of a file that a log or a marker has removed.
+
+    Those pieces are not live in the result.
+    """
+    if not (candidates := {key for key in copies.pieces if key not in copies.whole}):
         return {}
-    files = (file for inventory in tables.values() for file in inventory.files if not file.piece)
+    files = (file for x in inventories.values() if x.table for file in x.files if not file.piece)
     removed = candidates.intersection(file.block_id for file in files)
-    problem_paths = {problem.path for x in tables.values() for problem in x.problems}
-    for block in filter(None, map(latest.get, candidates)):  # `VACUUM` may have deleted the file
-        if block.path not in problem_paths and not tables.keys().isdisjoint(block.holders):
-            removed.add(block.id)
+    keys = {hash_removed_path(x.path): x.id for x in filter(None, map(latest.get, candidates))}
+    for inventory in inventories.values():
+        removed.update(map(keys.__getitem__, inventory.removed_path_hashes.intersection(keys)))
     return {
         worker: replace(
             inventories[worker],

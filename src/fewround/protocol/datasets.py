@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from functools import cached_property
 from typing import Annotated, NamedTuple
 
+import xxhash
 from msgspec import Meta, Struct
 from msgspec.structs import force_setattr
 
@@ -13,6 +14,10 @@ from fewround.protocol.schema import RowCount, Schema
 
 BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 RowRange = tuple[str, int, int]  # block id, start, stop
+
+
+def hash_removed_path(path: str) -> int:
+    return xxhash.xxh3_64_intdigest(path.encode())
 
 
 class Piece(Struct, frozen=True, array_like=True, gc=False):
@@ -82,6 +87,8 @@ class Inventory(Struct, frozen=True):
     linked_paths: tuple[tuple[str, ...], ...] = ()  # of each inode that is several blocks
     incomplete_jobs: tuple[IncompleteJob, ...] = ()
     utc_columns: tuple[str, ...] = ()  # instants in the Delta table, but without a zone in a file
+    # `hash_removed_path` of each file that a log or a marker has removed, and that `files` lacks.
+    removed_path_hashes: frozenset[int] = frozenset()
     empty_directories: tuple[tuple[str, float], ...] = ()  # each path with its modification time
 
     def __post_init__(self) -> None:

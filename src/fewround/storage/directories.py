@@ -55,6 +55,7 @@ class Listing:
     unchanged_paths: list[str] = field(default_factory=list)
     problems: list[FileProblem] = field(default_factory=list)
     temporary_paths: list[str] = field(default_factory=list)
+    removed_paths: set[str] = field(default_factory=set)  # by a job's marker
     empty_directories: list[tuple[str, float]] = field(default_factory=list)
     incomplete_jobs: list[IncompleteJob] = field(default_factory=list)
 
@@ -107,6 +108,7 @@ def list_files(
                     pending.append((child, child_ancestors))
             listing.temporary_paths += [_escape_path(prefix + name) for name in jobs.unfinished]
             listing.incomplete_jobs += jobs.incomplete_jobs
+            listing.removed_paths.update(prefix + name for name in jobs.removed)
             if ancestors and not visible_names:
                 listing.empty_directories.append((path, status.st_mtime))
             continue

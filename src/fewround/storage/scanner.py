@@ -16,7 +16,7 @@ from msgspec import Struct
 from msgspec.structs import force_setattr, replace
 
 from fewround.cache_files import load_cached_value, save_cached_value
-from fewround.protocol.datasets import FileEntry, FileProblem, Inventory
+from fewround.protocol.datasets import FileEntry, FileProblem, Inventory, hash_removed_path
 from fewround.protocol.schema import DatasetName
 from fewround.resources import count_usable_cores
 from fewround.storage.checksums import FileChangedError, Signature, get_signature
@@ -230,7 +230,8 @@ def _apply_log(records: dict[str, _Record], previous: dict[str, _Record], log: D
     """Set `is_live`. A file that enters or leaves the table changes when the log does."""
     for path, record in records.items():
         live_file, file = log.live_files.get(path), record.file
-        if record.is_live is (live_file is not None):
+        is_added_piece = file and file.piece and not log.has_path(path)
+        if is_added_piece or record.is_live is (live_file is not None):
             continue
         if live_file is None:
             known = previous.get(path, _Record(None))
@@ -345,7 +346,9 @@ def _create_inventory(
                 )
             )
     problems.sort(key=lambda problem: problem.path)
-    temporary_paths = tuple(sorted(listing.temporary_paths))
+    piece_paths = {entry.path for entry in entries if entry.piece}
+    temporary_paths = tuple(sorted(set(listing.temporary_paths) - piece_paths))
+    removed_paths = log.removed_files.keys() - records.keys() if log else listing.removed_paths
     return Inventory(
         tuple(entries),
         tuple(problems),
@@ -355,6 +358,7 @@ def _create_inventory(
         linked_paths=() if log else _find_linked_paths(records),
         incomplete_jobs=tuple(sorted(listing.incomplete_jobs)),
         utc_columns=log.list_unmarked_instants(used) if log else (),
+        removed_path_hashes=frozenset(map(hash_removed_path, removed_paths)),
         empty_directories=tuple(sorted(listing.empty_directories)),
     )
 

@@ -221,7 +221,8 @@ class Repository:
                 )
             settings["key_version"] += 1
         if existing is None or existing.latest_snapshot is None:
-            await self._save_dataset(DatasetRecord(**settings))
+            members = existing.members if existing else ()
+            await self._save_dataset(DatasetRecord(**settings, members=members))
             return
         dataset = replace(
             existing, **{name: settings[name] for name in ("key_columns", "key_version")}

@@ -81,6 +81,7 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     age: float = 0.0  # of a resumed job: about the fits that each client has had since submission
     change_times: Mapping[str, float] = {}  # `DatasetRecord.change_times`
     table_versions: Mapping[str, TableVersion] = {}  # empty unless `snapshot` is the latest
+    has_local_paths: bool = False  # `DatasetRecord.worker_local_paths`
     # A function, since a later commit may remove the job's blocks. None if no commit can follow.
     get_latest_commit: Callable[[], LatestCommit] | None = None
     # True for the exchange of a commit. `snapshot` has only the blocks to read, and a scan has

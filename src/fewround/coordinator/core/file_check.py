@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Container, Generator, Mapping
+from collections.abc import Container, Generator, Iterator, Mapping
 from itertools import islice
 
 from fewround.coordinator.core.block_locations import BlockLocations
@@ -10,6 +10,7 @@ from fewround.coordinator.core.work_budget import FILES_PER_BLOCK, Work, WorkBud
 from fewround.datasets.delta_tables import follows_version
 from fewround.datasets.tombstone_paths import is_rewritten
 from fewround.protocol.datasets import FileEntry, Inventory, Snapshot, TableVersion
+from fewround.store.records import HeldBlock
 
 # A search for one path reads the snapshot's table as text, about 50 times faster than decoding it.
 _MAXIMUM_PATH_SEARCH_COUNT = 32
@@ -25,11 +26,13 @@ class FileCheck:
         snapshot: Snapshot,
         locations: BlockLocations,
         table_versions: Mapping[str, TableVersion],
+        has_local_paths: bool = False,
     ) -> None:
         self.uncommitted_paths: dict[str, list[str]] = {}  # by worker
         self._snapshot = snapshot
         self._locations = locations
         self._table_versions = table_versions
+        self._has_local_paths = has_local_paths
         self._pending: deque[Work] = deque()
         self._searched_paths: dict[str, bool] = {}
         self._all_paths: set[str] | None = None
@@ -67,7 +70,10 @@ class FileCheck:
         the snapshot's files that a Delta table has removed since its committed version.
         """
         table, committed = inventory.table, self._table_versions.get(worker)
-        if table and self._is_lagging_replica(table, committed):
+        if table and not committed:  # a new copy of another worker's table
+            others = (x for x in self._table_versions.values() if x.table_id == table.table_id)
+            committed = next(others, None)
+        if table and committed and self._is_lagging_replica(table, committed):
             return
         if inventory is self._locations.inventories[worker]:
             files, examined_count = self._locations.list_other_files(worker, self._snapshot)
@@ -86,7 +92,7 @@ class FileCheck:
             )
         yield examined_count // FILES_PER_BLOCK
         for path in sorted(suspects - paths):
-            if not (yield from self._is_committed_path(path)):
+            if not (yield from self._is_committed_path(worker, path)):
                 paths.add(path)
         # `VACUUM` may have deleted a removed file, of which another worker has a copy or pieces.
         if (
@@ -101,9 +107,7 @@ class FileCheck:
         if paths:
             self.uncommitted_paths[worker] = sorted(paths)
 
-    def _is_lagging_replica(self, table: TableVersion, committed: TableVersion | None) -> bool:
-        others = (x for x in self._table_versions.values() if x.table_id == table.table_id)
-        committed = committed or next(others, table)
+    def _is_lagging_replica(self, table: TableVersion, committed: TableVersion) -> bool:
         return not follows_version(table, committed) and any(
             x.table and follows_version(x.table, committed) and follows_version(x.table, table)
             for x in self._locations.inventories.values()
@@ -113,16 +117,27 @@ class FileCheck:
         block = self._snapshot.get_block(file.block_id) if file.is_live is False else None
         return block is not None and block.path == file.path
 
-    def _is_committed_path(self, path: str) -> Generator[int, None, bool]:
-        table, searched = self._snapshot.table, self._searched_paths
-        if path not in searched and len(searched) < _MAXIMUM_PATH_SEARCH_COUNT:
-            searched[path] = any(x.path == path for _, x in table.entries.iterate_items(path))
-            yield len(table) // (_SEARCH_SPEEDUP * FILES_PER_BLOCK)
-        if path in searched:
-            return searched[path]
+    def _is_committed_path(self, worker: str, path: str) -> Generator[int, None, bool]:
+        searched, location = (
+            self._searched_paths,
+            f"{worker}:{path}" if self._has_local_paths else path,
+        )
+        if location not in searched and len(searched) < _MAXIMUM_PATH_SEARCH_COUNT:
+            searched[location] = location in self._iterate_locations(location)
+            yield len(self._snapshot.table) // (_SEARCH_SPEEDUP * FILES_PER_BLOCK)
+        if location in searched:
+            return searched[location]
         if self._all_paths is None:
-            self._all_paths, blocks = set(), table.iterate_blocks()
-            while batch := [block.path for block in islice(blocks, _BATCH_SIZE)]:
+            self._all_paths, locations = set(), self._iterate_locations("")
+            while batch := list(islice(locations, _BATCH_SIZE)):
                 self._all_paths.update(batch)
                 yield len(batch) // FILES_PER_BLOCK
-        return path in self._all_paths
+        return location in self._all_paths
+
+    def _iterate_locations(self, text: str) -> Iterator[str]:
+        """Yield at least those committed paths, or worker-local locations, that contain `text`."""
+        entries = self._snapshot.table.entries
+        if not self._has_local_paths:
+            return (block.path for _, block in entries.iterate_items(text))
+        items = entries.create_view(HeldBlock).iterate_items(text)
+        return (location for _, block in items for location in block.locations)

@@ -79,7 +79,9 @@ class JobRun:
         self._first_tasks: list[Send] = []
         self._covers_snapshot = True  # of the current exchange
         self._discarded: Counter[Discard] = Counter()
-        self._file_check = FileCheck(job.snapshot, locations, job.table_versions)
+        self._file_check = FileCheck(
+            job.snapshot, locations, job.table_versions, job.has_local_paths
+        )
         self._removal_check = RemovalCheck(job.snapshot, scan, registry, locations)
         # Removed by a later commit, and on no worker.
         self._removed_block_ids: Set[str] = frozenset()
