@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from fewround.coordinator.core import planner, work_budget
+from fewround.coordinator.core import planner, work_budget, worker_registry
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.planner import AssignmentPlanner
 from fewround.coordinator.core.work_budget import NEXT_TICK, WorkBudget
@@ -29,7 +29,7 @@ def has_row(files, block_id, row):
 
 
 def check_plan(plan, snapshot, files_by_worker):
-    """`files_by_worker` has the connected workers."""
+    """`files_by_worker` has the workers that may own rows."""
     entries = [(rows, worker) for worker, part in plan.parts for rows in part]
     entries += [(rows, None) for rows in plan.unassigned_rows]
     stops = {block.id: 0 for block in snapshot.blocks if block.row_count}
@@ -60,6 +60,7 @@ class Cluster:
     def __init__(self):
         self.registry, self.locations, self.scan_id = WorkerRegistry(), BlockLocations(), 0
         self.budget = WorkBudget()
+        self.connection_times = {}  # by worker, that of its last message
         self.planner = AssignmentPlanner(self.registry, self.budget)
 
     def report_files(self, worker, files):
@@ -90,17 +91,29 @@ class Cluster:
             case "connection":
                 is_connected = registry.get_liveness(worker)
                 (registry.remove_worker if is_connected else registry.add_worker)(worker)
+                if not is_connected:
+                    self.connection_times[worker] = registry.now
             case "speed":
                 registry.speeds[worker] = generator.uniform(0.1, 3)
 
-    def list_connected_files(self):
-        connected = filter(self.registry.get_liveness, self.locations.inventories)
-        return {name: self.locations.inventories[name].files for name in connected}
+    def list_owner_files(self):
+        """Return those of the connected workers, and of a few that are absent for up to 15 s."""
+        times, inventories = self.connection_times, self.locations.inventories
+        owners = set(filter(self.registry.get_liveness, times))
+        absent = {name for name in times.keys() - owners if self.registry.now - times[name] <= 15}
+        if len(absent) <= worker_registry._MAXIMUM_WARMING_SHARE * len(owners | absent):
+            owners |= absent
+        return {name: inventories[name].files for name in owners & inventories.keys()}
 
 
+@pytest.mark.parametrize("keeps_absent_owners", [False, True])
 @pytest.mark.parametrize("blocks_per_tick", [3, 1000])
 @pytest.mark.parametrize("seed", range(8))
-def test_updated_state_equals_the_full_computation(monkeypatch, seed, blocks_per_tick):
+def test_updated_state_equals_the_full_computation(
+    monkeypatch, seed, blocks_per_tick, keeps_absent_owners
+):
+    if keeps_absent_owners:  # one of five workers exceeds the default share
+        monkeypatch.setattr(worker_registry, "_MAXIMUM_WARMING_SHARE", 0.5)
     monkeypatch.setattr(work_budget, "BLOCKS_PER_TICK", blocks_per_tick)
     monkeypatch.setattr(planner, "_UPDATED_PART_COUNT", 1)
     generator, cluster = random.Random(seed), Cluster()
@@ -110,7 +123,10 @@ def test_updated_state_equals_the_full_computation(monkeypatch, seed, blocks_per
         if generator.random() < 0.1:
             cluster.change_worker(generator, PIECES if seed % 2 else [None])
 
+    absent_owner_count = 0
     for step in range(120):
+        if keeps_absent_owners:
+            cluster.registry.now += generator.uniform(0, 6)
         for _ in range(10):
             change_sometimes()
         if generator.random() < 0.3:
@@ -122,7 +138,8 @@ def test_updated_state_equals_the_full_computation(monkeypatch, seed, blocks_per
             other = Snapshot("claims", "other", tuple(generator.sample(BLOCKS, 6)))
             next(cluster.planner.create_plan(other, locations), None)
         plan = cluster.create_plan(snapshot, change_sometimes)
-        files_by_worker = cluster.list_connected_files()
+        files_by_worker = cluster.list_owner_files()
+        absent_owner_count += sum(not cluster.registry.get_liveness(x) for x, _ in plan.parts)
         check_plan(plan, snapshot, files_by_worker)
         for worker, part in plan.parts:
             packed = part.pack_ranges(locations.file_keys[worker], locations.versions[worker])
@@ -139,6 +156,7 @@ def test_updated_state_equals_the_full_computation(monkeypatch, seed, blocks_per
                 expected = [file for file in inventory.files if file.block_id not in committed_ids]
                 files = locations.list_other_files(worker, snapshot)[0]
                 assert sorted(files, key=lambda file: file.path) == expected
+    assert (absent_owner_count > 0) == keeps_absent_owners
 
 
 def create_ring(worker_count, file_count):
@@ -224,9 +242,12 @@ def test_plan_starts_again_when_most_workers_connect_after_it(monkeypatch):
     assert len(list_owners(cluster.create_plan(snapshot))) == len(blocks)
 
 
-@pytest.mark.parametrize("is_connected", [False, True])
+@pytest.mark.parametrize(
+    ("absence_seconds", "stays_owner"), [(None, False), (14, True), (16, False), (30, False)]
+)
 @pytest.mark.parametrize("worker", ["w0", "w4", "w9"])
-def test_owner_is_lost_during_a_first_plan(monkeypatch, worker, is_connected):
+def test_owner_is_lost_during_a_first_plan(monkeypatch, worker, absence_seconds, stays_owner):
+    """Without `absence_seconds`, the worker stays connected and loses its files."""
     monkeypatch.setattr(work_budget, "BLOCKS_PER_TICK", 100)
     monkeypatch.setattr(planner, "_UPDATED_PART_COUNT", 1)
     cluster, blocks = create_ring(10, 2000)
@@ -234,11 +255,11 @@ def test_owner_is_lost_during_a_first_plan(monkeypatch, worker, is_connected):
         cluster.planner.owners.add_cached_blocks(f"w{index}", [x.id for x in blocks[index::10]])
     snapshot = Snapshot("claims", "1", tuple(blocks))
     next(cluster.planner.create_plan(snapshot, cluster.locations))
-    if is_connected:
+    if absence_seconds is None:
         cluster.report_files(worker, FileTable())
     else:
         cluster.registry.remove_worker(worker)
-        cluster.registry.now += 2 * BRIEF_SILENCE_SECONDS
+        cluster.registry.now += absence_seconds
     owners = list_owners(cluster.create_plan(snapshot))
     assert len(owners) == len(blocks)
-    assert worker not in owners.values()
+    assert (worker in owners.values()) == stays_owner

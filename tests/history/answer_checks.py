@@ -15,6 +15,7 @@ from tests.history.oracle import (
 ORACLE_PRECISION = 1e-7  # standard errors
 # These exchanges only select the starting point.
 QUORUMS = dict.fromkeys(("summary", "pilot", "refinement", "partial_score"), 0.75)
+NEW_BLOCK_EXCHANGES = ("new_blocks", "new_parts", "new_files")
 MANIFEST_FIELDS = (
     "blocks",
     "pilot",
@@ -152,7 +153,7 @@ def check_exactly_once(history):
         row_count = sum(block["row_count"] for block in descriptions)
         for entry in manifest["exchanges"] + manifest["rounds"]:
             count = row_count
-            if entry["name"] in ("new_blocks", "new_files"):  # `check_refit_changes` checks it
+            if entry["name"] in NEW_BLOCK_EXCHANGES:  # `check_refit_changes` checks their count
                 count = job.result["changes"]["new_blocks"]["row_count"]
             minimum_count = count * QUORUMS.get(entry["name"], 1)
             if entry["name"] != "holders" and not minimum_count <= entry["row_count"] <= count:

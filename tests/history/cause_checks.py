@@ -234,7 +234,11 @@ def check_required_refusals(history):
         manifest = job.result["manifest"]
         if job.ignores_uncommitted_files:
             continue
-        for worker in set(history.list_workers()) - set(manifest["silent_workers"]):
+        contributors = {x["worker"] for entry in manifest["rounds"] for x in entry["contributions"]}
+        # Only a fault lets a worker answer a task and omit its scan.
+        responsive_workers = contributors.intersection(list_reachable_workers(history, job))
+        silent_workers = set(manifest["silent_workers"]) - responsive_workers
+        for worker in set(history.list_workers()) - silent_workers:
             files = history.get_constant_files(worker, job.submitted_at, job.finished_at)
             for path in list_uncommitted_paths(history, manifest["snapshot"], files):
                 yield f"Job {job.id} is complete, but {worker} had the uncommitted {path}"

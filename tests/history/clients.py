@@ -144,6 +144,9 @@ class PythonClient:
             return self.call_method("submit_refit", fit, **get_job_settings(submission), **commit)
         return self.call_method("submit", submission)
 
+    def get_job(self, job_id):
+        return self.call_method("get_job", job_id)
+
     def get_result(self, job_id):
         return self.call_method("wait", job_id).decode()
 

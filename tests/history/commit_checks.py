@@ -8,6 +8,13 @@ from tests.history.data import REPLICA_COUNT
 PRODUCER_PREFIX = "producer"  # of the names of the clients that send sufficient options
 ORDER_CODES = {"stale_parent"}
 WORKER_FAILURE_CODES = {"comparison_failed"}
+# The files of a silent member are unknown, so they may seem absent. They never seem repeated.
+SILENCE_CODES = {
+    *("silent_members", "stalled_scans", "missing_blocks", "missing_listed_files", "no_rows"),
+    *("unexpected_row_count", "unlisted_files", "unconfirmed_versions", "unknown_column"),
+    *("under_replicated", "incomplete_removal", "incomplete_rewrite"),
+}
+RELAY_ACTIONS = ("kill_relays", "pause_relays")
 RECONNECTION_SECONDS = 3.0
 CHILD_STALL_ACTIONS = ("pause_children", "slow_worker")
 WORKER_PAUSE_ACTIONS = ("pause_workers", "stall_workers")
@@ -51,21 +58,33 @@ def can_refuse_commit(fault):
     return bool(fault["nodes"])
 
 
+def list_justified_codes(history, call):
+    """Return the codes of the obstacles that the faults during the commit `call` can cause."""
+    workers = set(history.list_workers())
+    failed_workers, disconnected_workers = set(), set()
+    faults = history.list_faults(call["start"] - RECONNECTION_SECONDS, call["end"])
+    for fault in filter(can_refuse_commit, faults):
+        nodes = set(fault["nodes"])
+        failed_workers |= workers if fault["action"] in RELAY_ACTIONS else nodes & workers
+        # After a fault of a coordinator or of etcd, a new leader may lack any worker's connection.
+        disconnected_workers |= nodes if nodes <= workers else workers
+    codes = WORKER_FAILURE_CODES if failed_workers else set()
+    if disconnected_workers.intersection(call["response"]["silent_workers"]):
+        return codes | SILENCE_CODES
+    return codes
+
+
 def check_finished_deliveries(history):
     """A finished, correct delivery commits, unless a node fails or another commit has taken it."""
     for delivery, call in list_finished_commits(history):
         outcome = call["response"]
         codes = {obstacle["code"] for obstacle in outcome["obstacles"]}
-        faults = history.list_faults(call["start"] - RECONNECTION_SECONDS, call["end"])
+        if outcome["snapshot"] == delivery["snapshot"]:
+            codes -= ORDER_CODES
         if outcome["status"] != "refused":
             if delivery["snapshot"] not in (None, outcome["snapshot"]):
                 yield f"{describe_call(call)} returned {outcome['snapshot']}, not its delivery"
-        elif codes <= ORDER_CODES and outcome["snapshot"] == delivery["snapshot"]:
-            continue
-        elif not (
-            any(map(can_refuse_commit, faults))
-            and (outcome["silent_workers"] or codes <= WORKER_FAILURE_CODES)
-        ):
+        elif not outcome["obstacles"] or codes - list_justified_codes(history, call):
             yield f"{describe_call(call)} refused a correct delivery: {outcome['obstacles']}"
 
 

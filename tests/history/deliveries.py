@@ -104,7 +104,7 @@ class Producer:
             request = self.workload.commit_requests[-1][index]
         is_joint = self.workload.is_current_release and version_count % 2 == 1
         if is_joint and (refit := self.create_nightly_refit()):
-            options = self.statements[index] | {"parent": self.workload.snapshots[-1]}
+            options = {name: value for name, value in request.items() if name != "idempotency_key"}
             outcome = self.workload.commit_and_refit(client, refit, options)
         else:
             outcome = self.workload.retry_call(client, "commit_dataset", **request)

@@ -50,11 +50,12 @@ class Recorder:
 
     @contextlib.contextmanager
     def record_event(self, event_type, **fields):
+        """Yield the event, which ends with the block unless the caller sets its `end`."""
         event = {"type": event_type, "start": self.get_time(), **self.common_fields, **fields}
         try:
             yield event
         finally:
-            event["end"] = self.get_time()
+            event.setdefault("end", self.get_time())
             with self.lock, self.path.open("a") as output:
                 output.write(json.dumps(event) + "\n")
 

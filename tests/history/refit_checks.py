@@ -1,5 +1,7 @@
 """Checks of what refits report beside their estimates. Each yields a message per violation."""
 
+import math
+
 from tests.history.answer_checks import list_ranges
 from tests.history.history import create_blocks
 from tests.history.oracle import MODELS_BY_FORMULA, compute_totals
@@ -51,8 +53,23 @@ def check_refit_changes(history):
             yield f"Job {job.id}: new_blocks has {reported}, expected {expected}"
 
 
-def may_have_stored_sums(history, job, worker):
-    """Return whether a job of the same model stored sums since `worker` last had an empty state."""
+def may_store_sums(history, job, block_id, time):
+    """Return whether `job`, or the idle work after it, may store the block's sums before `time`.
+
+    Idle work has no deadline, and also covers the files that arrive after its job.
+    """
+    manifest = (job.result or {}).get("manifest", {})
+    if min(job.finished_at, manifest.get("finished_at", math.inf)) + IDLE_DELAY_SECONDS < time:
+        return True
+    snapshots = job.snapshots & history.snapshot_indices.keys()
+    return job.is_refit and all(
+        any(block["id"] == block_id for block in history.get_descriptions(snapshot))
+        for snapshot in snapshots
+    )
+
+
+def may_have_stored_sums(history, job, worker, block_id):
+    """Return whether the model's sums of the block were stored since `worker` last had no state."""
     if history.list_faults(job.submitted_at, job.finished_at):
         return True  # a fault repeats tasks, which then find what their first attempt stored
     emptied_at, restored_at = (
@@ -64,10 +81,10 @@ def may_have_stored_sums(history, job, worker):
     )
     return any(
         other is not job
-        and (other.is_refit or other.finished_at + IDLE_DELAY_SECONDS < job.finished_at)
         and other.submission["model"] == job.submission["model"]
         and other.submitted_at < job.finished_at
         and other.finished_at > (emptied_at if emptied_at > restored_at else 0)
+        and may_store_sums(history, other, block_id, job.finished_at)
         for other in history.jobs.values()
     )
 
@@ -88,9 +105,10 @@ def check_read_blocks(history):
             continue
         for contribution in first["contributions"]:
             indices = {index for index, _, _ in list_ranges(manifest, contribution)}
-            unread = sorted(indices - set(first["read_blocks"]))
-            if unread and not may_have_stored_sums(history, job, contribution["worker"]):
-                yield f"Job {job.id}: {contribution['worker']} had no stored sums of {unread}"
+            for index in sorted(indices - set(first["read_blocks"])):
+                worker, block = contribution["worker"], manifest["blocks"][index]
+                if not may_have_stored_sums(history, job, worker, block["id"]):
+                    yield f"Job {job.id}: {worker} had no stored sums of {block['path']}"
 
 
 def classify_reads(job):

@@ -8,12 +8,14 @@ import pytest
 
 from tests.history import data
 from tests.history.checker import CHECKS, find_violations
-from tests.history.clients import HttpClient
-from tests.history.commit_checks import PRODUCER_PREFIX
+from tests.history.clients import HttpClient, PythonClient
+from tests.history.commit_checks import PRODUCER_PREFIX, check_finished_deliveries
 from tests.history.deliveries import Producer
 from tests.history.history import History, create_blocks
 from tests.history.oracle import MODELS, fit_pooled
 from tests.history.recorder import read_events
+
+WORKERS = [data.get_worker_name(index) for index in range(2)]
 
 
 @pytest.fixture(scope="module")
@@ -193,11 +195,11 @@ def repeat_unchanged_commit(editor):
         editor.append_call("commit_dataset", outcome, idempotency_key="night")
 
 
-def refuse_commit_during_fault(editor, action):
+def refuse_commit_during_fault(editor, action, node=WORKERS[0], code="comparison_failed", **fields):
     call, _ = editor.history.list_responses("commit_dataset")[-1]
     times = {"start": call["start"], "end": call["start"] + 5}
-    editor.events.append({"type": "fault", "action": action, "nodes": ["worker-0"], **times})
-    refuse_last_commit(editor, "comparison_failed")
+    editor.events.append({"type": "fault", "action": action, "nodes": [node], **times})
+    refuse_last_commit(editor, code, **fields)
 
 
 def replace_store(editor, *errors):
@@ -216,6 +218,25 @@ def omit_read_block(editor):
         editor.events.append({"type": "empty_state", "worker": worker, "start": time, "end": time})
     entry["read_blocks"] = list(range(1, len(manifest["blocks"])))
     entry["read_row_count"] = sum(block["row_count"] for block in manifest["blocks"][1:])
+
+
+def omit_restated_block(editor):
+    """All earlier jobs end just before the refit, so no idle work has had the restated block."""
+    manifest = editor.select_refit(1)["manifest"]
+    for job in editor.history.jobs.values():
+        for call, _ in job.observations:
+            call["end"] = max(call["end"], editor.job.finished_at - 1)
+            if call["operation"] == "get_result" and not call["error"]:
+                job.result["manifest"]["finished_at"] = call["end"]
+                call["response"] = json.dumps(job.result)
+    manifest["exchanges"] = [x for x in manifest["exchanges"] if x["name"] != "stored_sums"]
+    manifest["rounds"][0].update(read_blocks=[], read_row_count=0)
+
+
+def hide_file_by_silence(editor):
+    for event in editor.history.events["disk"]:
+        event["files"]["new.parquet"] = ["0" * 32, 0, 1]
+    editor.manifest["silent_workers"] = WORKERS
 
 
 def get_new_blocks(editor):
@@ -287,6 +308,7 @@ EDITS = {
             read_blocks=[], read_row_count=0
         ),
         "unlisted_read": omit_read_block,
+        "unread_restated_block": omit_restated_block,
         "more_rows_than_blocks": lambda e: add_to(
             e.select_refit(0)["manifest"]["rounds"][0], "read_row_count", 1
         ),
@@ -316,6 +338,15 @@ EDITS = {
         "silent_without_a_fault": lambda e: refuse_last_commit(e, "other", silent_workers=["a"]),
         "paused_children": lambda e: refuse_commit_during_fault(e, "pause_children"),
         "briefly_paused_worker": lambda e: refuse_commit_during_fault(e, "pause_workers"),
+        "comparison_during_etcd_pause": lambda e: refuse_commit_during_fault(
+            e, "pause_etcd", "etcd-1"
+        ),
+        "repetition_during_etcd_pause": lambda e: refuse_commit_during_fault(
+            e, "pause_etcd", "etcd-1", "repeated_rows", silent_workers=WORKERS[:1]
+        ),
+        "silence_of_another_worker": lambda e: refuse_commit_during_fault(
+            e, "kill_workers", WORKERS[0], "silent_members", silent_workers=WORKERS[1:]
+        ),
         "delivery_left_out": lambda e: e.get_last_response("commit_dataset").update(
             snapshot=e.snapshots[0]
         ),
@@ -355,6 +386,7 @@ EDITS = {
             formula="claims ~ age + power + I(age + power)"
         ),
         "forgotten_commit": lambda e: add_file(e, ["0" * 32, 0, 1]),
+        "silent_contributors": hide_file_by_silence,
         "partial_file": lambda e: add_file(e, None),
     },
     "check_errors": {
@@ -388,6 +420,24 @@ def test_check_detects_each_edit(recorded_events, check):
         editor = Editor(recorded_events)
         apply_edit(editor)
         assert list(check(editor.create_history())), name
+
+
+@pytest.mark.parametrize("code", ["silent_members", "comparison_failed"])
+def test_killed_worker_justifies_a_refused_commit(recorded_events, code):
+    editor = Editor(recorded_events)
+    refuse_commit_during_fault(editor, "kill_workers", WORKERS[0], code, silent_workers=WORKERS[:1])
+    assert list(check_finished_deliveries(editor.create_history())) == []
+
+
+@pytest.mark.parametrize("client_type", [HttpClient, PythonClient])
+@pytest.mark.usefixtures("recorded_events")
+def test_recorded_commit_of_a_refit_excludes_the_wait_for_its_result(system, client_type):
+    workload, client = system.workload, client_type("joint", system.cluster.configuration_path)
+    refit = workload.create_refit(workload.saved_fits[MODELS[0].specification["formula"]][-1])
+    assert workload.commit_and_refit(client, refit, {})["status"] == "unchanged"
+    history = History(read_events(system.recorder.path))
+    commit, result = (history.list_calls(name)[-1] for name in ("commit_dataset", "get_result"))
+    assert commit["end"] <= result["start"]
 
 
 @pytest.mark.parametrize("model", MODELS, ids=lambda model: model.specification["formula"])

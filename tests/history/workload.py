@@ -149,7 +149,10 @@ class Workload:
         return result_text
 
     def commit_and_refit(self, client, submission, options):
-        """Return the outcome of a refit's commit, and record it as a call of `commit_dataset`."""
+        """Return the outcome of a refit's commit, and record it as a call of `commit_dataset`.
+
+        The call ends with the commit, so that a fault during the refit excuses no refusal.
+        """
         submission = submission | {"commit": options}
         request = options | {"idempotency_key": submission["idempotency_key"]}
         fields = {"client": client.name, "operation": "commit_dataset", "request": request}
@@ -157,6 +160,10 @@ class Workload:
             "call", **fields, response=None, error="unreachable"
         ) as event:
             if status := self.retry_call(client, "submit_job", submission=submission):
+                while not (status["snapshot"] or status["status"] in FINAL_STATUSES):
+                    time.sleep(0.02)
+                    status = self.retry_call(client, "get_job", job_id=status["job_id"])
+                event["end"] = self.recorder.get_time()
                 result_text = self.save_result(client, status["job_id"], submission)
                 event.update(response=json.loads(result_text)["commit"], error=None)
         return event["response"]

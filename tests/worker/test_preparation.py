@@ -80,6 +80,30 @@ async def test_every_finished_jobs_entries_are_stored_for_the_other_blocks(tmp_p
 
 
 @run_in_event_loop
+async def test_refit_with_a_next_basis_prepares_the_replicas_at_both_bases(tmp_path, monkeypatch):
+    """Two keys with one purpose stand for the bases. One replica arrives after the refit."""
+    monkeypatch.setattr(preparation, "_DELAY_SECONDS", 0.0)
+    monkeypatch.setattr(StoredBindingRequest, "get_purpose", lambda _: "round")
+    data, root = DataDirectory(tmp_path), tmp_path / "sums"
+    data.write_file("own", dict.fromkeys("yxz", np.arange(10)))
+    [own] = ((entry.block_id, 0, 10) for entry in data.scan_files().values())
+    service = preparation.Preparation(data.scanner, IdleQueue(TaskRunner(data.reader, root)), root)
+    requests = [StoredBindingRequest(create_levels_request(f"y ~ {name}")) for name in "xz"]
+    current_request, next_request = (Raw(encode_value(request)) for request in requests)
+    service.retain_jobs({"refit"})
+    token = Token(1, "refit", 0, "")
+    service.record_task(Task(token, 0, (0, 0.0), DATASET, (own,), current_request))
+    service.record_request(PreparationRequest("refit", DATASET, (next_request,)))
+    service.retain_jobs(set())
+    data.write_file("replica", dict.fromkeys("yxz", np.arange(10) + 1))
+    [replica] = {(entry.block_id, 0, 10) for entry in data.scan_files().values()} - {own}
+    async with asyncio.timeout(60):
+        for request, ranges in zip(requests, ([replica], [own, replica]), strict=True):
+            while open_results(root, request).list_missing_ranges(ranges):
+                await asyncio.sleep(0.01)
+
+
+@run_in_event_loop
 async def test_latest_fits_own_rows_precede_the_backlog_of_earlier_fits(tmp_path, monkeypatch):
     monkeypatch.setattr(preparation, "_DELAY_SECONDS", 0.0)
     data, root = DataDirectory(tmp_path), tmp_path / "sums"

@@ -127,6 +127,15 @@ class NightlyProducer(Producer):
                 self.generator.choice(self.retry_clients), "commit_dataset", **request
             )
 
+    def publish_statements(self):
+        """The commit that adds the partition column `_batch` must declare its type."""
+        had_column, has_column = (
+            any(part.has_batch_directory for part in parts) for parts in self.disks.versions[-2:]
+        )
+        if has_column and not had_column:
+            self.statements = [x | {"column_types": {"_batch": "number"}} for x in self.statements]
+        super().publish_statements()
+
     def commit_statement(self, version_count):
         self.retry_unchanged_commit()  # with the next night's files on the disks
         self.is_committing.set()
