@@ -20,6 +20,24 @@ async def spin_forever():
 node._MAXIMUM_STALL_CPU_SECONDS = 0.1
 node.run_node("node", spin_forever())
 """
+WARNING_NODE = """
+import logging, warnings
+from fewround import node
+
+async def log_messages():
+    warnings.warn("first\\nsecret")
+    logging.getLogger("library").error("second\\nsecret")
+
+node.run_node("node", log_messages(), ["secret"])
+"""
+
+
+def test_messages_of_libraries_are_json_lines_without_tokens():
+    log = subprocess.run(
+        [sys.executable, "-c", WARNING_NODE], capture_output=True, check=True
+    ).stderr
+    assert [json.loads(line)["event"] for line in log.splitlines()] == ["library_message"] * 2
+    assert b"secret" not in log
 
 
 def test_stalled_log_drops_and_counts_lines(monkeypatch):

@@ -5,6 +5,7 @@ import ctypes
 import functools
 import gc
 import io
+import logging
 import signal
 import sys
 from collections.abc import Callable, Coroutine, Iterable
@@ -35,6 +36,13 @@ _WATCHDOG_INTERVAL_SECONDS = 0.5
 _tokens: list[str] = []  # the longest first, since one may contain another
 
 
+class _LibraryLogHandler(logging.Handler):
+    """A library's traceback may quote a request, whose raw text could forge an audit line."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        structlog.get_logger().warning("library_message", message=self.format(record))
+
+
 def run_node(name: str, main: Coroutine[Any, Any, None], tokens: Iterable[str] = ()) -> None:
     """Run `main` until SIGTERM or SIGINT. The log omits `tokens`."""
     _tokens[:] = sorted(tokens, key=len, reverse=True)
@@ -61,6 +69,8 @@ def configure_logging(name: str, log_file: LogFile | None = None) -> None:
         ],
         logger_factory=structlog.WriteLoggerFactory(sys.stderr),
     )
+    logging.basicConfig(handlers=[_LibraryLogHandler()], force=True)
+    logging.captureWarnings(True)
 
 
 def redact_tokens(text: str) -> str:

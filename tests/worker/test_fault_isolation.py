@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
-from fewround.protocol.datasets import FileProblem, Inventory
+from fewround.protocol.datasets import Inventory
 from fewround.protocol.messages import (
     Contribution,
     ScanReply,
@@ -100,7 +100,7 @@ async def test_any_exception_in_a_task_gives_a_reply(tmp_path):
 def test_reply_that_the_coordinator_would_reject_is_replaced():
     infinite = replace(REPLY, aggregate=Aggregate(sums=np.array([np.inf])))
     assert isinstance(decode_worker_message(encode_message(infinite)), TaskFailure)
-    inventory = Inventory(problems=(FileProblem("donn\udce9es", ""),))
+    inventory = Inventory(temporary_paths=("donn\udce9es",))
     reply = decode_worker_message(encode_message(ScanReply(1, "claims", None, 0.0, "v", inventory)))
     assert "UnicodeEncodeError" in reply.inventory.problems[0].message
 

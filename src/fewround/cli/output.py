@@ -24,6 +24,14 @@ def print_text(text: str) -> None:
     print(escape_lines(text, sys.stdout.encoding))
 
 
+def print_csv(content: bytes) -> None:
+    """A file or a pipe gets `content` unchanged, and a terminal no control character."""
+    if sys.stdout.isatty():
+        print_text(content.decode().removesuffix("\n"))
+    else:
+        sys.stdout.buffer.write(content)
+
+
 def print_notice(text: str) -> None:
     """Print to standard error, replacing any progress line."""
     prefix = ERASE_LINE if sys.stderr.isatty() else ""

@@ -1,7 +1,6 @@
 """`fewround report` and `fewround tables`."""
 
 import os
-import sys
 from argparse import ArgumentParser, Namespace
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -13,6 +12,7 @@ from fewround.cli.output import (
     EXIT_FAILURE,
     EXIT_REFUSED,
     check_output_path,
+    print_csv,
     print_document,
     print_json,
     print_notice,
@@ -121,7 +121,7 @@ def run_tables(arguments: Namespace) -> int:
     if arguments.json:
         print_json({"rows": list_rating_rows(fit, evaluation, arguments.per_value)})
     elif arguments.output is None:
-        sys.stdout.buffer.write(format_rating_tables(fit, evaluation, arguments.per_value))
+        print_csv(format_rating_tables(fit, evaluation, arguments.per_value))
     return 0
 
 

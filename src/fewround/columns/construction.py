@@ -33,14 +33,17 @@ def select_index_dtype(entry_count: int) -> np.dtype[Any]:
     return np.min_scalar_type(max(entry_count - 1, 0))
 
 
-def check_dictionary_indices(array: pa.Array | pa.ChunkedArray) -> None:
+def check_dictionary_indices(array: pa.Array | pa.ChunkedArray, checks_labels: bool = True) -> None:
     """Raise `pa.ArrowInvalid` for an index outside its dictionary.
 
     Arrow's Parquet reader returns the indices of a damaged page unchecked, and neither its kernels
     nor the compiled loops check bounds.
     """
-    if pa.types.is_dictionary(array.type):
-        array.validate(full=True)
+    if not pa.types.is_dictionary(array.type):
+        return
+    for chunk in array.chunks if isinstance(array, pa.ChunkedArray) else [array]:
+        labels = chunk.dictionary if checks_labels else pa.nulls(len(chunk.dictionary))
+        pa.DictionaryArray.from_arrays(chunk.indices, labels, safe=False).validate(full=True)
 
 
 def convert_column(array: pa.Array | pa.ChunkedArray, field: pa.Field | None = None) -> Column:
@@ -53,7 +56,7 @@ def convert_column(array: pa.Array | pa.ChunkedArray, field: pa.Field | None = N
 
 
 def _convert_array(array: pa.Array | pa.ChunkedArray) -> Column:
-    check_dictionary_indices(array)
+    check_dictionary_indices(array, checks_labels=False)  # invalid text must not fail its file
     if isinstance(array, pa.ChunkedArray):
         if pa.types.is_dictionary(array.type):  # the union may exceed a narrow index type
             array = array.cast(pa.dictionary(pa.int32(), array.type.value_type))
@@ -202,8 +205,8 @@ def _fill_nulls(array: pa.Array, nulls: Nulls) -> pa.Array:
 def _convert_text(array: pa.DictionaryArray) -> Column:
     try:
         labels = array.dictionary.cast(pa.large_string()).to_pylist()
-    except pa.ArrowInvalid:
-        return create_unsupported_column(len(array))  # binary data that is not text
+    except (pa.ArrowInvalid, UnicodeDecodeError):  # binary data, or text that is not UTF-8
+        return create_unsupported_column(len(array))
     nulls = get_nulls(array)
     wide_indices = _view_numbers(_fill_nulls(array.indices, nulls))
     indices = copy_array(wide_indices, select_index_dtype(len(labels)))

@@ -50,7 +50,8 @@ _FUNCTION_HINTS = {  # functions of R and patsy
     "ifelse": " Write where(condition, x, y).",
 }
 _TERM_FUNCTION_NAMES = ("C", "poly", "bs", "cr", "offset")
-STRING_OR_QUOTED_NAME = re.compile(r"""'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*"|`([^`]*)`""")
+# An escaped quote begins no string. Otherwise the search would take quadratic time.
+STRING_OR_QUOTED_NAME = re.compile(r"""(?<!\\)(?:'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*")|`([^`]*)`""")
 
 
 class UnsupportedSyntaxError(Exception):

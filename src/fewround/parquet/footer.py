@@ -22,9 +22,10 @@ _SCHEMA, _ROW_GROUPS = 2, 4
 _COLUMNS, _ROW_COUNT = 1, 3
 _CRYPTO_METADATA = 8
 _TYPE, _CODEC, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 1, 4, 7, 9, 11
-_VALUE_COUNT, _STATISTICS = 5, 12
+_ENCODINGS, _VALUE_COUNT, _STATISTICS = 2, 5, 12
 _DEPRECATED_MAXIMUM, _NULL_COUNT, _MAXIMUM = 1, 3, 5
 
+_DELTA_BYTE_ARRAY = 14  # Encoding 7, as a zigzag byte
 _ROW_COUNT_FIELD_BYTES = 12  # at most, with the header of the next field
 
 
@@ -36,6 +37,7 @@ class ChunkLocation(NamedTuple):
     codec: int
     physical_type: int  # repeats the type in the schema, unless the footer is damaged
     has_maximum: int  # 1 if the statistics show a value that is neither null nor NaN
+    has_prefixed_text: int  # 1 if its encodings include DELTA_BYTE_ARRAY
 
 
 def list_row_groups(footer: Bytes) -> tuple[list[int], bytes]:
@@ -89,6 +91,9 @@ def _fill_locations(footer: Bytes, locations: NDArray[np.int64], fields: Fields)
                 locations[group, column, 1] = start + fields[1, _STORED_SIZE]
                 locations[group, column, 2] = fields[1, _CODEC]
                 locations[group, column, 3] = fields[1, _TYPE]
+                count, _, first = read_list_header(footer, fields[1, _ENCODINGS])
+                for index in range(max(first, 0), min(first + count, len(footer))):
+                    locations[group, column, 5] |= footer[index] == _DELTA_BYTE_ARRAY
                 value_count = fields[1, _VALUE_COUNT]
                 parse_struct(footer, fields[1, _STATISTICS], fields)
                 has_maximum = max(fields[0, _MAXIMUM], fields[0, _DEPRECATED_MAXIMUM]) != ABSENT

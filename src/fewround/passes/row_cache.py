@@ -9,7 +9,7 @@ from typing import ClassVar, cast
 
 from fewround.model.design.deferred_columns import list_stored_columns
 from fewround.model.design.design import Design, EncodedBatch
-from fewround.model.design.encoding import Encoder
+from fewround.model.design.encoding import Encoder, compute_row_limit, slice_batch
 from fewround.model.design.selection import restrict_column_types
 from fewround.passes.pilot.drawn_rows import compute_seed
 from fewround.passes.pilot.sampling import Sample, Sampler, Sampling, WeightedBatch
@@ -131,15 +131,19 @@ class RowCache:
         self, source: RowSource, encoder: Encoder, keeps_zero_rows: bool = False
     ) -> Iterator[tuple[Batch, EncodedBatch]]:
         for batch in self.iterate_batches(source, encoder.column_names):
-            encoded = encoder.encode_valid_batch(batch, keeps_zero_rows)
-            if encoded.row_count:
-                yield batch, encoded
+            for part in slice_batch(batch, encoder.row_limit):
+                encoded = encoder.encode_valid_batch(part, keeps_zero_rows)
+                if encoded.row_count:
+                    yield part, encoded
 
     def _find_stored_parts(
         self, source: RowSource, design: Design, sampling: Sampling
     ) -> Iterator[StoredPart] | None:
-        """Stored rows lack the extremes of heavy tails, and are too few for a dense sample."""
-        if self.disk_cache is None or list_heavy_variables(design):
+        """Stored rows lack the extremes of heavy tails, and are too few for a dense sample.
+
+        They are also encoded whole, which a design with a row limit does not allow.
+        """
+        if self.disk_cache is None or list_heavy_variables(design) or compute_row_limit(design):
             return None
         is_sparse = Sampler(design, sampling, source.row_count).interval >= HEAD_INTERVAL
         return iterate_parts(source, self.disk_cache) if is_sparse else None
@@ -160,7 +164,7 @@ class RowCache:
                     add_batch(encoded)
                 sampler.add_batch(encoded, seed)
             return sampler.create_sample()
-        roles_key = compute_key(restrict_column_types(design.roles))
+        roles_key = compute_key(restrict_column_types(design.roles), compute_row_limit(design))
         task_key = compute_key(roles_key, cast(BlockSource, source).ranges)
         sampler = Sampler(design, sampling, source.row_count, shared, task_key)
         if sample := sampler.find_sample():

@@ -55,6 +55,12 @@ class FileProblem(Struct, frozen=True, array_like=True):
     changed_at: float = 0.0
     is_content_invalid: bool = False  # it was read in full, so it hides no block
 
+    def __post_init__(self) -> None:
+        """Escape the bytes of a file name that are not UTF-8, which no message can hold."""
+        for name in ("path", "message"):
+            content = getattr(self, name).encode(errors="surrogateescape")
+            force_setattr(self, name, content.decode(errors="backslashreplace"))
+
 
 class TableVersion(Struct, frozen=True, array_like=True):
     """A version of a Delta table. Copies of a table keep its id, even if they diverge."""

@@ -26,6 +26,7 @@ from fewround.storage.records import (
 from fewround.storage.stored_times import list_julian_columns, restore_time_zones, restore_times
 
 _ARROW_BATCH_ROWS = 2**16
+_MINIMUM_ARROW_BATCH_ROWS = 2**10
 _MAXIMUM_PREFETCH_BYTES = 2**23
 _MAXIMUM_SERIES_ROWS = 2**18
 
@@ -123,17 +124,17 @@ class FileDecoder:
         text_types = (pa.string(), pa.large_string())
         if name in self._digested_names and self._schema.get_field(name).type in text_types:
             self._dense_names.add(name)
-            table = self._get_cursor(name, group_index).read_rows(start, stop)
+            table = self._get_cursor(name, group_index, stop - start).read_rows(start, stop)
             return create_digest_column(table.column(0).cast(pa.large_string()).combine_chunks())
         if name not in self._dense_names and self._has_plain_fallback(name, group_index, stop):
             self._dense_names.add(name)
             self._arrow_cursors.pop(name, None)
         try:
-            table = self._get_cursor(name, group_index).read_rows(start, stop)
+            table = self._get_cursor(name, group_index, stop - start).read_rows(start, stop)
         except OSError:  # Arrow has no dictionary reader for the delta encodings of text
             self._dense_names.add(name)
             self._arrow_cursors.pop(name, None)
-            table = self._get_cursor(name, group_index).read_rows(start, stop)
+            table = self._get_cursor(name, group_index, stop - start).read_rows(start, stop)
         field, is_julian = self._schema.get_field(name), name in self._schema.julian_names
         return convert_column(restore_times(table.column(0), field, is_julian), field)
 
@@ -142,7 +143,7 @@ class FileDecoder:
         groups = range(group_index, bisect_right(self._boundaries, stop - 1))
         return any(has_mixed_text_pages(self._file, self._locate_chunk(name, x)[0]) for x in groups)
 
-    def _get_cursor(self, name: str, group_index: int) -> "ArrowCursor":
+    def _get_cursor(self, name: str, group_index: int, row_count: int) -> "ArrowCursor":
         """Return the column's cursor, or a new one if it has not reached the row group."""
         cursor = self._arrow_cursors.get(name)
         if cursor is None or cursor.row < self._boundaries[group_index]:
@@ -152,7 +153,9 @@ class FileDecoder:
             if not dictionary_columns and pa.types.is_dictionary(self._schema.get_field(name).type):
                 metadata = read_footer(self._file, uses_arrow_schema=False)
             reader = open_arrow_reader(self._file, metadata, dictionary_columns)
-            cursor = ArrowCursor(reader, group_index, self._boundaries[group_index], column_indices)
+            cursor = ArrowCursor(
+                reader, group_index, self._boundaries[group_index], column_indices, row_count
+            )
             self._arrow_cursors[name] = cursor
         return cursor
 
@@ -213,12 +216,17 @@ class ArrowCursor:
         group_index: int,
         row: int,
         column_indices: list[int] | None,
+        read_row_count: int = _ARROW_BATCH_ROWS,
     ) -> None:
-        """Begin at row group `group_index`, whose first row has the number `row`."""
+        """Begin at row group `group_index`, whose first row has the number `row`.
+
+        It decodes about `read_row_count` rows at once, since more long texts may exceed memory.
+        """
         self.row = row  # the first row of `_pending`
         self._reader = reader  # `_batches` is valid only while its reader exists
         groups = range(group_index, reader.num_row_groups)
-        self._batches = reader.iter_batches(_ARROW_BATCH_ROWS, groups, column_indices, False)
+        batch_size = min(max(read_row_count, _MINIMUM_ARROW_BATCH_ROWS), _ARROW_BATCH_ROWS)
+        self._batches = reader.iter_batches(batch_size, groups, column_indices, False)
         self._pending: pa.RecordBatch | None = None
 
     def read_rows(self, start: int, stop: int) -> pa.Table:

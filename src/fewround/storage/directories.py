@@ -119,7 +119,6 @@ def list_files(
         except OSError as error:
             message = describe_read_error(error)
         except UnicodeEncodeError:
-            path = _escape_path(path)
             message = "Its name is not UTF-8. Rename it."
         except ValueError as error:
             message = str(error)

@@ -3,6 +3,7 @@
 import os
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable
 from functools import lru_cache
 from itertools import accumulate, pairwise
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from fewround.columns.definitions import describe_field, describe_partition
 from fewround.limits import MAXIMUM_LEVEL_COUNT
+from fewround.parquet.footer import ChunkLocation, locate_chunks
 from fewround.protocol.datasets import Piece
 from fewround.protocol.schema import ColumnDefinition, encode_schema
 from fewround.storage.categoricals import (
@@ -45,6 +47,8 @@ MAXIMUM_KEPT_ROW_BYTES = 64  # of all columns that a commit keeps before any mod
 
 _PARQUET_MAGIC = b"PAR1"
 _ARROW_BUFFER_BYTES = 2**20
+_MEASURED_BATCH_ROWS = 2**10
+_TEXT_COPY_COUNT = 4  # in memory at once, while Arrow decodes text without a dictionary
 # More categories of an unordered column are likely identifiers, which must stay on the worker.
 _MAXIMUM_UNORDERED_CATEGORY_COUNT = 256
 
@@ -118,8 +122,9 @@ def inspect_file(
         reader = open_arrow_reader(file, metadata)
         arrow_schema = restore_time_zones(reader.schema_arrow, metadata)
         schema = _encode_file_schema(file, reader, arrow_schema, partitions)
-    start = piece.start if piece else 0
-    boundaries = tuple(start + row for row in _compute_segment_boundaries(metadata))
+        start = piece.start if piece else 0
+        expanded_sizes = _measure_prefixed_text(file, metadata, on_progress)
+    boundaries = tuple(start + row for row in _compute_segment_boundaries(metadata, expanded_sizes))
     names = tuple(sys.intern(name) for name in arrow_schema.names)
     return BlockFile(
         path, signature, checksums, block_id, partitions, names, boundaries, piece, schema
@@ -250,7 +255,33 @@ def _read_categories(
         return {}, []  # whatever reads the columns reports invalid content
 
 
-def _compute_segment_boundaries(metadata: pq.FileMetaData) -> list[int]:
+def _measure_prefixed_text(
+    file: VerifiedFile, metadata: pq.FileMetaData, on_progress: Callable[[], None]
+) -> Counter[int]:
+    """Return, by row group, the bytes that decoding its DELTA_BYTE_ARRAY columns takes.
+
+    The footer has only their size without the shared prefixes.
+    """
+    locations = locate_chunks(
+        file.read_footer_bytes(), metadata.num_row_groups, metadata.num_columns
+    )
+    groups, indices = locations[:, :, ChunkLocation._fields.index("has_prefixed_text")].nonzero()
+    sizes, reader = Counter[int](), None
+    for group, index in zip(groups.tolist(), indices.tolist(), strict=True):
+        try:
+            reader = reader or open_arrow_reader(file, read_footer(file, uses_arrow_schema=False))
+            for batch in reader.iter_batches(_MEASURED_BATCH_ROWS, [group], [index], False):
+                sizes[group] += _TEXT_COPY_COUNT * batch.get_total_buffer_size()
+                on_progress()
+        except (pa.ArrowException, OSError) as error:  # whatever reads the column reports it
+            if getattr(error, "errno", None):
+                raise
+    return sizes
+
+
+def _compute_segment_boundaries(
+    metadata: pq.FileMetaData, expanded_sizes: Counter[int]
+) -> list[int]:
     """Divide a file into segments, the units of decoding and caching.
 
     A segment is part of a large row group, one row group, or several small ones.
@@ -260,9 +291,8 @@ def _compute_segment_boundaries(metadata: pq.FileMetaData) -> list[int]:
         row_count = stop - start
         if not row_count:
             continue
-        row_bytes = max(
-            8 * metadata.num_columns, metadata.row_group(index).total_byte_size // row_count, 1
-        )
+        byte_count = metadata.row_group(index).total_byte_size + expanded_sizes[index]
+        row_bytes = max(8 * metadata.num_columns, byte_count // row_count, 1)
         row_limit = max(min(MAXIMUM_SEGMENT_ROWS, MAXIMUM_SEGMENT_BYTES // row_bytes), 256)
         is_shared = row_count < MINIMUM_SEGMENT_ROWS and len(boundaries) > 1
         if is_shared and stop - boundaries[-2] <= min(row_limit, 4 * MINIMUM_SEGMENT_ROWS):

@@ -1,6 +1,5 @@
 """One core's row layouts, which are entries of its column cache. See journal/row-layouts.md."""
 
-import functools
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -38,7 +37,9 @@ from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.worker.stored_layouts import MissingPartError, StoredLayout, save_layout
 
 _MAXIMUM_PART_BYTES = 2**28
-_PART_SHARE = 1 / 16  # of a process's memory; a build needs about 3 times this beside the cache
+_PART_SHARE = 1 / 16  # of a process's memory
+_BUILD_BYTES_PER_PART_BYTE = 3
+_BUILD_ALLOWANCE_BYTES = 160 * 2**20  # of a core's memory beside its cache
 # `_has_duplicates` reads one row for this many bytes of a part, about as the longest merge does.
 _DUPLICATE_TEST_BYTES_PER_ROW = 16
 _MAXIMUM_DISTINCT_SHARE = 0.7  # of the rows, for merging
@@ -72,10 +73,12 @@ class LayoutCache:
         self._expansion_counts: dict[_Entry, int] = {}
         self._replaced_keys: set[CacheKey] = set()  # of the columns that layouts may evict
 
-    @functools.cached_property
+    @property
     def _part_bytes(self) -> int:
         process_bytes = read_memory_limit() / self._reader.disk_cache.process_count
-        return min(_MAXIMUM_PART_BYTES, int(_PART_SHARE * process_bytes))
+        free_bytes = max(self._reader.cache.capacity_bytes - self._reader.cache.used_bytes, 0)
+        allowed_bytes = (_BUILD_ALLOWANCE_BYTES + free_bytes) // _BUILD_BYTES_PER_PART_BYTE
+        return min(_MAXIMUM_PART_BYTES, int(_PART_SHARE * process_bytes), allowed_bytes)
 
     def run_request(
         self,

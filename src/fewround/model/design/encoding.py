@@ -1,11 +1,13 @@
 """Conversion of batches to the columns that kernels read. Plain columns are not copied."""
 
+import dataclasses
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
+from fewround.columns.construction import slice_column
 from fewround.columns.operations import (
     NUMERIC_KINDS,
     can_be_zero,
@@ -28,6 +30,9 @@ from fewround.protocol.rows import Batch, Column
 
 _NO_ROWS = Column("integer", np.zeros(0, np.uint8))
 _MINIMUM_DEFERRED_ROW_COUNT = 2**14  # for fewer, lowering a spline costs more than its columns
+# A design with more computed variables is encoded in slices of at most `_SLICE_VALUE_COUNT` values.
+_MAXIMUM_UNSLICED_VARIABLE_COUNT = 32
+_SLICE_VALUE_COUNT = 2**23
 
 
 class Encoder:
@@ -58,6 +63,7 @@ class Encoder:
         expressions += [variable.expression for variable in design.variables]
         self._plan = ColumnPlan(design.roles, expressions)
         self.column_names = self._plan.names
+        self.row_limit = compute_row_limit(design, checks_values)
         roles = design.roles
         if set(roles.multipliers) <= {roles.exposure, roles.weights}:
             roles = replace(roles, multipliers=())
@@ -206,6 +212,42 @@ class _FactorEncoder:
                 " or fit a model that names a fallback level with C(..., fallback='label')."
             )
             selection.add_error("invalid_value", self._factor.name, problem, row_count)
+
+
+def compute_row_limit(design: Design, checks_values: bool = False) -> int | None:
+    """Return the most rows that may be encoded at once, or None for those of any batch."""
+    stored_operators = ("column",) if checks_values else ("column", "spline")
+    count = sum(item.expression.operator not in stored_operators for item in design.variables)
+    return (
+        _SLICE_VALUE_COUNT >> count.bit_length()
+        if count > _MAXIMUM_UNSLICED_VARIABLE_COUNT
+        else None
+    )
+
+
+def slice_batch(batch: Batch, row_limit: int | None) -> Iterator[Batch]:
+    if row_limit is None or batch.row_count <= row_limit:
+        yield batch
+        return
+    for start in range(0, batch.row_count, row_limit):
+        stop = min(start + row_limit, batch.row_count)
+        columns = {name: slice_column(x, start, stop) for name, x in batch.columns.items()}
+        yield dataclasses.replace(
+            batch, start=batch.start + start, row_count=stop - start, columns=columns, masks={}
+        )
+
+
+def limit_batch_rows(
+    add_batch: Callable[[Batch], None], *encoders: Encoder
+) -> Callable[[Batch], None]:
+    """Return a function that gives `add_batch` slices within the `row_limit` of `encoders`."""
+    row_limit = min(filter(None, (encoder.row_limit for encoder in encoders)), default=None)
+
+    def add_slices(batch: Batch) -> None:
+        for part in slice_batch(batch, row_limit):
+            add_batch(part)
+
+    return add_slices
 
 
 def create_scoring_design(design: Design) -> Design:

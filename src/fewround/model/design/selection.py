@@ -163,6 +163,7 @@ class Selection:
         self._unusable_names.add(name)
         if name in batch.columns:
             problem = f"Column {name!r} must occur once and hold numbers, text, booleans or dates."
+            problem += " Text must be UTF-8."
             if extension_name := batch.columns[name].extension_name:
                 problem += f" It has the extension type {extension_name!r}. {_EXTENSION_HINT}"
             self.add_error("invalid_value", name, problem, self.row_count)

@@ -10,7 +10,7 @@ import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.model.design.design import Design, EncodedBatch
-from fewround.model.design.encoding import Encoder
+from fewround.model.design.encoding import Encoder, limit_batch_rows
 from fewround.model.sketch import SketchKey, rotate_buckets
 from fewround.passes.inference.clusters import ClusterRequest
 from fewround.passes.inference.dense_sums import add_dense_group_scores, compute_dense_scores
@@ -106,7 +106,7 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
             if self.is_small:
                 retained.append((rows, scores, hashes))
 
-        yield add_batch
+        yield limit_batch_rows(add_batch, encoder)
         result.key_fingerprints.add(self.key.fingerprint)
         settings = (
             design.specification,

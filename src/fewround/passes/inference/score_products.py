@@ -11,7 +11,7 @@ from fewround.columns.operations import get_values
 from fewround.kernels.scores import compute_scores
 from fewround.kernels.sums import SumsAccumulator
 from fewround.model.design.design import EncodedBatch
-from fewround.model.design.encoding import Encoder
+from fewround.model.design.encoding import Encoder, limit_batch_rows
 from fewround.model.families.families import FAMILIES_BY_NAME, get_family
 from fewround.model.matrices import get_triangle_shape, pack_triangle
 from fewround.passes.contract import DesignRequest
@@ -79,5 +79,5 @@ class RandomInformationRequest(ClusterRequest[FloatArray], frozen=True):
                 column = Column("float", weights * multipliers**exponent)
                 accumulator.add_batch(replace(rows, weights=column))
 
-        yield add_batch
+        yield limit_batch_rows(add_batch, encoder)
         result += [pack_triangle(item.compute_sums().hessian) for item in accumulators]

@@ -9,6 +9,7 @@ from msgspec import structs
 
 from fewround.expressions.nodes import list_columns
 from fewround.model.design.design import Design
+from fewround.model.design.encoding import compute_row_limit
 from fewround.model.design.selection import restrict_column_types
 from fewround.passes.layouts.parts import LayoutPart, PartEncoder
 from fewround.passes.newton.sums import SumsRequest, Thinned
@@ -53,6 +54,7 @@ def accepts_layouts(request: object) -> TypeGuard[SumsRequest]:
     return (
         isinstance(request, SumsRequest)
         and request.fold_count == 1
+        and not compute_row_limit(request.design)  # a part is encoded whole
         and any(query.rows != "sample" for query in request.queries)
     )
 

@@ -11,7 +11,7 @@ from msgspec import Struct
 from fewround.columns.operations import get_float_values, get_range, get_values
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.design.design import Design, EncodedBatch
-from fewround.model.design.encoding import Encoder
+from fewround.model.design.encoding import Encoder, limit_batch_rows
 from fewround.model.families.families import get_family
 from fewround.passes.contract import ColumnRequest
 from fewround.passes.inference.likelihood import MAXIMUM_MEAN
@@ -83,7 +83,7 @@ class RateChangeRequest(ColumnRequest[ChangeSums], frozen=True):
             elif rows.row_count:
                 self._add_rows(result, earlier_rows, rows)
 
-        yield add_batch
+        yield limit_batch_rows(add_batch, *encoders)
 
     def _add_rows(self, result: ChangeSums, earlier_rows: EncodedBatch, rows: EncodedBatch) -> None:
         before, origins = self.earlier.compute_means(earlier_rows)
@@ -167,7 +167,7 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
             for extremes, variable_index in zip(result.ranges, self.variable_indices, strict=True):
                 extremes.extend(*get_range(rows.variables[variable_index]))
 
-        yield add_batch
+        yield limit_batch_rows(add_batch, encoder)
 
 
 def _sum_rows(rows: EncodedBatch, values: FloatArray) -> float:

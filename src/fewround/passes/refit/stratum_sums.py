@@ -16,7 +16,7 @@ from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.selection import select_rows
 from fewround.kernels.sums import compute_sums
 from fewround.model.design.design import EncodedBatch
-from fewround.model.design.encoding import Encoder
+from fewround.model.design.encoding import Encoder, slice_batch
 from fewround.model.design.strata import LabelColumn, SumsBasis
 from fewround.model.families.families import get_family
 from fewround.model.matrices import pack_triangle
@@ -64,6 +64,13 @@ class StratumAccumulator:
                 others[index] = extra
                 factors[index] = structs.replace(factor, levels=(*factor.levels, *extra))
         encoder = Encoder(structs.replace(design, factors=tuple(factors)), checks_values=False)
+        return all(
+            self._add_slice(encoder, x, others) for x in slice_batch(batch, encoder.row_limit)
+        )
+
+    def _add_slice(
+        self, encoder: Encoder, batch: Batch, others: Mapping[int, Sequence[Label]]
+    ) -> bool:
         rows, errors = encoder.encode_batch(batch)
         if errors or math.prod(len(extra) + 1 for extra in others.values()) > _MAXIMUM_CODE:
             return False

@@ -6,7 +6,7 @@ they are not, and `get_coefficient_transform` recovers the coefficients of the c
 
 import itertools
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_constant, create_product
+from fewround.limits import MAXIMUM_DESIGN_SIZE
 from fewround.model.design.design import Input, Monomial, Power, Variable, expand_powers
 from fewround.model.formula.coding import CodedTerm
 from fewround.programs.binding.column_statistics import NumberSummary
@@ -76,6 +77,7 @@ def plan_variables(
     allows_overlap: bool,
 ) -> list[VariablePlan | None]:
     """Return the variable of each term. `columns` has the columns of each numeric operand."""
+    _check_design_size(columns[name][index] for x in terms for name, index in x.numeric_columns)
     plans = [
         _plan_product([columns[name][index] for name, index in term.numeric_columns])
         for term in terms
@@ -99,6 +101,22 @@ def plan_variables(
         else plan
         for term, plan in zip(terms, plans, strict=True)
     ]
+
+
+def _check_design_size(operands: Iterable[Input]) -> None:
+    """Each product has two copies of its operands' expressions, in every request and result."""
+    size = 0
+    for operand in operands:
+        if (size := size + _count_nodes(operand.expression)) > MAXIMUM_DESIGN_SIZE:
+            message = (
+                f"The model's columns have more than {MAXIMUM_DESIGN_SIZE:,} operators and "
+                "constants in all. Store the long expressions of its interactions as columns."
+            )
+            raise RefusalError("limit_exceeded", message, ["formula"])
+
+
+def _count_nodes(expression: Expression) -> int:
+    return 1 + len(expression.constants) + sum(map(_count_nodes, expression.arguments))
 
 
 def _plan_product(operands: Sequence[Input]) -> VariablePlan | None:

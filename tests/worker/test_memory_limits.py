@@ -1,0 +1,71 @@
+"""Input within the stated limits takes bounded memory and time."""
+
+from unittest.mock import Mock
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import fewround
+from fewround.errors import RefusalError
+from fewround.expressions.syntax import STRING_OR_QUOTED_NAME
+from fewround.model.design import encoding
+from fewround.storage import records
+from fewround.worker.layout_cache import LayoutCache
+from tests.support.blocks import DATASET, DataDirectory
+
+
+def create_frame(row_count):
+    generator = np.random.default_rng(0)
+    columns = {name: generator.random(row_count) for name in "abxy"}
+    policy, claims = np.arange(row_count) // 2, generator.poisson(1, row_count)
+    return pd.DataFrame(columns | {"policy": policy, "claims": claims})
+
+
+@pytest.mark.parametrize("options", [{}, {"where": "a > 0.3"}, {"cluster": "policy"}])
+def test_large_interaction_is_encoded_in_slices(monkeypatch, options):
+    frame, formula = create_frame(6000), "claims ~ bs(x, df=6):bs(y, df=6)"
+    expected = fewround.fit(frame, formula, **options).result.coefficients
+    row_counts, encode_batch = [], encoding.Encoder.encode_batch
+
+    def record_rows(encoder, batch, *arguments):
+        if len(encoder._design.variables) >= 36:
+            row_counts.append(batch.row_count)
+        return encode_batch(encoder, batch, *arguments)
+
+    monkeypatch.setattr(encoding.Encoder, "encode_batch", record_rows)
+    monkeypatch.setattr(encoding, "_SLICE_VALUE_COUNT", 2**15, raising=False)
+    actual = fewround.fit(frame, formula, **options).result.coefficients
+    assert 36 * max(row_counts) <= 2**15
+    for first, second in zip(actual, expected, strict=True):
+        assert first.estimate == pytest.approx(second.estimate, abs=0.01 * second.standard_error)
+        assert first.standard_error == pytest.approx(second.standard_error, rel=0.01)
+
+
+def test_interaction_of_long_expressions_is_refused():
+    zero = "0 * (" + "+".join(["(" + "+".join("ab" * 10) + ")"] * 10) + ")"
+    with pytest.raises(RefusalError, match="500,000 operators"):
+        fewround.fit(create_frame(300), f"claims ~ bs(x + {zero}, df=30):bs(y + {zero}, df=30)")
+
+
+def test_escaped_quote_starts_no_search_for_a_string():
+    assert STRING_OR_QUOTED_NAME.search("\\'a'") is None
+    assert STRING_OR_QUOTED_NAME.search("'" + "\\'" * 200_000) is None
+    assert STRING_OR_QUOTED_NAME.sub("", r"f('a\'b', 'c\\', `d`)") == "f(, , )"
+
+
+def test_segments_follow_the_decoded_size_of_prefixed_text(tmp_path, monkeypatch):
+    monkeypatch.setattr(records, "MAXIMUM_SEGMENT_BYTES", 2**22)
+    data, texts = DataDirectory(tmp_path), pa.array([f"{x:01000d}" for x in range(10_000)])
+    encodings = {"text": "DELTA_BYTE_ARRAY"}
+    data.write_file("a", {"text": texts}, use_dictionary=False, column_encoding=encodings)
+    data.scanner.scan_dataset(DATASET)
+    [file] = data.scanner.list_files()
+    assert 1000 * np.diff(file.segment_boundaries).max() <= 2**22
+
+
+def test_layout_build_beside_a_full_cache_fits_the_allowance_of_its_core():
+    reader = Mock(cache=Mock(capacity_bytes=2**30, used_bytes=2**30))
+    reader.disk_cache.process_count = 1
+    assert 3 * LayoutCache(reader)._part_bytes < 200 * 2**20
