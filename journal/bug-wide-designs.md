@@ -1,0 +1,11 @@
+# Interactions of splines exhausted a worker's memory
+
+- **Found by:** An independent tester (a model), on stress and access. Scripts: `interaction_exhausts_worker_memory`,
+  `interaction_design_exhausts_memory`.
+- **Showed:** 900 products of 400,000 rows took over 1.5 GiB, and long arguments over 1 GiB for 300 rows.
+- **Cause:** A whole batch was encoded at once. Each product repeats its operands' expressions.
+- **Fix:** A design with over 32 computed variables is encoded in slices of at most 64 MiB. The keys of shared samples
+  include the slice's size. A new stated limit bounds a design's operators and constants; sending each expression once
+  would change the format of saved designs.
+- **Cost:** Such designs use no merged rows and no stored sample; not timed.
+- **Test:** `tests/worker/test_memory_limits.py`.
