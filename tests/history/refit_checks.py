@@ -53,13 +53,24 @@ def check_refit_changes(history):
             yield f"Job {job.id}: new_blocks has {reported}, expected {expected}"
 
 
-def may_store_sums(history, job, block_id, time):
-    """Return whether `job`, or the idle work after it, may store the block's sums before `time`.
+def list_saved_bases(result):
+    manifest = result["manifest"]
+    bases = [(manifest.get(name) or {}).get("basis") for name in ("refit", "expected_jump")]
+    return list(filter(None, [manifest.get("next_basis"), *bases]))
+
+
+def may_store_sums(history, job, refit, block_id):
+    """Return whether `job`, or the idle work after it, may store the block's sums for `refit`.
 
     Idle work has no deadline, and also covers the files that arrive after its job.
     """
     manifest = (job.result or {}).get("manifest", {})
-    if min(job.finished_at, manifest.get("finished_at", math.inf)) + IDLE_DELAY_SECONDS < time:
+    previous = history.jobs[refit.submission["previous_job_id"]].result
+    is_complete_fit = manifest and not job.is_refit
+    if is_complete_fit and manifest.get("next_basis") not in list_saved_bases(previous):
+        return False
+    finished_at = min(job.finished_at, manifest.get("finished_at", math.inf))
+    if finished_at + IDLE_DELAY_SECONDS < refit.finished_at:
         return True
     snapshots = job.snapshots & history.snapshot_indices.keys()
     return job.is_refit and all(
@@ -84,7 +95,7 @@ def may_have_stored_sums(history, job, worker, block_id):
         and other.submission["model"] == job.submission["model"]
         and other.submitted_at < job.finished_at
         and other.finished_at > (emptied_at if emptied_at > restored_at else 0)
-        and may_store_sums(history, other, block_id, job.finished_at)
+        and may_store_sums(history, other, job, block_id)
         for other in history.jobs.values()
     )
 

@@ -229,6 +229,20 @@ def omit_restated_block(editor):
             if call["operation"] == "get_result" and not call["error"]:
                 job.result["manifest"]["finished_at"] = call["end"]
                 call["response"] = json.dumps(job.result)
+    claim_no_reads(manifest)
+
+
+def claim_unprepared_sums(editor):
+    """The only earlier job is a fit that ended long before, and had no basis to prepare."""
+    fit = editor.job
+    fit.result["manifest"].update(next_basis=None, finished_at=0)
+    for call, _ in fit.observations:
+        if call["operation"] == "get_result" and not call["error"]:
+            call["response"] = json.dumps(fit.result)
+    claim_no_reads(editor.select_refit(0)["manifest"])
+
+
+def claim_no_reads(manifest):
     manifest["exchanges"] = [x for x in manifest["exchanges"] if x["name"] != "stored_sums"]
     manifest["rounds"][0].update(read_blocks=[], read_row_count=0)
 
@@ -309,6 +323,7 @@ EDITS = {
         ),
         "unlisted_read": omit_read_block,
         "unread_restated_block": omit_restated_block,
+        "unprepared_sums": claim_unprepared_sums,
         "more_rows_than_blocks": lambda e: add_to(
             e.select_refit(0)["manifest"]["rounds"][0], "read_row_count", 1
         ),
