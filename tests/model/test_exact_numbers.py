@@ -89,7 +89,7 @@ def test_float64_is_not_taken_for_a_float32_of_many_digits():
 
 
 def test_bands_of_float32_have_the_rows_of_their_labels():
-    values = np.arange(30, 60) / 100
+    values = np.random.default_rng(0).integers(0, 100, 5000) / 100
     description = fewround.describe({"x": values.astype(np.float32)}, by=["x"])
     for cell in description["tables"][0]["cells"]:
         (label,) = cell["labels"]

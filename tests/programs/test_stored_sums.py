@@ -3,6 +3,7 @@
 import json
 import shutil
 import tracemalloc
+import unicodedata
 from collections import namedtuple
 
 import msgspec
@@ -394,3 +395,20 @@ def test_unchecked_encoding_reports_a_label_without_a_level():
     (batch,) = create_source(frame).iterate_batches(encoder.column_names)
     rows, (error,) = encoder.encode_batch(batch)
     assert (rows.row_count, error.row_count) == (0, (frame.power == 7).sum())
+
+
+@pytest.mark.parametrize("legacy_columns", [[], ["area"]])
+@pytest.mark.parametrize("factor", ["C(area)", "C(area, fallback='A')"])
+def test_levels_that_were_saved_with_decomposed_accents(tmp_path, factor, legacy_columns):
+    labels = {"area": {"B": "B\u00e2le", "Rare": "Z\u00fcrich"}}
+    blocks = {f"old-{index}": create_block(index).replace(labels) for index in range(6)}
+    site = Site(tmp_path, f"{factor} + age", blocks)
+    text = unicodedata.normalize("NFD", json.dumps(site.document, ensure_ascii=False))
+    site.document = json.loads(text)
+    site.document["design"]["roles"]["legacy_columns"] = legacy_columns
+    site.blocks["new"] = create_block(7).replace(labels)
+    saved = extract_saved_fit(site._parse_fit())
+    site._run_job(refit_model(saved, [Block("new", "new", len(site.blocks["new"]))]))
+    actual, expected = Fit(site.document), Fit(site.fit_rows(1e-5))
+    assert np.abs((actual.params.array - expected.params) / expected.bse).max() <= 0.01
+    np.testing.assert_allclose(actual.bse, expected.bse, rtol=0.01)

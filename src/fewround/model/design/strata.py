@@ -15,6 +15,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fewround.columns.text import compose_accents
 from fewround.model.design.design import Design, Term
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import SavedBasis
@@ -49,11 +50,19 @@ class Effects(Struct, frozen=True, dict=True):
 
     @cached_property
     def _indices(self) -> dict[LabelColumn, int]:
-        return {column: index for index, column in enumerate(self.columns)}
+        """A level that release 0.4.0 saved in another Unicode form is also found in NFC."""
+        exact = {column: index for index, column in enumerate(self.columns)}
+        return {
+            (key, compose_accents(label)): index for (key, label), index in exact.items()
+        } | exact
+
+    def _find_column(self, factor_index: int, label: Label) -> int | None:
+        keys = ((factor_index, item) for item in (label, compose_accents(label), None))
+        return next((self._indices[key] for key in keys if key in self._indices), None)
 
     def find_columns(self, stratum: Sequence[LabelColumn]) -> list[int]:
         """Omit a label that has no column. Binding then changes the design, or refuses the job."""
-        found = (self._indices.get(key, self._indices.get((key[0], None))) for key in stratum)
+        found = (self._find_column(*key) for key in stratum)
         return [index for index in found if index is not None]
 
     def compute_shift(self, stratum: Sequence[LabelColumn]) -> float:

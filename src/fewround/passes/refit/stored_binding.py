@@ -7,6 +7,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fewround.columns.text import match_unicode_forms
 from fewround.model.design.design import Design, Input
 from fewround.model.design.selection import create_selection_roles
 from fewround.passes.binding.levels import InputQuery, LevelsRequest, list_zone_rules
@@ -84,12 +85,15 @@ class StoredBindingRequest(BlockRequest[StoredBindingResult, BindingEntry], froz
             return merged.aggregate
         if isinstance(self.request, LevelsRequest):
             return pack_result(StoredBindingResult(unpack_result(merged.aggregate, result), read))
-        level_totals, totals = dict(merged.level_totals), self.request.create_result()
+        totals = self.request.create_result()
         for index, factor in enumerate(self.request.design.factors):
-            for level_index, label in enumerate(factor.levels):
-                totals.tables[index][level_index] = level_totals.pop((index, label), 0.0)
-        if level_totals:
-            return Aggregate(errors=[_UNVALIDATED_LABEL])
+            found = {label: sums for (key, label), sums in merged.level_totals if key == index}
+            indices = {label: level_index for level_index, label in enumerate(factor.levels)}
+            labels = match_unicode_forms(found, factor.levels)
+            for label, sums in zip(labels, found.values(), strict=True):
+                if label not in indices:
+                    return Aggregate(errors=[_UNVALIDATED_LABEL])
+                totals.tables[index][indices[label]] += sums
         return pack_result(StoredBindingResult(totals, read))
 
 

@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 from fewround.columns.operations import find_nonzero_rows, get_float_values, get_values
 from fewround.columns.operations import select_rows as select_column_rows
 from fewround.columns.row_loops import find_true_indices
+from fewround.columns.text import match_unicode_forms
+from fewround.expressions.nodes import list_columns
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.selection import select_rows
 from fewround.kernels.sums import compute_sums
@@ -60,7 +62,13 @@ class StratumAccumulator:
         for index, found in labels.items():
             factor = factors[index]
             present = {factor.missing_label if label is None else label for label in found}
-            if extra := sorted(present.difference(factor.levels), key=repr):
+            matched = set(match_unicode_forms(present, factor.levels))
+            is_legacy = not set(design.roles.legacy_columns).isdisjoint(
+                list_columns(factor.expression)
+            )
+            if is_legacy and matched != present:  # the other form may be a level of its own
+                return False
+            if extra := sorted(matched.difference(factor.levels), key=repr):
                 others[index] = extra
                 factors[index] = structs.replace(factor, levels=(*factor.levels, *extra))
         encoder = Encoder(structs.replace(design, factors=tuple(factors)), checks_values=False)
