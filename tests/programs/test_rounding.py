@@ -7,6 +7,7 @@ import pytest
 import fewround
 from fewround.errors import RefusalError
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
+from tests.support.combinations import refit_on_sources
 from tests.support.extended_precision import fit_reference
 from tests.support.panels import fit_panel, get_column
 from tests.support.rows import create_source
@@ -79,6 +80,16 @@ def test_credibility_of_uncentred_slopes(strength, weight):
     matrix = np.c_[levels, levels * cells.year.to_numpy()[:, None]]
     ridge_weights = [0, strength, strength] * 2
     check_bounds(fit, fit_reference(matrix, cells.y, 1.0 * weight * cells.row_count, ridge_weights))
+
+
+def test_refit_that_needs_precise_sums_reads_the_rows():
+    cells = create_cells(0, [0.5, 0.5], [0.01, 0.49, 0.5])
+    cells["row_count"] //= 30
+    frame = cells.loc[cells.index.repeat(cells.row_count)].reset_index(drop=True)
+    fit = fewround.fit(frame, "y ~ C(level) * (year + square)")
+    refit = refit_on_sources(fit, [create_source(frame)])
+    assert refit.result.manifest.diagnostics.standard_error_bound < 0.002
+    np.testing.assert_allclose(refit.bse, fit.bse, rtol=0.002)
 
 
 def test_error_of_merging_does_not_grow_with_the_number_of_replies():

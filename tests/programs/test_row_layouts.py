@@ -89,9 +89,12 @@ def count_cell_rows(design, layout):
     return sum(batch.row_count for batch in batches if isinstance(batch, CellBatch))
 
 
-def assert_exact_sums(design, tables, layout, generator):
+def assert_exact_sums(design, tables, layout, generator, is_precise=False):
     estimate, batches = draw_estimate(generator, design), encode_tables(design, *tables)
-    queries = (Query(estimate, null_intercept=-1.0), Query(estimate, has_hessian=False))
+    queries = (
+        Query(estimate, null_intercept=-1.0, is_precise=is_precise),
+        Query(estimate, has_hessian=False),
+    )
     request = SumsRequest(design, None, queries)
     aggregate = sum_layouts(request, [layout], lambda: None, None)
     result = unpack_result(aggregate, request.create_result())
@@ -234,3 +237,16 @@ def test_rows_with_equal_hashes_merge_only_if_they_are_equal(monkeypatch):
     values, weights = np.array([5, 7, 5, 7, 5], np.uint8), np.ones(5)
     assert duplicates.merge_duplicates([values], weights, lambda: None).tolist() == [0, 1, 3]
     assert weights.tolist() == [3, 1, 0, 1, 0]
+
+
+@pytest.mark.parametrize("is_precise", [False, True])
+@pytest.mark.parametrize("family_name", ["poisson", "gamma"])
+def test_flushes_within_a_partition_keep_the_sums(monkeypatch, family_name, is_precise):
+    monkeypatch.setattr(cells, "_ROWS_PER_PARTITION", 2_500)
+    monkeypatch.setattr("fewround.kernels.sums.get_addend_limit", lambda _: 128)
+    generator = np.random.default_rng(0)
+    tables = draw_months(generator, family_name, 3_000)
+    design = bind_tables(FORMULAS[0], *tables, family=family_name).design
+    layout = build_layout(design, tables)
+    assert count_cell_rows(design, layout) > 1_000
+    assert_exact_sums(design, tables, layout, generator, is_precise)
