@@ -16,6 +16,7 @@ from fewround.columns.memory import allocate_array
 from fewround.columns.operations import RowIndices, get_values
 from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.design.encoding import compute_row_limit
 from fewround.model.families.families import get_family
 from fewround.passes.contract import DesignRequest
 from fewround.passes.pilot.drawn_rows import (
@@ -34,6 +35,8 @@ from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.rows import Column
 
 MAXIMUM_SAMPLE_BYTES = 160 * 2**20
+# Events and the tails of many products can each add as many rows as are drawn.
+_WIDE_DESIGN_FACTOR = 3
 # Events are all kept up to this pooled count and share, because a rare level has few of them.
 _POOLED_EVENT_COUNT = 2_000_000
 _EVENT_SHARE = 0.1
@@ -103,6 +106,8 @@ class SampleRequest(DesignRequest[Result], frozen=True):
 def compute_minimum_interval(design: Design, sampling: Sampling, row_count: int) -> int:
     """Return the smallest interval at which a sample of `row_count` rows fits in memory."""
     row_bytes = 2 * len(design.factors) + 8 * (len(design.variables) + 4)
+    if compute_row_limit(design):
+        row_bytes *= _WIDE_DESIGN_FACTOR
     row_count = min(row_count, sampling.pooled_row_count)
     return max(math.ceil(row_count * row_bytes / MAXIMUM_SAMPLE_BYTES), 1)
 
