@@ -3,8 +3,9 @@
 - **Found by:** An independent tester (a model), on outside formats, as a lead.
 - **Scripts:** None.
 - **Symptom:** 0.100000000000000001 and 0.100000000000000002 became one value.
-- **Cause:** The values were formatted through `float`.
-- **Fix:** A table with a value that a `float64` does not preserve is refused by name. Exact text would change the
-  identities of committed blocks, and the column is still a number.
+- **Cause:** Fractions are formatted through `float`.
+- **Fix:** A commit refuses two values that round alike, on any workers. They still cannot be read apart: exact text
+  would change the identities of committed blocks. Refusing every long value on the worker made harmless tables and
+  their snapshots unreadable.
 - **Cost:** Such a table must be partitioned by text.
-- **Test:** `tests/storage/test_delta_logs.py`.
+- **Test:** `tests/coordinator/test_scanned_commits.py`.

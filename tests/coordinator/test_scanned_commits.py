@@ -3,6 +3,7 @@
 import json
 import math
 import shutil
+from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -213,6 +214,21 @@ def test_declared_zone_reads_int96_by_the_type_of_the_table(workers, table_zone,
     column = next(data.iterate_batches(data.scan_files()["a"], ["t"])).columns["t"]
     column = convert_to_type(column, record.get_schema(record.latest_snapshot)["t"].type)
     assert expand_column(column) == [expected]
+
+
+@pytest.mark.parametrize("name", "ab")
+def test_long_decimal_partitions_never_merge(workers, name):
+    workers.write_month(Decimal("0.100000000000000001"))
+    assert workers.commit_files() == 1
+    workers.write_month(Decimal("0.100000000000000002"), 1, name=name)
+    assert workers.commit_files("ab", expect_rows=2) == {"column_type"}
+
+
+@pytest.mark.xfail(strict=True, reason="a block's identity has the rounded partition value")
+def test_long_decimal_partitions_commit_as_text(workers):
+    for digit in (1, 2):
+        workers.write_month(Decimal(f"0.10000000000000000{digit}"), digit)
+    assert workers.commit_files(column_types={"month": "text"}) == 2
 
 
 def write_marker(data, job_id, added, removed=()):

@@ -4,7 +4,6 @@ import json
 import os
 import shutil
 import uuid
-from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -18,7 +17,6 @@ from tests.storage.test_delta_tables import (
     append_rows,
     create_add_action,
     create_protocol_action,
-    list_live_files,
     read_live_values,
 )
 from tests.support.blocks import DATASET, DataDirectory
@@ -147,10 +145,3 @@ def test_removed_file_keeps_its_values_after_a_scan_without_the_volume(data, tmp
     assert data.scan_files() == {}
     volume.rename(data.directory)
     assert data.scan_files()["Xy/a"].block_id == block_id
-
-
-def test_long_decimal_partitions_never_merge(data):
-    values = [Decimal("0.100000000000000001"), Decimal("0.100000000000000002")]
-    append_rows(data, pa.table({"x": [1, 2], "key": values}), partition_by=["key"])
-    assert "more digits than a float64" in data.scan_problems()["."]
-    assert list_live_files(data) == []

@@ -1,6 +1,7 @@
 """The commit rule that a Delta table only advances, and never changes a file."""
 
 from collections.abc import Iterator
+from decimal import Decimal
 
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.delta_tables import DeltaTables
@@ -21,6 +22,7 @@ def check_delta_tables(difference: Difference) -> Iterator[Obstacle]:
     ]:
         yield create_file_obstacle("outdated_table", files)
     yield from report_blocks("changed_table_files", _list_changed_files(difference))
+    yield from _check_decimal_partitions(difference)
 
 
 def compute_table_versions(difference: Difference) -> dict[str, TableVersion]:
@@ -77,6 +79,22 @@ def _list_changed_files(difference: Difference) -> Iterator[HeldBlock]:
             for worker, file in replicas.iterate_files(key)
         ):
             yield block
+
+
+def _check_decimal_partitions(difference: Difference) -> Iterator[Obstacle]:
+    """Yield an obstacle for the first two partition values that round to one float64."""
+    inventories = difference.replicas.inventories.values()
+    exact_values: dict[tuple[str, float], Decimal] = {}
+    for name, text in sorted({item for x in inventories for item in x.decimal_partitions}):
+        value = Decimal(text)
+        rounded = int(value) if value == int(value) else float(value)
+        if (other := exact_values.setdefault((name, rounded), value)) != value:
+            message = (
+                f"The partition values {other} and {value} of column {name!r} are one float64. "
+                "Partition the Delta table by a column of text."
+            )
+            yield Obstacle("column_type", message, columns=(name,))
+            return
 
 
 def _is_confirmed(difference: Difference, key: str, block: HeldBlock) -> bool:

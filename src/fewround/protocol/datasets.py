@@ -13,6 +13,7 @@ from fewround.protocol.block_table import OrderedBlocks, PackedBlocks, get_ident
 from fewround.protocol.schema import RowCount, Schema
 
 BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
+_DecimalText = Annotated[str, Meta(pattern=r"\A-?[0-9]{1,76}(\.[0-9]{1,76})?\Z")]
 RowRange = tuple[str, int, int]  # block id, start, stop
 
 
@@ -92,6 +93,8 @@ class Inventory(Struct, frozen=True):
     table: TableVersion | None = None  # of a Delta table whose log is readable
     linked_paths: tuple[tuple[str, ...], ...] = ()  # of each inode that is several blocks
     incomplete_jobs: tuple[IncompleteJob, ...] = ()
+    # Each column and exact value of a Delta table's decimal partitions. Blocks round fractions.
+    decimal_partitions: tuple[tuple[str, _DecimalText], ...] = ()
     utc_columns: tuple[str, ...] = ()  # instants in the Delta table, but without a zone in a file
     # `hash_removed_path` of each file that a log or a marker has removed, and that `files` lacks.
     removed_path_hashes: frozenset[int] = frozenset()

@@ -54,6 +54,7 @@ class DeltaLog:
     table: TableVersion | None = None
     modified_ns: int = 0  # the latest modification time of a version or checkpoint
     column_names: frozenset[str] = frozenset()  # in lowercase, since Delta ignores their case
+    decimal_partitions: tuple[tuple[str, str], ...] = ()  # as in `Inventory`
     utc_columns: frozenset[str] = frozenset()
     # The files that a remaining version has removed, with their values if the log still has them.
     removed_files: Mapping[str, Partitions | None] = field(default_factory=dict)
@@ -200,12 +201,7 @@ def _load_latest_version(
     names = sorted(metadata.partition_columns)
     schema = pa.schema(table.schema().to_arrow())
     values = actions["partition"].to_pylist() if names and actions else [{}] * len(actions)
-    for value in {x for row in values for x in row.values() if isinstance(x, Decimal)}:
-        if Decimal(_format_value(value) or 0) != value:  # distinct values would become equal
-            raise _UnsupportedFeatureError(
-                f"a partition value that has more digits than a float64 ({value})",
-                "Partition it by a column of text",
-            )
+    decimals = {(x, f"{y:f}") for row in values for x, y in row.items() if isinstance(y, Decimal)}
     columns = (actions[name].to_pylist() for name in ("path", "size_bytes", "modification_time"))
     live_files = {
         _decode_path(uri): LiveFile(
@@ -223,6 +219,7 @@ def _load_latest_version(
         table=TableVersion(
             str(metadata.id), created_at, table.version(), history.checksums, paths_digest
         ),
+        decimal_partitions=tuple(sorted(decimals)),
         utc_columns=frozenset(item.name for item in schema if getattr(item.type, "tz", None)),
         column_names=frozenset(map(str.lower, schema.names)),
     )

@@ -357,6 +357,7 @@ def _create_inventory(
         table=log.table if log else None,
         linked_paths=() if log else _find_linked_paths(records),
         incomplete_jobs=tuple(sorted(listing.incomplete_jobs)),
+        decimal_partitions=log.decimal_partitions if log else (),
         utc_columns=log.list_unmarked_instants(used) if log else (),
         removed_path_hashes=frozenset(map(hash_removed_path, removed_paths)),
         empty_directories=tuple(sorted(listing.empty_directories)),
