@@ -83,10 +83,18 @@ class Editor:
         self.end_job("refused", reason=reason)
 
     def create_history(self):
-        for call, _ in self.job.observations:
-            if call["operation"] == "get_result" and not call["error"]:
-                call["response"] = json.dumps(self.result)
+        replace_result(self.job, self.result)
         return History(self.events)
+
+
+def replace_result(job, result):
+    for call, _ in job.observations:
+        if call["operation"] == "get_result" and not call["error"]:
+            call["response"] = json.dumps(result)
+
+
+def update_manifest(job, **fields):
+    replace_result(job, job.result | {"manifest": job.result["manifest"] | fields})
 
 
 def add_to(mapping, key, amount):
@@ -226,19 +234,16 @@ def omit_restated_block(editor):
     for job in editor.history.jobs.values():
         for call, _ in job.observations:
             call["end"] = max(call["end"], editor.job.finished_at - 1)
-            if call["operation"] == "get_result" and not call["error"]:
-                job.result["manifest"]["finished_at"] = call["end"]
-                call["response"] = json.dumps(job.result)
+        update_manifest(job, finished_at=job.finished_at)
     claim_no_reads(manifest)
 
 
 def claim_unprepared_sums(editor):
     """The only earlier job is a fit that ended long before, and had no basis to prepare."""
-    fit = editor.job
-    fit.result["manifest"].update(next_basis=None, finished_at=0)
-    for call, _ in fit.observations:
-        if call["operation"] == "get_result" and not call["error"]:
-            call["response"] = json.dumps(fit.result)
+    update_manifest(editor.job, next_basis=None)
+    for call, _ in editor.job.observations:
+        if call["operation"] == "get_result":
+            call["end"] -= 60
     claim_no_reads(editor.select_refit(0)["manifest"])
 
 
@@ -248,9 +253,10 @@ def claim_no_reads(manifest):
 
 
 def hide_file_by_silence(editor):
-    for event in editor.history.events["disk"]:
-        event["files"]["new.parquet"] = ["0" * 32, 0, 1]
+    add_file(editor, ["0" * 32, 0, 1])
     editor.manifest["silent_workers"] = WORKERS
+    for job in editor.history.jobs.values():
+        update_manifest(job, silent_workers=WORKERS)
 
 
 def get_new_blocks(editor):
