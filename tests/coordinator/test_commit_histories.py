@@ -169,5 +169,6 @@ def test_random_histories_keep_the_invariants(worker_local_paths, globs, has_has
             is_ambiguous = repeated.outcome.silent_workers and not all(request.files.values())
             codes = [obstacle.code for obstacle in repeated.outcome.obstacles]
             assert codes == ["silent_members"] * bool(is_ambiguous), repeated.outcome
+            assert repeated.outcome.status == ("refused" if is_ambiguous else "unchanged")
             assert not repeated.outcome.changes
     assert accepted_count > 1000

@@ -1,6 +1,8 @@
 """An index that is updated night by night, against one computation over all files."""
 
 import dataclasses
+from collections import Counter
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -69,11 +71,18 @@ def compare_all_files(blocks, committed, new, salt, kind, has_key):
     return full_comparison.find_repeats(blocks, committed, index, has_key), index
 
 
+def assert_repeats(comparison, has_key, expected, files):
+    """`expected` lacks compactions with new inputs. Those must have all rows of each input."""
+    with mock.patch.object(repeats, "find_uncommitted_compactions", return_value=()):
+        assert find_repeats(comparison, has_key) == expected
+    for output, partners in find_repeats(comparison, has_key).items():
+        for name in partners - expected.get(output, set()):
+            assert Counter(files[name].tolist()) <= Counter(files[output].tolist())
+
+
 @pytest.mark.parametrize("delivery", CORRECT_DELIVERIES)
 @pytest.mark.parametrize("seed", range(8))
-def test_every_night_finds_the_repeats_of_the_full_comparison(delivery, seed, monkeypatch):
-    # `full_comparison` searches only committed inputs. test_repeats.py tests the others.
-    monkeypatch.setattr(repeats, "find_uncommitted_compactions", lambda _: ())
+def test_every_night_finds_the_repeats_of_the_full_comparison(delivery, seed):
     generator = np.random.default_rng([seed, len(delivery)])
     fresh = CORRECT_DELIVERIES[delivery](generator, 4 * NIGHT_COUNT, 600)[::-1]
     has_key, kind = seed % 4 == 3, "integer" if seed % 4 == 2 else "float"
@@ -88,11 +97,11 @@ def test_every_night_finds_the_repeats_of_the_full_comparison(delivery, seed, mo
         expected, added = compare_all_files(
             comparison.blocks, expected_index, new, seed, kind, has_key
         )
-        assert find_repeats(comparison, has_key) == expected
+        assert_repeats(comparison, has_key, expected, kept | new)
         if index.runs:  # as in idle time, when the dropped blocks were not known
             ordered = dataclasses.replace(index, input_orders=index.order_inputs(blocks))
             prepared = create_comparison(ordered, statistics, kept, new, dropped, seed, kind)
-            assert find_repeats(prepared, has_key) == expected
+            assert_repeats(prepared, has_key, expected, kept | new)
             index = ordered if seed % 2 else index
 
         blocks = comparison.blocks

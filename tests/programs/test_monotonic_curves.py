@@ -5,12 +5,15 @@ import pandas as pd
 import pytest
 from scipy.interpolate import BSpline
 from scipy.optimize import LinearConstraint, minimize
+from scipy.signal import argrelmin
 
 import fewround
 
+ORACLE_PRECISION = 1e-3  # in standard errors: it constrains the slope only on a grid
+
 
 def fit_with_constraints(matrix, response, family, constraints, slopes):
-    """Return the least deviance / 2 + `slopes` @ b, for b with `constraints` @ b >= 0."""
+    """Return the least deviance / 2 + `slopes` @ b with `constraints` @ b >= 0, and that b."""
 
     def evaluate_objective(point):
         predictors = matrix @ point
@@ -24,16 +27,14 @@ def fit_with_constraints(matrix, response, family, constraints, slopes):
     options = {"constraints": LinearConstraint(constraints, 0), "method": "SLSQP", "tol": 1e-13}
     start = np.zeros(matrix.shape[1])
     result = minimize(evaluate_objective, start, jac=True, options={"maxiter": 1000}, **options)
-    return result.fun * len(matrix)
+    return result.fun * len(matrix), result.x
 
 
-@pytest.mark.parametrize("seed", range(6))
-@pytest.mark.parametrize("alpha", [0, 1e-4])
-@pytest.mark.parametrize(("family", "sign"), [("gaussian", 1), ("poisson", -1)])
-def test_curve_beside_a_monotonic_factor_is_the_constrained_minimum(family, sign, alpha, seed):
+def measure_drift(family, sign, alpha, seed, row_count=4000):
+    """Check a fit's objective. Return its drift from the reference, and its diagnostics."""
     generator, degree = np.random.default_rng(seed), 3 + seed % 2
     knots = [0.5] if seed < 3 else [0.2, 0.4, 0.6, 0.8]
-    x = np.linspace(0, 1, 4000)
+    x = np.linspace(0, 1, row_count)
     level = np.minimum(generator.poisson(2 * x), 3)
     effects = [3 * (x - 0.3) ** 3, x + 0.3 * np.sin(9 * x), 1.0 * (x > 0.5)][seed % 3]
     effects = sign * (effects + np.array([0, 0.1, 0, 0.2])[level])
@@ -53,13 +54,35 @@ def test_curve_beside_a_monotonic_factor_is_the_constrained_minimum(family, sign
     )
     matrix = sign * np.c_[np.ones(len(x)), np.eye(4)[level, 1:], curves(x)]
     identity = np.eye(matrix.shape[1])
-    rows = [
-        np.pad(curves(np.linspace(0, 1, 2001), 1), ((0, 0), (4, 0))),
-        np.diff(identity[1:4], axis=0),
-    ]
-    constraints = np.vstack([*rows, identity[1 : None if alpha else 2]])
-    expected = fit_with_constraints(
-        matrix, y, family, constraints, alpha * len(x) * (1 - identity[0])
-    )
+    rows = [np.diff(identity[1:4], axis=0), identity[1 : None if alpha else 2]]
+    points, grid = np.linspace(0, 1, 101), np.linspace(0, 1, 200_001)
+    grid_slopes = curves(grid, 1)
+    for width in (1e-2, 1e-3, 1e-4, 5e-5):  # add constraints around the slope's local minima
+        rows.append(np.pad(curves(points, 1), ((0, 0), (4, 0))))
+        expected, estimate = fit_with_constraints(
+            matrix, y, family, np.vstack(rows), alpha * len(x) * (1 - identity[0])
+        )
+        minima = grid[argrelmin(np.minimum(grid_slopes @ estimate[4:], -1e-12))]
+        points = np.add.outer(minima, np.linspace(-width, width, 41)).ravel().clip(0, 1)
     actual = fit.result.deviance / 2 + alpha * len(x) * np.abs(fit.params[1:]).sum()
     assert actual == pytest.approx(expected, abs=0.02)
+    names = ["Intercept", *(x for term in ("level", "bs(") for x in fit.params.index if term in x)]
+    weights = np.exp(matrix @ estimate) if family == "poisson" else 1 / fit.result.dispersion
+    standard_errors = np.sqrt(np.linalg.inv(matrix.T * weights @ matrix).diagonal())
+    drift = np.abs(fit.params[names] - sign * estimate) / standard_errors
+    return drift.max(), fit.result.manifest.diagnostics
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("alpha", [0, 1e-4])
+@pytest.mark.parametrize(("family", "sign"), [("gaussian", 1), ("poisson", -1)])
+def test_curve_beside_a_monotonic_factor_is_the_constrained_minimum(family, sign, alpha, seed):
+    drift, diagnostics = measure_drift(family, sign, alpha, seed)
+    assert max(drift, diagnostics.drift_bound) <= diagnostics.tolerance
+    assert diagnostics.round_count <= 2
+
+
+@pytest.mark.xfail(strict=True, reason="drift_bound omits the error of the 1,024 subintervals")
+def test_drift_bound_covers_a_curve_whose_slope_touches_zero():
+    drift, diagnostics = measure_drift("gaussian", 1, alpha=0, seed=1, row_count=400_000)
+    assert drift - ORACLE_PRECISION <= diagnostics.drift_bound

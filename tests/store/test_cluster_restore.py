@@ -29,18 +29,27 @@ def read_status_error(cluster):
 
 
 @pytest.fixture
-def cluster(request, tmp_path):
+def worker_count():
+    return 2
+
+
+@pytest.fixture
+def cluster(request, tmp_path, worker_count):
     rows = {"claims": [n % 3 for n in range(300)], "age": [n % 7 for n in range(300)]}
     table = pa.table(rows | {"policy_id": range(300)})
-    for index in range(2):
+    row_count = len(table) // worker_count
+    for index in range(worker_count):
         (directory := tmp_path / f"data/w{index}/claims").mkdir(parents=True)
-        pq.write_table(table.slice(150 * index, 150), directory / f"part-{index}.parquet")
+        pq.write_table(
+            table.slice(row_count * index, row_count), directory / f"part-{index}.parquet"
+        )
     count = getattr(request, "param", 1)
     with run_cluster(tmp_path / "data", tmp_path / "state", coordinator_count=count) as running:
         yield running
     shutil.rmtree(tmp_path / "state")  # etcd preallocates large files
 
 
+@pytest.mark.parametrize("worker_count", [1, 2])
 def test_lost_store_is_detected_and_restored(cluster, tmp_path):
     backup, options = tmp_path / "backup", ("--config", tmp_path / "state/coordinator.toml")
     cluster.run_command(*FIT, tmp_path / "before.json")
