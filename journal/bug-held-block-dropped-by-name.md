@@ -9,5 +9,9 @@
   replacement. `--reinstate` also waived the check for fewer rows.
 - **Fix:** a successor must be at the block's committed location, and replaces one block at most. `--reinstate` covers
   only tombstones and older versions.
+- **Tried:** pieces at first still left when their committed path had new bytes. The generator of
+  `test_delivery_histories.py` and a second tester (`rehomed_pieces_are_replaced_by_former_holder`) showed that this
+  loses a block that was moved and split, so they now need `--remove`. That tester also found that any listed hash
+  confirmed every file at its path (`local_hash_confirms_other_workers_file`); it now confirms only its own.
 - **Cost:** an incremental list must name a rotated file. Speed: not measured.
 - **Test:** `tests/coordinator/test_commit_evidence.py`.

@@ -8,6 +8,8 @@
   the last commit that the worker had answered.
 - **Fix:** a file that the previous non-empty scan lacked has arrived after that scan. A commit that removes blocks
   advances the time of each silent member, by the coordinator's clock.
+  A store of 0.2.0 has no times, and took every file as seen (`upgrade_omits_redelivered_file`). It now uses the time
+  of its last commit.
 - **Cost:** a directory that returns while its worker also loses its state directory is still missed. The setup of
   `returning_replica_refuses_fits` states the parent's row count during a silence, which is now refused; it passes
   with `--remove` in that step.

@@ -64,8 +64,8 @@ def cluster(source, tmp_path_factory):
         if kind != "store":
             shutil.copytree(directory / "data", data_root, dirs_exist_ok=True)
             restore_backup(running, directory)
-        if directory != FORMAT_1:  # the store knows that the tombstoned file was just copied
-            running.client.commit_dataset("claims", expect_rows=1600)
+        # The store knows that the tombstoned file was just copied.
+        running.client.commit_dataset("claims", expect_rows=1600)
         yield running
 
 

@@ -450,7 +450,9 @@ def test_pieces_of_a_restated_file_become_tombstones(dataset):
     dataset.create_and_commit({"a": [Z]})
     restated = create_file("z", "restated")
     pieces = [create_piece("z.0", Z, 0, 50), create_piece("z.1", Z, 50, 100)]
-    assert list_changes(dataset.commit({"a": [restated], "b": pieces})) == [("replaced", "z")]
+    dataset.expect_refusal("superseded_copies", {"a": [restated], "b": pieces})
+    outcome = dataset.commit({"a": [restated], "b": pieces}, remove=("z",))
+    assert list_changes(outcome) == [("replaced", "z")]
     dataset.commit({"a": [restated], "b": pieces[:1]}, "unchanged")
 
 

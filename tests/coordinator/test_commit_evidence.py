@@ -143,6 +143,33 @@ def test_listed_hash_selects_the_pieces_of_a_new_file(dataset, prefix):
     dataset.expect_blocks(JANUARY)
 
 
+@pytest.mark.parametrize("worker_local_paths", [False, True])
+def test_new_file_at_the_path_of_a_split_block_does_not_drop_it(dataset, worker_local_paths):
+    dataset.create_and_commit({"a": [CURRENT]}, worker_local_paths=worker_local_paths)
+    dataset.commit({"a": [], "b": PIECES}, "unchanged")
+    disks = {"a": [NEXT], "b": PIECES}
+    for options in ({}, {"files": ["current"], "incremental": True}):
+        dataset.expect_refusal("superseded_copies", disks, **options)
+    dataset.commit(disks, expect_rows=200)
+    dataset.commit(disks, remove=("current",), expect_rows=100)
+    dataset.expect_blocks(replace(JANUARY, path="piece-0"))
+
+
+def test_hash_confirms_only_its_own_file(dataset):
+    dataset.create_and_commit({"a": [NEXT], "b": [CURRENT]}, worker_local_paths=True)
+    corrected, shorter = create_version(NEXT, 1.0), create_file("current", "failed", 1)
+    options = {"files": {"current": corrected.block_id}, "incremental": True}
+    dataset.expect_refusal("fewer_rows", {"a": [corrected], "b": [shorter]}, **options)
+
+
+def test_store_without_change_times_has_seen_only_the_files_before_its_last_commit(dataset):
+    dataset.create_and_commit({"a": [M1]})
+    record = replace(dataset.open_repository().datasets["claims"], change_times={})
+    assert (
+        record.get_commit_time("a") == record.snapshots[record.latest_snapshot].summary.committed_at
+    )
+
+
 def test_one_file_replaces_at_most_one_block(dataset):
     dataset.create_and_commit({"a": [CURRENT], "b": [NEXT]}, worker_local_paths=True)
     corrected = create_file("current", "corrected", 5000)

@@ -45,9 +45,10 @@ def draw_inventories(generator, disks, time):
 def list_files(plan, inventories, worker_local_paths):
     return {
         f"{worker}:{file.path}" if worker_local_paths else file.path: file.block_id
+        for is_whole in (False, True)  # a piece can have the path of another block
         for worker, inventory in inventories.items()
         for file in inventory.files
-        if get_file_identity(file) in plan.blocks
+        if is_whole == (file.piece is None) and get_file_identity(file) in plan.blocks
     }
 
 

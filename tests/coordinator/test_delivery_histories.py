@@ -8,6 +8,7 @@ run another number of histories.
 import os
 import random
 from collections import Counter
+from itertools import chain
 
 import pytest
 
@@ -61,12 +62,11 @@ class History:
         producer = self.producer
         producer.run_writes()
         known_ids = await self.repository.load_committed_ids(self.name)
-        for worker, disk in producer.disks.items():  # --remove matches only committed files
-            producer.disks[worker] = {
-                path: file
-                for path, file in disk.items()
-                if file.block_id in known_ids or file.block_id not in producer.expired_ids
-            }
+        # An expired file that no commit has seen looks like a backfill, so it must be deleted.
+        for disk in chain(producer.disks.values(), *producer.backups.values()):
+            for path, file in list(disk.items()):
+                if file.block_id in producer.expired_ids and file.block_id not in known_ids:
+                    del disk[path]
         request = self.draw_request(names_all_removals=True)
         outcome = await self.check_commit(request, producer.disks)
         assert not outcome.obstacles, (self.name, request, outcome.obstacles)

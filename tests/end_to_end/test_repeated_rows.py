@@ -225,6 +225,24 @@ def test_equal_periods_commit_if_a_date_or_a_partition_tells_them_apart(site):
     assert site.commit() == total + 80
 
 
+@pytest.mark.parametrize("use_dictionary", [False, True])
+@pytest.mark.parametrize(
+    "arrow_type",
+    [pa.string(), pa.binary(), pa.binary(2), pa.dictionary(pa.int32(), pa.binary())],
+    ids=["string", "binary", "fixed", "dictionary"],
+)
+def test_bytes_are_compared_whatever_their_type_or_encoding(site, arrow_type, use_dictionary):
+    def add_names(table, name, name_type):
+        return table.append_column("name", pa.array([name] * ROW_COUNT, name_type))
+
+    total = site.commit_tables([add_names(x, b"ab", arrow_type) for x in POLICIES[:2]])
+    copy, latin1 = add_names(POLICIES[1], b"ab", None), add_names(POLICIES[2], b"\xfc", None)
+    site.write_file("new", pa.concat_tables([copy, latin1]), use_dictionary=use_dictionary)
+    assert site.expect_refusal()["paths"] == ["new", "part-1"]
+    site.write_file("new", latin1, use_dictionary=use_dictionary)
+    assert site.commit() == total + ROW_COUNT
+
+
 def test_inferred_type_does_not_merge_the_distinct_keys_of_a_file(site):
     tables = [pa.table({"policy_id": ["42", "042"]}), pa.table({"policy_id": [7]})]
     with pytest.raises(CommitRefusedError, match="--column-type policy_id=TYPE"):

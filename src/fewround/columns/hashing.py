@@ -90,9 +90,17 @@ def is_model_input(column: Column) -> bool:
     )
 
 
+def has_byte_strings(arrow_type: pa.DataType) -> bool:
+    """Return whether `create_digest_column` accepts `arrow_type`. Its bytes need not be UTF-8."""
+    if pa.types.is_dictionary(arrow_type):
+        return has_byte_strings(arrow_type.value_type)
+    types = pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), pa.binary_view()
+    return arrow_type in types or bool(pa.types.is_fixed_size_binary(arrow_type))
+
+
 def create_digest_column(texts: pa.Array) -> Column:
     """Return integers that `hash_rows` treats like `texts`, without creating Python strings."""
-    texts = texts.cast(pa.large_string())
+    texts = texts.cast(pa.large_binary())
     _, offset_buffer, content_buffer = texts.buffers()
     offsets = np.frombuffer(offset_buffer, np.int64, len(texts) + 1, 8 * texts.offset)
     content = np.frombuffer(content_buffer or b"", np.uint8)

@@ -146,6 +146,18 @@ class Difference:
             )
         }
 
+    @cached_property
+    def displaced_pieces(self) -> Set[str]:
+        """The blocks that stay only as pieces, and whose committed location has another block."""
+        keys = [x for x in self.replicas.pieces if x in self.kept and x not in self.replicas.whole]
+        occupied = set().union(*map(self.get_locations, self.kept if keys else ()))
+        return {
+            key
+            for key in keys
+            if self.find_successor(key)
+            or not occupied.isdisjoint(self.list_committed_locations(key))
+        }
+
     def was_committed(self, key: str) -> bool:
         """Return whether any snapshot has had an examined block."""
         return key in self.previous or key in self.tombstones or key in self.reinstated
@@ -187,7 +199,8 @@ class Difference:
 
     def is_hash_listed(self, key: str) -> bool:
         files = self.files or {}
-        return any(map(files.get, self.replicas.list_names(key)))
+        hashes = filter(None, map(files.get, self.replicas.list_names(key)))
+        return any(block_id.lower() == self.replicas.blocks[key].id for block_id in hashes)
 
     def matches_remove(self, key: str) -> bool:
         if not (globs := self.request.remove):
@@ -229,6 +242,8 @@ class Difference:
         path = (previous or block).path
         if paths:
             path, current = path if path in paths else paths[0], set(block.get_locations())
+        elif key in self.displaced_pieces:
+            path, current = block.path, {block.path}
         elif previous is None and (name := self._original_names.get(key)):
             path, current = self.replicas.get_path(name) or name, {name}
         else:  # held only as pieces, or under a name that --files leaves out
@@ -336,7 +351,7 @@ def _apply_incremental_list(difference: Difference, files: Mapping[str, str | No
         is_replaced = (
             successor
             and not files.keys().isdisjoint(replicas.list_names(successor))
-            and (key not in replicas.whole or difference.matches_remove(key))
+            and (key not in selected or difference.matches_remove(key))
         )
         if not (is_replaced or difference.matches_remove_everywhere(key)):
             kept.add(key)
@@ -348,6 +363,9 @@ def _apply_incremental_list(difference: Difference, files: Mapping[str, str | No
 def _choose_implied_name(difference: Difference, key: str) -> str:
     """Prefer the committed path, so that a further copy does not rename the block."""
     request, get_path = difference.request, difference.replicas.get_path
+    if key in difference.displaced_pieces:
+        worker, path, _ = difference.replicas.pieces[key][0]
+        return f"{worker}:{path}" if difference.replicas.has_local_paths else path
     listed_names = (request.files or {}).keys()
     candidates = [
         (path != difference.previous[key].path, listed_names.isdisjoint((location, path)), location)
@@ -380,16 +398,11 @@ def _select_listed_blocks(difference: Difference, files: Mapping[str, str | None
 
 
 def _drop_removed_blocks(difference: Difference) -> Difference:
-    """Leave out the committed blocks that are still held, and that the request removes or replaces.
+    """Leave out the committed blocks that are still held, and that the request removes.
 
     The value of --expect-rows has no influence: two results can have the same row count.
     """
-    dropped = {
-        key
-        for key in difference.superseded
-        if difference.matches_remove(key)
-        or (key not in difference.replicas.whole and difference.find_successor(key))
-    }
+    dropped = set(filter(difference.matches_remove, difference.superseded))
     if difference.request.expect_rows is not None:
         dropped.update(filter(difference.matches_remove_everywhere, difference.kept))
     return _drop_blocks(difference, dropped)

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from posixpath import dirname
 
-from fewround.datasets.difference import Difference
+from fewround.datasets.difference import Difference, find_conflicts
 from fewround.datasets.evidence import has_deletion_evidence, has_replacement_evidence, is_unlisted
 from fewround.datasets.globs import match_globs
 from fewround.datasets.key_sets import subtract_keys
@@ -111,7 +111,10 @@ def _matches_reinstate(difference: Difference, key: str) -> bool:
 def _check_replacements(difference: Difference) -> Iterator[Obstacle]:
     """A list of paths does not state which version of a file is meant."""
     smaller, damaged, older = [], [], list(_list_older_rewrites(difference))
+    conflicts = find_conflicts(difference).keys()  # no option overcomes their obstacle
     for successor, key in difference.predecessors.items():
+        if not conflicts.isdisjoint(difference.get_locations(successor)):
+            continue
         if difference.is_hash_listed(successor) or successor in difference.reinstated:
             continue
         old, new = difference.previous[key], difference.replicas.blocks[successor]

@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column, create_unsupported_column
-from fewround.columns.hashing import create_digest_column
+from fewround.columns.hashing import create_digest_column, has_byte_strings
 from fewround.columns.logical_types import get_unknown_extension
 from fewround.parquet.footer import ChunkLocation, list_row_groups, locate_chunks
 from fewround.parquet.page_formats import UnsupportedChunkError, ValueFormat, find_value_format
@@ -62,7 +62,7 @@ class FileDecoder:
     """Decodes columns of one file for one thread. A column's ranges must be read in order."""
 
     def __init__(self, file: VerifiedFile, digested_names: Container[str] = ()) -> None:
-        """In the columns `digested_names`, plain text is decoded as digests."""
+        """In the columns `digested_names`, plain text and binary data are decoded as digests."""
         self._file = file
         self._digested_names = digested_names
         self._schema = FileSchema(file)
@@ -121,11 +121,10 @@ class FileDecoder:
         return ChunkLocation(*fields), row_count
 
     def _decode_with_arrow(self, name: str, group_index: int, start: int, stop: int) -> Column:
-        text_types = (pa.string(), pa.large_string())
-        if name in self._digested_names and self._schema.get_field(name).type in text_types:
+        if name in self._digested_names and has_byte_strings(self._schema.get_field(name).type):
             self._dense_names.add(name)
             table = self._get_cursor(name, group_index, stop - start).read_rows(start, stop)
-            return create_digest_column(table.column(0).cast(pa.large_string()).combine_chunks())
+            return create_digest_column(table.column(0).cast(pa.large_binary()).combine_chunks())
         if name not in self._dense_names and self._has_plain_fallback(name, group_index, stop):
             self._dense_names.add(name)
             self._arrow_cursors.pop(name, None)

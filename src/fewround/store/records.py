@@ -132,7 +132,8 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def get_commit_time(self, worker: str) -> float:
         """Return the status change time up to which a commit has seen the worker's files."""
-        # Format version 1 recorded no times.
+        if self.latest_snapshot in self.snapshots and not self.change_times:  # format version 1
+            return self.snapshots[self.latest_snapshot].summary.committed_at
         return self.change_times.get(worker, -math.inf if self.change_times else math.inf)
 
     def get_schema(self, snapshot_id: str | None) -> Schema | None:
