@@ -37,8 +37,9 @@ def test_index_beyond_the_dictionary_page_is_refused(data, is_categorical):
 
 
 @pytest.mark.xfail(strict=True, raises=BlockUnavailableError, reason="Arrow rejects these deltas")
-def test_int32_with_deltas_of_33_bits_as_duckdb_writes_them(data):
-    values = [-(2**31), 0] * 50
+@pytest.mark.parametrize("maximum", [0, 2**31 - 1])
+def test_int32_with_deltas_of_33_bits_as_duckdb_writes_them(data, maximum):
+    values = [-(2**31), maximum] * 50
     options = {"use_dictionary": False, "write_statistics": False, "store_schema": False}
     file = data.write_file("a", {"x": values}, column_encoding="DELTA_BINARY_PACKED", **options)
     content = file.read_bytes()
