@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from fewround import CommitRefusedError, RefusalError
+from fewround.cli.main import main
 from fewround.cluster import certificates
 from fewround.cluster.ports import reserve_ports
 from fewround.tls import create_client_context
@@ -288,6 +289,9 @@ def test_a_certificate_that_expires_in_ten_days(tmp_path, setting):
         words = ["coordinator", "--config", configuration_path, "--state-dir", tmp_path / "state"]
         with subprocess.Popen([*COMMAND, *words]) as process:
             try:
+                wait_until(
+                    lambda: main(["store", "confirm", f"--config={tmp_path}/cluster.json"]) == 0
+                )
                 wait_until(scrape_coordinator)
                 after_start()
                 return scrape_coordinator()
