@@ -8,4 +8,8 @@
   include the slice's size. A new stated limit bounds a design's operators and constants; sending each expression once
   would change the format of saved designs.
 - **Cost:** Such designs use no merged rows and no stored sample; not timed.
+- **Sample:** Slices alone left the worker above 1.5 GiB, since events and tails tripled the pilot's sample. It is now a third as
+  large. That fit then took 8 rounds and 125 s on one core, against 4 rounds and 68 s with the whole sample.
+- **Remains:** The worker still grows from 308 to 1,045 MiB, which exceeds the documented 200 MiB per core. The sample, the
+  shared cache, the encoded rows and the matrices have separate budgets. An `xfail` test shows this.
 - **Test:** `tests/worker/test_memory_limits.py`.

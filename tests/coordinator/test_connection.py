@@ -2,11 +2,12 @@
 
 import asyncio
 from itertools import pairwise
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from fewround.coordinator.connection import DirectConnection
+from fewround.coordinator.worker_socket import WorkerSocket
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry, Inventory
 from fewround.protocol.file_table import compute_files_digest
@@ -88,3 +89,10 @@ async def test_part_of_a_message_counts_as_a_heartbeat():
     task = asyncio.create_task(receiving)
     assert await asyncio.wait_for(received.get(), 30) == Heartbeat(is_uploading=True)
     task.cancel()
+
+
+@run_in_event_loop
+async def test_connection_that_closes_during_its_handshake_is_no_internal_error():
+    socket = WorkerSocket(Mock(query={}, headers={}))
+    socket.response = Mock(prepare=AsyncMock(side_effect=ConnectionResetError))
+    assert await socket.answer_handshake(None) is not None

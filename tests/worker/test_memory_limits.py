@@ -1,9 +1,11 @@
 """Input within the stated limits takes bounded memory and time."""
 
+import time
 from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
+import psutil
 import pyarrow as pa
 import pytest
 
@@ -14,6 +16,7 @@ from fewround.model.design import encoding
 from fewround.storage import records
 from fewround.worker.layout_cache import LayoutCache
 from tests.support.blocks import DATASET, DataDirectory
+from tests.support.cluster import run_cluster
 
 
 def create_frame(row_count):
@@ -69,3 +72,21 @@ def test_layout_build_beside_a_full_cache_fits_the_allowance_of_its_core():
     reader = Mock(cache=Mock(capacity_bytes=2**30, used_bytes=2**30))
     reader.disk_cache.process_count = 1
     assert 3 * LayoutCache(reader)._part_bytes < 200 * 2**20
+
+
+@pytest.mark.xfail(
+    reason="a core's budgets add up to over 200 MiB", raises=AssertionError, strict=False
+)
+def test_large_interaction_fits_the_allowance_of_its_core(tmp_path):
+    (tmp_path / "data/w0/claims").mkdir(parents=True)
+    create_frame(200_000).to_parquet(tmp_path / "data/w0/claims/a.parquet")
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        worker = psutil.Process(cluster.get_node("w0").read_pid())
+        idle_sizes = {x: x.memory_info().rss for x in (worker, *worker.children())}
+        model = {"formula": "claims ~ bs(x, df=30):bs(y, df=30)"}
+        job = cluster.client.submit({"dataset": "claims", "model": model})
+        while not (job["finished_at"] or (job["progress"] or {}).get("round_count")):
+            growth = max(x.memory_info().rss - size for x, size in idle_sizes.items())
+            assert growth < 256 * 2**20  # with the cached columns
+            time.sleep(0.1)
+            job = cluster.client.get_job(job["job_id"])

@@ -81,8 +81,9 @@ class WorkerSocket:
     async def answer_handshake(self, rejection: Rejection | None) -> web.Response | None:
         """Open the WebSocket, or return the response that the request gets instead."""
         if rejection is None and self.response.can_prepare(self._request):
-            await self.response.prepare(self._request)
-            return None
+            with suppress(ConnectionError):  # the worker has closed its connection
+                await self.response.prepare(self._request)
+                return None
         reply = rejection or Rejection(200, b"{}")  # a rejected worker asks again for the reason
         return web.Response(
             body=reply.body, status=reply.status_code, content_type="application/json"
