@@ -2,6 +2,7 @@
 
 import gc
 import importlib
+import io
 import os
 import sys
 from types import ModuleType
@@ -23,10 +24,18 @@ def run_process() -> None:
         _reduce_import_time()
     from fewround.cli.main import main
 
+    _buffer_standard_output()
     exit_code = main()
     if is_request_command and exit_code == 0:  # `main` has flushed the output
         os._exit(0)
     sys.exit(exit_code)
+
+
+def _buffer_standard_output() -> None:
+    """Under PYTHONUNBUFFERED, a write may be partial. A buffered writer completes it or raises."""
+    if sys.stdout and isinstance(sys.stdout.buffer, io.RawIOBase):
+        encoding, errors = sys.stdout.encoding, sys.stdout.errors
+        sys.stdout = os.fdopen(sys.stdout.fileno(), "w", 1, encoding, errors, closefd=False)
 
 
 def _reduce_import_time() -> None:

@@ -62,3 +62,9 @@ def test_earlier_output_is_replaced(directory):
     (directory / "price").write_text("old")
     assert main(["predict", "fit.json", "rows.csv", "--column", "price", "--output", "price"]) == 0
     assert (directory / "price").read_bytes().startswith(b"PAR1")
+
+
+def test_ca_file_of_the_configuration_is_an_input(directory, capsys):
+    (directory / "cluster.json").write_text(json.dumps({"ca_file": "rows.csv"}))
+    assert main(["show", "job", "--output", "rows.csv"]) == 2
+    assert "would overwrite the input" in capsys.readouterr().err

@@ -136,3 +136,51 @@ def test_another_frame_needs_no_column_of_the_filters():
     frame = TEST_ROWS.drop(columns="year")
     evaluation = fewround.evaluate(models[0], frame, severity=models[1], where="True")
     assert evaluation["actual"] == pytest.approx(frame.amount.sum())
+
+
+WEIGHTED_ROWS = ROWS.assign(w=1 + 4 * (ROWS.policy % 3 == 0), paid=ROWS.claims)
+
+
+@pytest.mark.parametrize(
+    ("formula", "options", "response", "weights"),
+    [
+        (
+            "claims ~ 1",
+            {"exposure": "exposure", "weights": "w"},
+            "I(amount / claims)",
+            "claims * w",
+        ),
+        ("claims ~ 1", {"exposure": "exposure", "weights": "w"}, "cost", "claims * w"),
+        ("claims ~ offset(log(exposure))", {"weights": "w"}, "I(amount / paid)", "paid"),
+        ("I(claims / exposure) ~ 1", {"weights": "exposure"}, "I(amount / claims)", None),
+    ],
+)
+def test_roles_of_weights_follow_the_rows(formula, options, response, weights):
+    rows = WEIGHTED_ROWS
+    frequency = fewround.fit(rows, formula, **options)
+    severity = fewround.fit(
+        rows, f"{response} ~ 1", family="gamma", where="claims > 0", weights=weights
+    )
+    evaluation = fewround.evaluate(frequency, rows, severity=severity)
+    amounts = rows.amount * (rows.w if options["weights"] == "w" else 1)
+    assert evaluation["actual"] == pytest.approx(amounts.sum())
+    assert evaluation["ratio"] == pytest.approx(1, abs=0.02)
+
+
+@pytest.mark.parametrize("response", ["cost", "amount"])
+def test_severity_without_a_claim_count_is_refused(response):
+    with pytest.raises(RefusalError, match="has no claim count"):
+        evaluate_last_year(fit_frequency(), fit_severity(f"{response} ~ 1", {}))
+
+
+def test_test_frame_that_the_severity_saw_is_refused():
+    training = ROWS.query(PAST)
+    frequency = fewround.fit(training, "claims ~ 1", exposure="exposure")
+    with pytest.raises(RefusalError, match="to one frame"):
+        fewround.evaluate(frequency, TEST_ROWS, severity=fit_severity(*MEAN_COST, "claims > 0"))
+    subset = fewround.fit(
+        training.query("claims > 0"), MEAN_COST[0], family="gamma", **MEAN_COST[1]
+    )
+    for severity in (fit_severity(*MEAN_COST), subset):
+        evaluation = fewround.evaluate(frequency, TEST_ROWS, severity=severity)
+        assert evaluation["actual"] == pytest.approx(TEST_ROWS.amount.sum())

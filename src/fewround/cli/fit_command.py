@@ -15,7 +15,7 @@ from fewround.cli.arguments import (
     create_client,
     parse_finite_number,
 )
-from fewround.cli.output import EXIT_REFUSED, check_output_path, print_document, print_notice
+from fewround.cli.output import check_output_path, print_document
 from fewround.client.submissions import create_fit_submission, is_file_name
 
 if TYPE_CHECKING:
@@ -162,18 +162,13 @@ def print_limited_result(client: Client, job_id: str, arguments: Namespace) -> i
     from fewround.cli.progress import wait_with_progress
     from fewround.cli.results import print_result
     from fewround.client.documents import decode_result
-    from fewround.client.refit_text import decode_changes, describe_broken_limits
     from fewround.client.summary import format_fit
     from fewround.protocol.results import FitResult
 
     if not arguments.json:
         msgspec.json.Decoder(FitResult)  # caches the types of its fields
     content = wait_with_progress(client, job_id, choose_manifest_form(arguments))
-    exit_code = print_result(content, arguments, lambda x: format_fit(decode_result(x, FitResult)))
-    if message := describe_broken_limits(job_id, decode_changes(content)):
-        print_notice(message)
-        return EXIT_REFUSED
-    return exit_code
+    return print_result(content, arguments, lambda x: format_fit(decode_result(x, FitResult)))
 
 
 def collect_model(arguments: Namespace) -> dict[str, Any]:

@@ -61,10 +61,7 @@ def main(words: list[str] | None = None) -> int:
     except BrokenPipeError:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())  # for the flush at exit
         return EXIT_FAILURE
-    except KeyboardInterrupt as interrupt:
-        print_notice("\n".join(["Interrupted.", *getattr(interrupt, "__notes__", ())]))
-        return EXIT_FAILURE
-    except Exception as error:
+    except (KeyboardInterrupt, Exception) as error:
         return report_error(error, "--json" in words)
     finally:
         gc.freeze()  # the interpreter then exits without a last collection, which takes 4 ms
@@ -118,7 +115,7 @@ def run_without_command(words: list[str]) -> int:
     )
 
 
-def report_error(error: Exception, as_json: bool) -> int:
+def report_error(error: BaseException, as_json: bool) -> int:
     """Print an expected error and return its exit code. A defect keeps its traceback."""
     from fewround.errors import RefusalError
 
@@ -132,12 +129,17 @@ def report_error(error: Exception, as_json: bool) -> int:
             code, exit_code = "usage", EXIT_USAGE
         case ClientError():
             code, exit_code = error.code, EXIT_FAILURE
+        case KeyboardInterrupt():
+            code, exit_code = "interrupted", EXIT_FAILURE
         case OSError():
             code, exit_code = "system_error", EXIT_FAILURE
         case _:
             raise error
-    message = "\n".join([str(error), *getattr(error, "__notes__", ())])
-    print_notice(f"{f'Refused ({code})' if exit_code == EXIT_REFUSED else 'Error'}: {message}")
+    cause, prefix = str(error), f"Refused ({code}): " if exit_code == EXIT_REFUSED else "Error: "
+    if isinstance(error, KeyboardInterrupt):
+        cause, prefix = "Interrupted.", ""
+    message = "\n".join([cause, *getattr(error, "__notes__", ())])
+    print_notice(prefix + message)
     if as_json:
         print_json({"error": {"code": code, "message": message}})
     return exit_code

@@ -5,6 +5,7 @@ from argparse import Namespace
 from collections.abc import Iterable
 
 from fewround.cli.arguments import UsageError
+from fewround.client.settings import find_ca_file
 
 _NAME_ARGUMENTS = ("dataset", "job", "column")  # never paths, even if a file has that name
 
@@ -20,7 +21,9 @@ def check_output_argument(arguments: Namespace, words: list[str]) -> None:
     for value in (output, *(getattr(arguments, name, None) for name in _NAME_ARGUMENTS)):
         if value in paths:
             paths.remove(value)
-    check_distinct_output(output, [*paths, os.environ.get("FEWROUND_CONFIG")])
+    configurations = [getattr(arguments, "config", None), os.environ.get("FEWROUND_CONFIG")]
+    ca_files = map(find_ca_file, filter(None, configurations))
+    check_distinct_output(output, [*paths, *configurations, *ca_files])
 
 
 def check_distinct_output(output: str, inputs: Iterable[str | None]) -> None:

@@ -5,9 +5,7 @@ from argparse import ArgumentParser, Namespace
 from fewround.cli.arguments import add_client_arguments, create_client
 from fewround.cli.input_files import read_result_file
 from fewround.cli.progress import wait_with_progress
-from fewround.client.documents import decode_result, require_complete_result
-from fewround.client.errors import ClientError
-from fewround.client.review_text import format_verification
+from fewround.client.documents import decode_result, require_complete_result, require_verified_fit
 from fewround.client.submissions import is_file_name
 from fewround.protocol.results import FitResult, ManifestForm, ResultType
 
@@ -36,10 +34,4 @@ def load_verified_fit(
     reference: str, arguments: Namespace, manifest: ManifestForm = "compact"
 ) -> FitResult:
     """Like `load_result`, for a command whose output would not show that a file is damaged."""
-    from fewround.results.verification import verify_figures
-
-    fit = load_result(reference, arguments, FitResult, manifest)
-    if problems := verify_figures(fit):
-        hint = f"`fewround show {fit.job_id} --output FILE` writes the original again."
-        raise ClientError("unverified", f"{format_verification(fit, problems, None)}\n{hint}")
-    return fit
+    return require_verified_fit(load_result(reference, arguments, FitResult, manifest))

@@ -15,6 +15,7 @@ from fewround.cli.output import (
     write_output,
 )
 from fewround.client.documents import Header, decode_header
+from fewround.client.refit_text import find_broken_limits
 
 
 def print_result(
@@ -46,6 +47,9 @@ def print_result(
         from fewround.client.result_text import format_result
 
         print_text(format_result(header.kind, content))
+    if message := find_broken_limits(content):
+        print_notice(message)
+        return EXIT_REFUSED
     return 0
 
 

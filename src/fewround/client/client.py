@@ -68,7 +68,7 @@ class Client:
         check_manifest_form(manifest)
         check_setting_names(settings)
         job = self.submit(create_fit_submission(dataset, formula, **settings))
-        return self._get_accepted_fit(job["job_id"], manifest)
+        return self.get_fit(job["job_id"], manifest=manifest)
 
     def refit(
         self, fit: Fit | str | os.PathLike[str], *, manifest: ManifestForm = "full", **settings: Any
@@ -78,16 +78,7 @@ class Client:
         Raise `RateChangeError`, which has the saved refit, if it breaks a limit.
         """
         check_manifest_form(manifest)
-        return self._get_accepted_fit(self.submit_refit(fit, **settings)["job_id"], manifest)
-
-    def _get_accepted_fit(self, job_id: str, manifest: ManifestForm) -> Fit:
-        from fewround.client.fit import RateChangeError
-        from fewround.client.refit_text import describe_broken_limits
-
-        fit = self.get_fit(job_id, manifest=manifest)
-        if message := describe_broken_limits(job_id, fit.result.changes):
-            raise RateChangeError(message, fit)
-        return fit
+        return self.get_fit(self.submit_refit(fit, **settings)["job_id"], manifest=manifest)
 
     def submit_refit(
         self,
@@ -129,11 +120,10 @@ class Client:
         return self.submit(omit_null_values(submission))
 
     def get_fit(self, job_id: str, *, manifest: ManifestForm = "full") -> Fit:
-        """Wait for a submitted fit. Raise `RefusalError` if it is refused."""
-        from fewround.client.documents import require_complete_result
-        from fewround.client.fit import Fit
+        """Wait for a submitted fit. Raise `RefusalError` or `RateChangeError`, as `fit` does."""
+        from fewround.client.fit import Fit, require_accepted_result
 
-        return Fit(require_complete_result(self.wait(job_id, manifest=manifest)))
+        return Fit(require_accepted_result(self.wait(job_id, manifest=manifest)))
 
     def evaluate(
         self,
@@ -181,7 +171,13 @@ class Client:
         return self.run(create_recomputation(self._load_result(fit)))
 
     def _load_result(self, fit: Fit | str) -> FitResult:
-        return (self.get_fit(fit, manifest="compact") if isinstance(fit, str) else fit).result
+        """Return a fit for review, even if it breaks a limit."""
+        from fewround.client.documents import require_complete_result
+        from fewround.client.fit import Fit
+
+        if isinstance(fit, str):
+            fit = Fit(require_complete_result(self.wait(fit, manifest="compact")))
+        return fit.result
 
     def render_report(self, job_id: str) -> str:
         """Return the HTML page of a complete fit or of a refused job: `RefusalError.job_id`."""
@@ -189,13 +185,13 @@ class Client:
         return self._transport.send_request("GET", path)[1].decode()
 
     def run(self, submission: Mapping[str, Any], *, manifest: ManifestForm = "full") -> Document:
-        """Submit a job of any kind and return its result. Raise `RefusalError` if it is refused."""
+        """Submit a job of any kind and return its result. Raise the errors of `get_fit`."""
         from fewround.client.documents import parse_complete_result
+        from fewround.client.fit import require_accepted_result
 
         check_manifest_form(manifest)
-        return parse_complete_result(
-            self.wait(self.submit(submission)["job_id"], manifest=manifest)
-        )
+        content = self.wait(self.submit(submission)["job_id"], manifest=manifest)
+        return parse_complete_result(require_accepted_result(content))
 
     def submit(self, submission: Mapping[str, Any]) -> Document:
         """Return the status of the job. Retransmissions create no second job."""

@@ -8,7 +8,7 @@ import msgspec
 
 from fewround.client.errors import ClientError, CommitRefusedError
 from fewround.errors import RefusalError
-from fewround.protocol.results import FORMAT_VERSION, ResultType
+from fewround.protocol.results import FORMAT_VERSION, FitResult, ResultType
 
 REWRITE_HINT = "Write it again with `fewround show JOB --output FILE`."
 
@@ -91,3 +91,19 @@ def require_complete_result(content: bytes) -> bytes:
 
 def parse_complete_result(content: bytes) -> dict[str, Any]:
     return msgspec.json.decode(require_complete_result(content), type=dict[str, Any])
+
+
+def require_verified_fit(fit: FitResult) -> FitResult:
+    """Raise `ClientError` if `fit` was edited. Without a checksum, its figures must agree."""
+    from fewround.results.checksums import CHECKSUM_PROBLEM, has_wrong_checksum
+
+    is_edited = has_wrong_checksum(fit)
+    if fit.checksum is not None and not is_edited:
+        return fit
+    from fewround.client.review_text import format_verification
+    from fewround.results.verification import verify_figures
+
+    if problems := verify_figures(fit) or [CHECKSUM_PROBLEM] * is_edited:
+        hint = f"`fewround show {fit.job_id} --output FILE` writes the original again."
+        raise ClientError("unverified", f"{format_verification(fit, problems, None)}\n{hint}")
+    return fit

@@ -17,7 +17,12 @@ PENDING_INTERVAL_SECONDS = 1.0
 _READ_SECONDS = 0.05  # at least, between two calls of `on_pending`
 KEEPALIVE_INTERVAL_SECONDS = 1
 KEEPALIVE_PROBE_COUNT = 5
+STALL_TIMEOUT_SECONDS = 30.0
 RECEIVE_BYTES = 2**18
+
+
+class StalledConnectionError(ConnectionError):
+    """An open connection transferred no bytes within its timeout."""
 
 
 class Response:
@@ -73,7 +78,13 @@ class Endpoint:
         return Endpoint, (self.url, self._ca_file)
 
     def send_request(
-        self, method: str, path: str, token: str, body: bytes, on_pending: Callable[[], None]
+        self,
+        method: str,
+        path: str,
+        token: str,
+        body: bytes,
+        on_pending: Callable[[], None],
+        stall_timeout: float = STALL_TIMEOUT_SECONDS,
     ) -> tuple[int, bytes]:
         """Return the status code and the body of the response, or raise `OSError`.
 
@@ -88,7 +99,9 @@ class Endpoint:
         )
         stream = self._take_idle_stream() or self._open_connection()
         try:
-            response = exchange_messages(stream, head.encode("ascii") + body, on_pending)
+            response = exchange_messages(
+                stream, head.encode("ascii") + body, on_pending, stall_timeout
+            )
         except BaseException:
             stream.close()
             raise
@@ -123,10 +136,14 @@ class Endpoint:
 
 
 def exchange_messages(
-    stream: socket.socket, request: bytes, on_pending: Callable[[], None]
+    stream: socket.socket,
+    request: bytes,
+    on_pending: Callable[[], None],
+    stall_timeout: float = STALL_TIMEOUT_SECONDS,
 ) -> Response:
     unsent, response = memoryview(request), None
     deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
+    transferred_at = time.monotonic()
     while response is None or response.status_code is None:
         if (timeout := deadline - time.monotonic()) <= 0:
             on_pending()  # a search that finds no leader takes longer than the interval
@@ -139,9 +156,12 @@ def exchange_messages(
             else:
                 response = response or Response()
                 response.feed_data(stream.recv(RECEIVE_BYTES))
+            transferred_at = time.monotonic()
         except TimeoutError as error:
             if error.errno is not None:  # ETIMEDOUT: the keepalive probes failed
                 raise
+            if time.monotonic() - transferred_at > stall_timeout:
+                raise StalledConnectionError(f"no data for {stall_timeout:g} s") from None
     return response
 
 

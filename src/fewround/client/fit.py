@@ -8,9 +8,15 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from fewround.client.documents import decode_result, read_document
+from fewround.client.documents import (
+    decode_result,
+    read_document,
+    require_complete_result,
+    require_verified_fit,
+)
 from fewround.client.errors import ClientError
 from fewround.client.frames import Comparison, create_frame
+from fewround.client.refit_text import find_broken_limits
 from fewround.client.summary import format_fit
 from fewround.files import write_atomically
 from fewround.protocol.results import EvaluationResult, FitResult, RecomputationResult, encode_json
@@ -60,6 +66,10 @@ class Fit:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         write_atomically(path, encode_json(self.document))
+
+    @cached_property
+    def _verified_result(self) -> FitResult:
+        return require_verified_fit(self.result)
 
     @cached_property
     def document(self) -> Document:
@@ -135,7 +145,7 @@ class Fit:
         from fewround.results.scoring import Scorer
 
         index = frame.index if isinstance(frame, pd.DataFrame) else None
-        scorer = Scorer(self.result)
+        scorer = Scorer(self._verified_result)
         means = scorer.predict_frame(frame)
         for notice in scorer.list_notices():
             logging.getLogger("fewround").warning(notice)
@@ -150,13 +160,15 @@ class Fit:
         from fewround.results.rating_tables import list_rating_rows
 
         decoded = None if evaluation is None else _decode_evaluation(evaluation)
-        return pd.DataFrame(list_rating_rows(self.result, decoded, per_value))
+        return pd.DataFrame(list_rating_rows(self._verified_result, decoded, per_value))
 
     def compare(self, second: Fit) -> Comparison:
         """Return what changed from this fit to `second`, as `fewround compare --json` prints."""
         from fewround.results.comparison import compare_fits
 
-        return Comparison(msgspec.to_builtins(compare_fits(self.result, second.result)))
+        return Comparison(
+            msgspec.to_builtins(compare_fits(self._verified_result, second._verified_result))
+        )
 
     def verify(self, recomputation: Document | None = None) -> list[str]:
         """Return the problems that `fewround verify` finds: none for an intact result.
@@ -186,7 +198,7 @@ class Fit:
     def _get_series(self, key: str) -> pd.Series[float]:
         import pandas as pd
 
-        entries = self.result.coefficients
+        entries = self._verified_result.coefficients
         return pd.Series({entry.name: getattr(entry, key) for entry in entries}, dtype=float)
 
 
@@ -199,6 +211,13 @@ class RateChangeError(ClientError):
 
     def __reduce__(self) -> tuple[Any, ...]:
         return type(self), (self.message, self.fit), self.__dict__
+
+
+def require_accepted_result(content: bytes) -> bytes:
+    """Return the result of a job of any kind, if it is complete and breaks no limit."""
+    if message := find_broken_limits(require_complete_result(content)):
+        raise RateChangeError(message, Fit(content))
+    return content
 
 
 def _decode_evaluation(evaluation: Document) -> EvaluationResult:

@@ -39,6 +39,7 @@ _FULL_READ_CAUSES: dict[FullReadCause, str] = {
 
 
 class _Outcome(msgspec.Struct):
+    job_id: str = ""
     changes: RefitChanges | None = None
 
 
@@ -80,9 +81,10 @@ def format_reads(manifest: FitManifest) -> str:
     return escape_text(f"Read 100% of the rows ({total:,}), because {cause}")
 
 
-def decode_changes(content: bytes) -> RefitChanges | None:
-    """`content` is the document of any finished job."""
-    return msgspec.json.decode(content, type=_Outcome).changes
+def find_broken_limits(content: bytes) -> str | None:
+    """Return a message if `content`, the document of any finished job, breaks a limit."""
+    outcome = msgspec.json.decode(content, type=_Outcome)
+    return describe_broken_limits(outcome.job_id, outcome.changes)
 
 
 def describe_broken_limits(job_id: str, changes: RefitChanges | None) -> str | None:

@@ -37,7 +37,20 @@ def read_settings(path: str) -> tuple[list[Endpoint], str]:
                 raise ValueError('"token" must be printable ASCII text')
         case _:
             raise ValueError('expected an object with "coordinators", a list of URLs, and "token"')
-    ca_file = settings.get("ca_file")
-    if ca_file is not None:
-        ca_file = os.path.join(os.path.dirname(path), str(ca_file))
-    return [Endpoint(str(url), ca_file) for url in urls], token
+    return [Endpoint(str(url), _resolve_ca_file(path, settings)) for url in urls], token
+
+
+def find_ca_file(path: str) -> str | None:
+    """Return the `ca_file` of the configuration at `path`, or None if that cannot be read."""
+    if not os.path.isfile(path):  # a pipe can be read only once
+        return None
+    try:
+        with open(path, "rb") as file:
+            return _resolve_ca_file(path, json.load(file))
+    except (OSError, ValueError):
+        return None
+
+
+def _resolve_ca_file(path: str, settings: object) -> str | None:
+    ca_file = settings.get("ca_file") if isinstance(settings, dict) else None
+    return None if ca_file is None else os.path.join(os.path.dirname(path), str(ca_file))

@@ -28,10 +28,11 @@ def encode_fit_reference(fit: Fit | FitResult | str | None) -> Document | str | 
         return fit
     import msgspec
 
+    from fewround.client.documents import require_verified_fit
     from fewround.protocol.results import FitResult
     from fewround.protocol.saved_fits import extract_saved_fit
 
-    result = fit if isinstance(fit, FitResult) else fit.result
+    result = require_verified_fit(fit if isinstance(fit, FitResult) else fit.result)
     document: Document = msgspec.to_builtins(extract_saved_fit(result))
     return document
 

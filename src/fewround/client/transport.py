@@ -4,7 +4,7 @@ import json
 import time
 from collections.abc import Callable, Sequence
 
-from fewround.client.endpoint import Endpoint
+from fewround.client.endpoint import STALL_TIMEOUT_SECONDS, Endpoint, StalledConnectionError
 from fewround.client.errors import ClientError
 from fewround.client.validation import reword_validation_error
 
@@ -12,6 +12,7 @@ PROBE_INTERVAL_SECONDS = 0.25
 SEARCH_SECONDS = 2.0
 RETRY_SECONDS = 0.1
 NOTICE_SECONDS = 1.0
+MAXIMUM_STALL_COUNT = 8  # each doubles the timeout, since the request may only be slow
 # Unless a coordinator has answered before, the cluster is more likely stopped than restarting.
 FIRST_CONTACT_TIMEOUT_SECONDS = 10.0
 # Only a leader sends these. It may serve the request, and otherwise states the reason.
@@ -22,6 +23,7 @@ class Outage:
     """The period since the leader last showed that it was serving a request."""
 
     def __init__(self) -> None:
+        self.stall_count = 0  # of the request, so `reset` keeps it
         self.reset()
 
     def reset(self) -> None:
@@ -75,10 +77,17 @@ class Transport:
                 raise ConnectionError("no longer the leader")
 
         self._leader = leader
+        stall_timeout = STALL_TIMEOUT_SECONDS * 2**outage.stall_count
         try:
             status_code, content = leader.send_request(
-                method, path, self._token, body, check_leader
+                method, path, self._token, body, check_leader, stall_timeout
             )
+        except StalledConnectionError as error:
+            outage.stall_count += 1
+            if outage.stall_count == MAXIMUM_STALL_COUNT:
+                raise ClientError("unreachable", f"{leader.url} sent {error}.") from None
+            self._on_notice(f"Repeating the request, because {leader.url} sent {error}")
+            outage.reset()
         except OSError as error:
             self._problems[leader.url] = describe_connection_error(error)
         else:

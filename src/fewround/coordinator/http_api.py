@@ -31,9 +31,11 @@ class _Query(Struct, forbid_unknown_fields=True):
 def create_client_routes() -> list[web.RouteDef]:
     return [
         web.post("/v1/jobs", require_leader(_submit_job)),
-        web.get("/v1/jobs", require_leader(_list_jobs)),
-        web.get("/v1/jobs/{job_id}", require_leader(_get_job)),
-        web.get("/v1/jobs/{job_id}/result", require_leader(_get_result)),
+        web.get("/v1/jobs", require_leader(_list_jobs, query=("limit",))),
+        web.get("/v1/jobs/{job_id}", require_leader(_get_job, query=("wait",))),
+        web.get(
+            "/v1/jobs/{job_id}/result", require_leader(_get_result, query=("wait", "manifest"))
+        ),
         web.post("/v1/jobs/{job_id}/cancel", require_leader(_cancel_job)),
         web.delete("/v1/jobs/{job_id}", require_leader(_delete_job)),
         web.post("/v1/datasets", require_leader(_create_dataset, Access.STATUS)),
@@ -42,7 +44,10 @@ def create_client_routes() -> list[web.RouteDef]:
         web.get("/v1/datasets/{name}/snapshots/latest", require_leader(_get_latest_snapshot)),
         web.post("/v1/datasets/{name}/commits", require_leader(_commit_dataset)),
         web.get("/v1/datasets/{name}/workers/{worker}/missing", require_leader(_get_missing_files)),
-        web.delete("/v1/datasets/{name}/workers/{worker}", require_leader(_retire_worker)),
+        web.delete(
+            "/v1/datasets/{name}/workers/{worker}",
+            require_leader(_retire_worker, query=("if_silent",)),
+        ),
         web.get("/v1/status", require_leader(_get_status, Access.STATUS)),
         web.post("/v1/store/confirm", require_leader(_confirm_store, Access.STATUS)),
     ]

@@ -88,11 +88,19 @@ async def authorize_request(request: web.Request, handler: Handler) -> web.Strea
     return await handler(request)
 
 
-def require_leader(handler: LeaderHandler, access: Access = Access.CURRENT) -> Handler:
-    """Send a response only if the leadership is still current after `handler` has run."""
+def require_leader(
+    handler: LeaderHandler, access: Access = Access.CURRENT, query: tuple[str, ...] = ()
+) -> Handler:
+    """Send a response only if the leadership is still current after `handler` has run.
+
+    Reject any query parameter that is not in `query`.
+    """
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         coordinator = request.app[COORDINATOR]
+        if unknown := sorted(request.query.keys() - set(query)):
+            hint = f"use {' or '.join(map(repr, query))}" if query else "this route has none"
+            raise ApiError("invalid_request", f"Unknown parameter {unknown[0]!r}; {hint}.")
         await request.read()  # a slow upload must not outlast the leadership that is chosen next
         leader = coordinator.get_leader(access)
         try:

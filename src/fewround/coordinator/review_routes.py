@@ -28,6 +28,11 @@ from fewround.results.verification import verify_result
 _MAXIMUM_LISTED_BLOCK_COUNT = 100_000  # decoding a larger manifest would stall the event loop
 # Jobs and store writes need the other threads of the event loop's pool, which has at least five.
 _MAXIMUM_CONCURRENT_COUNT = 2
+_QUERY_PARAMETERS = {
+    "report": ("evaluation",),
+    "tables": ("evaluation", "per_value"),
+    "verification": ("recomputation",),
+}
 
 
 def create_review_routes() -> list[web.RouteDef]:
@@ -40,7 +45,12 @@ def create_review_routes() -> list[web.RouteDef]:
     }
     slots = asyncio.Semaphore(_MAXIMUM_CONCURRENT_COUNT)
     return [
-        web.get(f"/v1/jobs/{{job_id}}/{path}", require_leader(_limit_concurrency(handler, slots)))
+        web.get(
+            f"/v1/jobs/{{job_id}}/{path}",
+            require_leader(
+                _limit_concurrency(handler, slots), query=_QUERY_PARAMETERS.get(path, ())
+            ),
+        )
         for path, handler in handlers.items()
     ]
 
@@ -73,9 +83,7 @@ async def _get_tables(request: web.Request, leader: Leader) -> web.Response:
     fit = await _load_result(leader, request.match_info["job_id"], FitResult)
     if (per_value := request.query.get("per_value", "false")) not in ("true", "false"):
         raise ApiError("invalid_request", f"per_value must be true or false, got {per_value!r}.")
-    evaluations = await _load_queried_results(
-        request, leader, "evaluation", EvaluationResult, "per_value"
-    )
+    evaluations = await _load_queried_results(request, leader, "evaluation", EvaluationResult)
     evaluation = next(iter(evaluations), None)
     content = await _present_result(format_rating_tables, fit, evaluation, per_value == "true")
     return web.Response(body=content, content_type="text/csv", charset="utf-8")
@@ -123,12 +131,8 @@ async def _load_queried_results(
     leader: Leader,
     parameter: str,
     result_type: type[ResultType],
-    *others: str,
 ) -> list[ResultType]:
-    """Return the results of the jobs that `parameter` names. The query may also have `others`."""
-    if unknown := sorted(request.query.keys() - {parameter, *others}):
-        expected = " or ".join(map(repr, (parameter, *others)))
-        raise ApiError("invalid_request", f"Unknown parameter {unknown[0]!r}; use {expected}.")
+    """Return the results of the jobs that `parameter` names."""
     job_ids = dict.fromkeys(request.query.getall(parameter, []))
     return [await _load_result(leader, job_id, result_type) for job_id in job_ids]
 

@@ -30,6 +30,7 @@ from fewround.protocol.results import (
     RoundEntry,
 )
 from fewround.protocol.tokens import compute_estimate_digest
+from fewround.results.checksums import add_checksum
 
 _DATASET, _SNAPSHOT_ID, _WORKER = "frame", "1", "local"
 _get_key = partial(SketchKey, b"frame")  # public, because no reply leaves the process
@@ -61,7 +62,7 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
         digests: Counter[str] = Counter()
         for sums in executor.map(partial(_sum_row_hashes, sorted(column_names)), parts):
             digests.update(sums)
-    return complete_result(
+    result = complete_result(
         step,
         job_id,
         snapshot,
@@ -72,6 +73,7 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
         blocks=[ManifestBlock(FRAME_BLOCK_ID, FRAME_BLOCK_ID, frame.row_count, (_WORKER,))],
         column_digests={name: f"{total % 2**64:016x}" for name, total in digests.items()},
     )
+    return add_checksum(result)
 
 
 def _sum_row_hashes(column_names: Sequence[str], part: FramePart) -> Counter[str]:

@@ -1,5 +1,6 @@
 """The functions that `fewround` exports for data frames."""
 
+import logging
 from collections.abc import Iterable
 from typing import Any
 
@@ -19,9 +20,17 @@ from fewround.errors import RefusalError
 from fewround.notebook.execution import run_on_frame
 from fewround.notebook.frame_rows import Frame
 from fewround.programs.jobs import create_program
+from fewround.programs.review.pure_premium import create_leak_refusal
 from fewround.protocol.api import AnySubmission
 from fewround.protocol.job_kinds import list_fit_references
-from fewround.protocol.results import Result, convert_to_document, encode_json
+from fewround.protocol.results import (
+    EvaluationResult,
+    FitResult,
+    Result,
+    convert_to_document,
+    encode_json,
+)
+from fewround.protocol.specification import join_conditions
 
 _DATASET = "frame"
 _CLUSTER_OPTIONS = frozenset(
@@ -60,7 +69,11 @@ def evaluate(
     The arguments and the result are those of `Client.evaluate`.
     """
     request = create_evaluation(fit.result, where, by, holdout=holdout, severity=severity)
-    return Evaluation(convert_to_document(_run_job(request, frame)))
+    result = _run_job(request, frame)
+    assert isinstance(result, EvaluationResult)
+    if severity is not None:
+        _check_severity_frame(fit.result, severity.result, result, frame)
+    return Evaluation(convert_to_document(result))
 
 
 def describe(
@@ -87,6 +100,30 @@ def terms(fit: Fit, frame: Any, add: str | Iterable[str] = ()) -> TermTests:
     >>> fewround.terms(model, policies, add=["C(fuel)", "C(region):log(age)"]).terms
     """
     return TermTests(convert_to_document(_run_job(create_term_tests(fit.result, add), frame)))
+
+
+def _check_severity_frame(
+    frequency: FitResult, severity: FitResult, evaluation: EvaluationResult, frame: Any
+) -> None:
+    """Refuse a pure premium on a test `frame` whose claims only `severity` may have seen."""
+    own = frequency.manifest
+    for other in (severity.manifest, evaluation.manifest):
+        if own.snapshot_row_count == other.snapshot_row_count and own.may_share_rows(other):
+            return
+    try:
+        describe(frame, where=join_conditions(evaluation.where, severity.model.fitted_condition))
+    except RefusalError as error:
+        if "where" in error.reason.terms:  # it selects no row
+            return
+    other = severity.manifest
+    is_evaluated = other.snapshot_row_count == evaluation.manifest.snapshot_row_count
+    is_evaluated &= other.may_share_rows(evaluation.manifest)
+    if is_evaluated or other.snapshot_row_count > own.snapshot_row_count:
+        raise create_leak_refusal("frame")
+    logging.getLogger("fewround").warning(
+        "The two models were fitted to different frames. The figures are too good if the severity"
+        " model's frame has claims of the evaluated rows."
+    )
 
 
 def _run_job(request: object, frame: Any) -> Result:

@@ -41,7 +41,8 @@ def create_program(
         case RefitSubmission():
             return refit_model(fits["fit"], new_blocks, _get_bounds(submission))
         case EvaluationSubmission(where=where, by=by, holdout=holdout):
-            return evaluate_fit(fits["fit"], where, by, holdout, fits.get("severity"))
+            source = submission.dataset, submission.snapshot
+            return evaluate_fit(fits["fit"], where, by, holdout, fits.get("severity"), *source)
         case RecomputationSubmission():
             return recompute_fit(submission.fit)
         case DescriptionSubmission():

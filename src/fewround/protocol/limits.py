@@ -55,14 +55,21 @@ def compute_delivery_ratio(blocks: NewBlocks | None) -> float | None:
 def format_value(limit: Limit) -> str:
     if limit.value is None:
         return "undefined"
-    formats = {"mean_rate_change": "+.2%", "rms_rate_change": ".2%", "delivery_ratio": ".2f"}
-    return format(limit.value, formats[limit.name])
+    return _format_figure(limit, limit.value, "+" if limit.name == "mean_rate_change" else "")
 
 
 def format_bound(limit: Limit) -> str:
-    if limit.bound is None:
-        return "not set"
-    return format(limit.bound, ".2f" if limit.name == "delivery_ratio" else ".2%")
+    return "not set" if limit.bound is None else _format_figure(limit, limit.bound)
+
+
+def _format_figure(limit: Limit, figure: float, sign: str = "") -> str:
+    """Use two decimals, or as many as distinguish the value of a broken `limit` from its bound."""
+    kind = "f" if limit.name == "delivery_ratio" else "%"
+    styles = [f".{count}{kind}" for count in range(2, 18)]
+    if limit.status == "broken" and limit.value is not None and limit.bound is not None:
+        value, bound = abs(limit.value), limit.bound
+        styles = [x for x in styles if format(value, x) != format(bound, x)] or styles
+    return format(figure, sign + styles[0])
 
 
 def describe_causes(limit: Limit) -> str:

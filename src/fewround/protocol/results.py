@@ -200,6 +200,7 @@ class Result(Record, kw_only=True, tag_field="kind"):
     format_version: int = field(default_factory=lambda: FORMAT_VERSION)
     job_id: str = ""  # set by the coordinator
     status: Literal["complete"] = field(default_factory=lambda: "complete")
+    checksum: str | None = None  # see `results.checksums`; formats 1 to 3 have none
     commit: CommitOutcome | None = None  # of a refit that made its own snapshot
     manifest: Manifest
 

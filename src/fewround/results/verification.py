@@ -29,6 +29,7 @@ from fewround.protocol.results import (
     exponentiate,
 )
 from fewround.protocol.tokens import compute_estimate_digest
+from fewround.results.checksums import CHECKSUM_PROBLEM, has_wrong_checksum
 from fewround.results.manifests import compute_row_digest
 
 _ESTIMATE_TOLERANCE = 1e-7  # in working parameters; for the rounding of the coefficient transform
@@ -52,6 +53,8 @@ def verify_result(result: FitResult, recomputation: RecomputationResult | None =
         problems += [f"Round {number}: {problem}" for problem in _check_round(result, entry)]
     if recomputation is not None:
         problems += _check_recomputation(result, recomputation)
+    if not problems and any(map(has_wrong_checksum, filter(None, (result, recomputation)))):
+        problems.append(CHECKSUM_PROBLEM)  # any other problem is more specific
     return problems
 
 

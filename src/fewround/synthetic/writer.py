@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from fewround.files import write_atomically
+from fewround.files import TEMPORARY_NAME, write_atomically
 from fewround.synthetic.generator import Population
 from fewround.synthetic.layout import FilePlan, get_worker_name, plan_delivery, plan_files
 from fewround.synthetic.portfolio import MAIN_FORMULA, REGION, TERRITORY_FORMULA
@@ -56,6 +56,10 @@ def write_dataset(
     check_counts(settings, worker_index)
     population = Population(settings)
     claim_data_root(data_root, population, night)
+    workers = range(settings.worker_count) if worker_index is None else [worker_index]
+    for directory in (data_root / get_worker_name(x) / settings.dataset for x in workers):
+        for path in directory.rglob(TEMPORARY_NAME.format("*")):  # of a run that was killed
+            path.unlink(missing_ok=True)
     plans = plan_delivery(population, night) if night else plan_files(population)
     plans = [plan for plan in plans if worker_index in (None, *plan.holders)]
     write = functools.partial(write_copies, data_root, population, worker_index)
@@ -106,7 +110,10 @@ def claim_data_root(data_root: Path, population: Population, night: int) -> None
     formula = TERRITORY_FORMULA if settings.has_territory else MAIN_FORMULA
     truth = Truth(settings, formula, population.compute_coefficients())
     content = msgspec.json.format(msgspec.json.encode(truth)) + b"\n"
+    model = f'formula = "{formula}"\nfamily = "poisson"\nexposure = "exposure"\n'.encode()
     if truth_path.exists() and truth_path.read_bytes() == content:
+        if not model_path.exists():
+            publish_file(model_path, model)
         return
     for path in (truth_path, model_path, *data_root.glob(f"*/{settings.dataset}")):
         if path.exists():
@@ -117,8 +124,7 @@ def claim_data_root(data_root: Path, population: Population, night: int) -> None
     if night:
         raise FileNotFoundError(f"{truth_path} does not exist. Generate the first delivery first.")
     publish_file(truth_path, content)
-    model = f'formula = "{formula}"\nfamily = "poisson"\nexposure = "exposure"\n'
-    publish_file(model_path, model.encode())
+    publish_file(model_path, model)
 
 
 def encode_file(population: Population, plan: FilePlan) -> bytes:

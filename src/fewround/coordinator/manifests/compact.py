@@ -22,6 +22,7 @@ from fewround.coordinator.manifests.assignments import (
 from fewround.protocol.block_table import hash_row_prefix, sort_blocks
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.results import Coverage, ManifestBlock, Result, encode_json
+from fewround.results.checksums import add_checksum
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,7 +59,7 @@ def create_stored_result(
         snapshot_block_count=snapshot.block_count,
         blocks=blocks,
     )
-    content = encode_json(replace(result, manifest=manifest))
+    content = encode_json(add_checksum(replace(result, manifest=manifest)))
     return StoredResult(content, head, entries, tuple(indices))
 
 

@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from fewround.columns.operations import find_finite_range, is_entirely_null, mark_nan_as_null
+from fewround.expressions.nodes import create_column
+from fewround.expressions.times import convert_to_local_times
 from fewround.model.design.column_types import ConversionError, interpret_column
 from fewround.model.design.design import Roles
 from fewround.passes.contract import ColumnRequest
@@ -55,4 +57,5 @@ class SchemaRequest(ColumnRequest[SchemaProfile], frozen=True):
             profile.kinds.add(column.kind)
             profile.null_count += 0 if column.nulls is None else int(np.count_nonzero(column.nulls))
             if column.kind not in ("string", "boolean"):
+                column = convert_to_local_times(create_column(name), column)
                 profile.extremes.extend(*find_finite_range(column))

@@ -44,6 +44,12 @@ def create_observed_factor(component: Component, summary: LabelSummary) -> Facto
     ):
         levels = [float(str(level)) if float(str(level)) == level else level for level in levels]
     if None in summary.labels and component.missing_label not in levels:
+        if (text := str(component.missing_label)) in map(str, levels):
+            message = (
+                f"The `missing` label of {component.name} has another type than its level {text},"
+                " but the same name. Give it that level's type to merge them, or use another label."
+            )
+            raise RefusalError("invalid_model", message, [component.name])
         levels.append(component.missing_label)
     return Factor(
         name=component.name,

@@ -128,6 +128,8 @@ def _parse_roles(submission: DescriptionSubmission, column_names: Collection[str
             item = Input(text, parse_factor(text).expression)
         items[name] = item and Input(item.name, resolve_alternatives(item.expression, column_names))
     where = roles.where if submission.where is None else parse_where(submission.where)
+    if submission.model and submission.where is not None:  # the holdout stays out, as in `fit`
+        where = parse_where(replace(submission.model, where=submission.where).fitted_condition)
     return replace(Roles(where=where), **items)
 
 

@@ -55,10 +55,13 @@ def evaluate_fit(
     by: Sequence[str],
     holdout: str | None = None,
     severity: SavedFit | None = None,
+    dataset: str | None = None,
+    snapshot: str | None = None,
 ) -> Program:
     """Evaluate `fit`, or its product with `severity`, on the rows of `where` and `holdout`.
 
     If `where` is None, `fit.model.where` applies, and `holdout` defaults to `fit.model.holdout`.
+    `dataset` and `snapshot` are those of the submission.
     """
     check_by_count(by)
     design, estimate = _load_working_model(fit)
@@ -69,8 +72,9 @@ def evaluate_fit(
         parse_where(condition)
     where = join_conditions(where, holdout)
     if severity is not None:
+        is_later = _has_later_severity(fit, severity, dataset, snapshot)
         design, estimate = yield from multiply_models(
-            design, estimate, *_load_working_model(severity), where
+            design, estimate, *_load_working_model(severity), where, is_later
         )
     bandings, extra_factors = yield from choose_groupings(design, where, by)
     result = yield from _evaluate_rows(
@@ -95,6 +99,18 @@ def check_by_count(by: Sequence[str]) -> None:
     if len(by) > MAXIMUM_BY_COUNT:
         message = f"`by` has {len(by)} entries, and the limit is {MAXIMUM_BY_COUNT}."
         raise RefusalError("limit_exceeded", message, ["by"])
+
+
+def _has_later_severity(
+    frequency: SavedFit, severity: SavedFit, dataset: str | None, snapshot: str | None
+) -> bool:
+    """Return whether the evaluated files may be in the snapshot of `severity` alone."""
+    if dataset != severity.dataset:
+        return False
+    if dataset != frequency.dataset:
+        return True
+    first, second = (x.snapshot.partition("-")[0].zfill(20) for x in (frequency, severity))
+    return snapshot != frequency.snapshot and first < second  # an id begins with its number
 
 
 def _load_working_model(fit: SavedFit) -> tuple[Design, FloatArray]:
@@ -149,12 +165,16 @@ def choose_groupings(
     names = list_columns(*(variable.expression for variable in design.variables))
     inputs = {create_column(name): Input(name, create_column(name)) for name in names}
     known = {factor.expression for factor in design.factors if factor.fallback_index is None}
-    known_names = {*names, *(factor.name for factor in design.factors)}
+    factors = {factor.name: factor.expression for factor in design.factors}
     categorical = []
     for text in dict.fromkeys(by):
         component = parse_factor(text)
-        if component.expression in known or component.name in known_names:
+        if component.expression in known or component.name in names:
             continue
+        if component.name in factors:
+            if factors[component.name] == component.expression or not design.specification.terms:
+                continue
+            text = f"I({text})"  # a named term has the name of this column
         if text.replace(" ", "").startswith("C("):
             categorical.append(text)
         else:
@@ -167,7 +187,7 @@ def choose_groupings(
     for item, summary in zip(inputs.values(), profile.summaries, strict=True):
         kinds, extremes = summary.kinds, summary.extremes or Range(0.0, 0.0)  # no finite value
         if not kinds or not kinds <= {"integer", "float"}:
-            is_listed = item.name in by or kinds == {"boolean"}
+            is_listed = item.name in by or item.name not in names or kinds == {"boolean"}
             categorical += [item.name] if is_listed and item.expression not in known else []
             continue
         minimum, maximum = extremes.minimum, extremes.maximum

@@ -1,5 +1,6 @@
 """A frequency model times a severity model, as one model of the claim amount."""
 
+import itertools
 from functools import partial, reduce
 from typing import Any
 
@@ -31,10 +32,12 @@ def multiply_models(
     severity: Design,
     estimate: FloatArray,
     where: str | None,
+    has_later_severity: bool = False,
 ) -> Steps[tuple[Design, FloatArray]]:
     """Return the design and the working parameters of the product. Its terms may be aliased.
 
-    `where` selects the rows on which it will be evaluated.
+    `where` selects the rows on which it will be evaluated. With `has_later_severity`, some of them
+    may be in the snapshot of `severity` and not in that of `frequency`.
     """
     for name, design in (("frequency", frequency), ("severity", severity)):
         if design.specification.link != "log":
@@ -46,11 +49,13 @@ def multiply_models(
     if frequency.specification.family == "gamma":
         message = "The first model has the gamma family. Name the frequency model first."
         raise RefusalError("invalid_model", message, ["frequency"])
-    roles, count = _convert_frequency_roles(frequency.roles, severity.roles)
+    roles = add_column_types(frequency.roles, dict(severity.roles.column_types))
     selection = copy_column_types(Roles(where=parse_where(where)), roles)
-    yield from _check_rows_are_unseen(frequency, severity, selection, count)
+    roles, count = yield from _convert_frequency_roles(roles, severity.roles, selection)
+    yield from _check_rows_are_unseen(frequency, severity, selection, count, has_later_severity)
     severity_roles = yield from _convert_count_offset(severity.roles, selection, count)
-    roles = _add_severity_roles(roles, severity_roles, count)
+    amount = yield from _find_amount(roles, severity_roles, selection, count)
+    roles = _add_severity_roles(roles, severity_roles, count, amount or count)
     factors = list(frequency.factors)
     factor_indices = [_add_factor(factors, factor) for factor in severity.factors]
     offset = len(frequency.parameter_names)
@@ -78,6 +83,13 @@ def multiply_models(
         roles=roles,
     )
     _check_outcomes_are_not_predictors(design, frequency.roles, severity_roles)
+    if amount is None:
+        message = (
+            f"The severity model has no claim count that equals {count.name} in the evaluated rows,"
+            " so the claim amounts are unknown. Give a mean cost that count as its weights, or an"
+            " amount that count as its exposure."
+        )
+        raise RefusalError("invalid_model", message, ["severity"])
     return design, np.concatenate([frequency_estimate, estimate])
 
 
@@ -91,40 +103,105 @@ def _add_factor(factors: list[Factor], factor: Factor) -> int:
     return len(factors) - 1
 
 
-def _convert_frequency_roles(frequency: Roles, severity: Roles) -> tuple[Roles, Input]:
+def _convert_frequency_roles(
+    roles: Roles, severity: Roles, selection: Roles
+) -> Steps[tuple[Roles, Input]]:
     """Return the frequency model's part of the product's roles, and a row's claim count.
 
-    If the response is a claim rate, `frequency.weights` becomes the exposure. If it is a claim
-    count, `frequency.weights` stays, and also weights the amount.
+    If the response is a claim rate, `roles.weights` becomes the exposure. If it is a claim count,
+    `roles.weights` stays, and also weights the amount. The count of `severity` tells them apart.
     """
-    count, roles = frequency.response, add_column_types(frequency, dict(severity.column_types))
+    count = roles.response
     assert count is not None
-    counts = [item.expression for item in (severity.weights, severity.exposure) if item]
-    if frequency.weights and not (frequency.exposure or count.expression in counts):
-        count = _multiply_inputs(count, frequency.weights)
-        roles = replace(roles, exposure=frequency.weights, weights=None)
+    if roles.weights and not roles.exposure:
+        weighted = _multiply_inputs(count, roles.weights)
+        inputs = filter(None, (severity.exposure, _get_divisor(severity), severity.weights))
+        summands = list_summands(severity.offset.expression) if severity.offset else []
+        counts = [x.expression for x in inputs] + [_create_call("exp", x) for x in summands]
+        pairs = list(itertools.product(counts, (count, weighted)))
+        conditions = (_create_equality(other, own.expression) for other, own in pairs)
+        matches = yield from _test_claim_rows(selection, count, *conditions)
+        if not any(matches):
+            message = (
+                f"Neither {count.name} nor {weighted.name} equals the severity model's claim count,"
+                " so the role of the frequency model's weights is unknown. Give that model the"
+                " claim count as its response, and an exposure."
+            )
+            raise RefusalError("invalid_model", message, ["frequency"])
+        if pairs[matches.index(True)][1] is weighted:
+            roles, count = replace(roles, exposure=roles.weights, weights=None), weighted
     return replace(roles, multipliers=tuple(filter(None, (roles.weights, roles.exposure)))), count
 
 
-def _add_severity_roles(roles: Roles, severity: Roles, count: Input) -> Roles:
+def _find_amount(
+    frequency: Roles, severity: Roles, selection: Roles, count: Input
+) -> Steps[Input | None]:
+    """Return a row's claim amount without `frequency.weights`, or None if it is ambiguous."""
+    response, own_count = severity.response, severity.exposure or severity.weights
+    assert response is not None
+    divisor = None if severity.exposure else _get_divisor(severity)
+    own, denominator = (own_count or count).expression, (divisor or count).expression
+    weighted = _multiply_inputs(*filter(None, (count, frequency.weights))).expression
+    whole_part = _create_call("minimum", _create_call("round", own), count.expression)
+    (
+        is_count,
+        is_weighted,
+        is_subset,
+        divides_by_count,
+        divides_by_own,
+    ) = yield from _test_claim_rows(
+        selection,
+        count,
+        *(_create_equality(own, other) for other in (count.expression, weighted, whole_part)),
+        *(_create_equality(denominator, other) for other in (count.expression, own)),
+    )
+    is_weighted &= not is_count
+    if divisor and (divides_by_count or (divides_by_own and not is_weighted)):
+        return Input(response.name, response.expression.arguments[0])
+    if severity.exposure:
+        return None if is_weighted else response
+    if own_count and (is_count or is_weighted or is_subset):
+        return _multiply_inputs(response, count if is_weighted else own_count)
+    return None
+
+
+def _get_divisor(severity: Roles) -> Input | None:
+    response = severity.response
+    if response is None or response.expression.operator != "divide":
+        return None
+    return Input(response.name, response.expression.arguments[1])
+
+
+def _create_equality(first: Expression, second: Expression) -> Expression:
+    difference = _create_call("abs", _create_call("subtract", first, second))
+    margin = _create_call("multiply", second, create_constant(_OFFSET_ROUNDING))
+    return _create_call("less_equal", difference, margin)
+
+
+def _test_claim_rows(selection: Roles, count: Input, *conditions: Expression) -> Steps[list[bool]]:
+    """Return for each of `conditions` whether no selected row with a claim contradicts it."""
+    has_claim = _create_call("greater", count.expression, 0)
+    violations = (_create_call("and", has_claim, _create_call("not", x)) for x in conditions)
+    ranges = yield from _find_ranges(selection, *map(_create_indicator, violations))
+    return [not (item and item.maximum) for item in ranges]  # binding reports a missing column
+
+
+def _create_indicator(condition: Expression) -> Expression:
+    return _create_call("where", _create_call("fillna", condition, False), 1, 0)
+
+
+def _add_severity_roles(roles: Roles, severity: Roles, count: Input, amount: Input) -> Roles:
     """Return `roles` with the claim amount as the response, and with both models' offsets.
 
     `severity.where` is ignored. So is `severity.exposure`: the frequency model predicts that count.
     """
-    amount, own_count = severity.response, severity.exposure or severity.weights or count
-    assert amount is not None
+    own_count = severity.exposure or severity.weights or count
     if severity.exposure and severity.weights not in (None, severity.exposure):
         message = (
             f"The severity model has the exposure {severity.exposure.name} and other weights, so"
             " its claim count is ambiguous. Give it the claim count as its only one of the two."
         )
         raise RefusalError("invalid_model", message, ["severity"])
-    is_ratio = amount.expression.operator == "divide"
-    if severity.exposure is None:
-        if is_ratio and amount.expression.arguments[1] == own_count.expression:
-            amount = Input(amount.name, amount.expression.arguments[0])
-        elif severity.weights:
-            amount = _multiply_inputs(amount, severity.weights)
     is_claim_free = _create_call(
         "or", *(_create_call("equal", x.expression, 0) for x in (count, own_count))
     )
@@ -166,28 +243,40 @@ def _convert_count_offset(severity: Roles, selection: Roles, count: Input) -> St
 
 
 def _check_rows_are_unseen(
-    frequency: Design, severity: Design, selection: Roles, count: Input
+    frequency: Design, severity: Design, selection: Roles, count: Input, has_later_severity: bool
 ) -> Steps[None]:
     """Refuse a `selection` that `frequency` was not fitted to, if `severity` used its claims."""
-    if frequency.roles.where is None:
+    fitted, where = frequency.roles.where, severity.roles.where
+    if fitted is None and not has_later_severity:
         return
     has_claim = _create_call("greater", count.expression, 0)
-    where = severity.roles.where
     conditions = [
-        frequency.roles.where.expression,
+        fitted.expression if fitted else has_claim,
         _create_call("and", has_claim, where.expression) if where else has_claim,
     ]
-    flags = [
-        _create_call("where", _create_call("fillna", item, False), 1, 0) for item in conditions
-    ]
+    flags = map(_create_indicator, conditions)
     in_frequency, in_severity = yield from _find_ranges(selection, *flags)
-    if in_frequency and not in_frequency.maximum and not (in_severity and not in_severity.maximum):
+    if in_severity and not in_severity.maximum:
+        return
+    if has_later_severity:
+        raise create_leak_refusal("snapshot")
+    if fitted and in_frequency and not in_frequency.maximum:
         message = (
             "The frequency model was not fitted to the evaluated rows, but the severity model's"
             " `where` and `holdout` do not exclude their claims, so the figures would be too good."
-            f" Fit the severity model only to rows with {frequency.roles.where.name}."
+            f" Fit the severity model only to rows with {fitted.name}."
         )
         raise RefusalError("invalid_model", message, ["severity"])
+
+
+def create_leak_refusal(source: str) -> RefusalError:
+    """`source` is "snapshot" or "frame"."""
+    message = (
+        f"The severity model's {source} may have evaluated rows that the frequency model's lacks,"
+        " and its `where` and `holdout` do not exclude their claims, so the figures would be too"
+        f" good. Fit both models to one {source}, or exclude those rows from the severity model."
+    )
+    return RefusalError("invalid_model", message, ["severity"])
 
 
 def _check_outcomes_are_not_predictors(product: Design, frequency: Roles, severity: Roles) -> None:

@@ -1,0 +1,58 @@
+"""The checksum of a result, which is the same for its full and its compact form."""
+
+import hashlib
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from fewround.protocol.results import Result, ResultType, encode_json
+from fewround.results.manifests import compute_row_digest
+
+CHECKSUM_PROBLEM = "The content does not match `checksum`, so it was edited or damaged."
+
+
+def add_checksum(result: ResultType) -> ResultType:
+    try:  # the checksum is of the values that a reader decodes
+        decoded = msgspec.json.decode(encode_json(result), type=type(result))
+    except msgspec.ValidationError:  # such as a total that is not finite; readers reject it too
+        return result
+    return replace(result, checksum=_compute_checksum(decoded))
+
+
+def has_wrong_checksum(result: Result) -> bool:
+    return result.checksum is not None and result.checksum != _compute_checksum(result)
+
+
+def _compute_checksum(result: Result) -> str:
+    """Blocks count by the digest of their ids and row counts, which both forms determine."""
+    fields, manifest = msgspec.structs.asdict(result), result.manifest
+    covariance = fields.pop("covariance", None)  # typed as floats, and too large to normalize
+    fields["checksum"] = None
+    fields["manifest"] = replace(
+        manifest,
+        blocks=[],
+        snapshot_digest=compute_row_digest(manifest),
+        snapshot_block_count=manifest.block_count,
+        exchanges=list(map(_remove_block_indices, manifest.exchanges)),
+        rounds=list(map(_remove_block_indices, manifest.rounds)),
+    )
+    content = encode_json([_normalize_value(msgspec.to_builtins(fields)), covariance])
+    return hashlib.sha256(content).hexdigest()
+
+
+def _remove_block_indices(entry: Any) -> Any:
+    contributions = [
+        replace(item, blocks=[], ranges=[], row_count=None, digest=None)
+        for item in entry.contributions or ()
+    ]
+    return replace(entry, contributions=contributions, read_blocks=None)
+
+
+def _normalize_value(value: Any) -> Any:
+    """Ignore key order, `1.0` against `1`, and null fields, which a later release may add."""
+    if isinstance(value, dict):
+        return {key: _normalize_value(x) for key, x in sorted(value.items()) if x is not None}
+    if isinstance(value, list | tuple):
+        return list(map(_normalize_value, value))
+    return int(value) if isinstance(value, float) and value.is_integer() else value
