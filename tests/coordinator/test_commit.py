@@ -411,6 +411,11 @@ def test_restated_file_with_a_restored_copy(dataset, options, expected, is_renam
     disks = {"a": [RESTATED_X], "b": [COPY_OF_X, Y]}
     assert dataset.expect_refusal("superseded_copies", disks).paths == ("restored/x",)
     assert dataset.commit(disks, "refused", expect_rows=11).obstacles[0].code == "superseded_copies"
+    if is_rename_committed:
+        dataset.expect_refusal("unlisted_files", disks, files=["x", "y"])
+    else:
+        listed = dataset.commit(disks, "dry_run", dry_run=True, files=["x", "y"])
+        assert list_changes(listed) == [("replaced", "x")]
     dataset.commit(disks, **options)
     dataset.commit(disks, "unchanged")
     dataset.expect_blocks(*expected)

@@ -17,28 +17,32 @@ from fewround.store.changelog import pack_blocks
 from fewround.store.records import HeldBlock
 from tests.support.blocks import DATASET, DataDirectory
 
-BLOCK = HeldBlock("0" * 32, "archive/month=1/a", 1, ("worker",), modified_at=100.0)
-
 
 @pytest.mark.parametrize(
-    ("name", "modified_at", "expected"),
-    [("archive", 50, [False, False]), ("archive", 150, [False, True]), ("other", 50, [True, True])],
+    ("holder", "name", "modified_at", "expected"),
+    [
+        ("worker", "archive", 50, [False, False]),
+        ("worker", "archive", 150, [False, True]),
+        ("worker", "other", 50, [True, True]),
+        ("other worker", "archive", 50, [False, True]),
+    ],
 )
 def test_block_is_lost_unless_its_directory_may_be_a_mount_point(
-    tmp_path, name, modified_at, expected
+    tmp_path, holder, name, modified_at, expected
 ):
+    block = HeldBlock("0" * 32, "archive/month=1/a", 1, (holder,), modified_at=100.0)
     data, registry, locations = DataDirectory(tmp_path), WorkerRegistry(), BlockLocations()
     (data.directory / name).mkdir()
     os.utime(data.directory / name, (modified_at, modified_at))
     registry.add_worker("worker")
     scan = InventoryScan(DATASET, "job", registry, locations, itertools.count())
     check = RemovalCheck(
-        Snapshot(DATASET, "1", OrderedBlocks(pack_blocks({BLOCK.id: BLOCK}))),
+        Snapshot(DATASET, "1", OrderedBlocks(pack_blocks({block.id: block}))),
         scan,
         registry,
         locations,
     )
-    check.record_unreachable_rows([(BLOCK.id, 0, 1)], LatestCommit(["worker"], {}))
+    check.record_unreachable_rows([(block.id, 0, 1)], LatestCommit(["worker"], {}))
     reply = ScanReply(9, DATASET, "job", 0.0, "v", data.scanner.scan_dataset(DATASET))
     locations.record_scan("worker", reply)
     check.record_scan("worker", reply)

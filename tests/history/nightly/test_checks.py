@@ -2,6 +2,7 @@
 
 import copy
 import json
+import time
 
 import pytest
 
@@ -12,17 +13,24 @@ from tests.history.nightly.producer import NightlyProducer
 from tests.history.nightly.tables import DATASET
 from tests.history.recorder import read_events
 from tests.history.runs import create_nightly_producer
+from tests.history.workload import RECOVERY_TIMEOUT
 
 KINDS = {name.removeprefix("deliver_") for name in vars(NightlyProducer) if "deliver_" in name}
+
+
+def run_delivery(producer):
+    """Each has its own timeout, since a fit of removed files waits 15 s for a missing volume."""
+    producer.workload.deadline = time.monotonic() + RECOVERY_TIMEOUT
+    producer.run_next_delivery()
 
 
 @pytest.fixture(scope="module")
 def recorded_events(system):
     producer = create_nightly_producer(system.recorder, system.cluster, 2, seed=0, identity="key")
     for _ in range(2):  # the first months, and then one delivery of every kind
-        producer.run_next_delivery()
+        run_delivery(producer)
         while producer.pending_deliveries:
-            producer.run_next_delivery()
+            run_delivery(producer)
     producer.workload.read_jobs_and_snapshots()
     return read_events(system.recorder.path)
 

@@ -95,20 +95,21 @@ class RemovalCheck:
             )
             # A volume that is not mounted looks like an empty directory.
             and (bool(inventory.files) or not commit.has_holder(worker))
-            and not self._may_lack_volume(dict(inventory.empty_directories))
+            and not self._may_lack_volume(worker, dict(inventory.empty_directories))
         )
 
-    def _may_lack_volume(self, empty_directories: Mapping[str, float]) -> bool:
+    def _may_lack_volume(self, worker: str, empty_directories: Mapping[str, float]) -> bool:
         """Return whether an empty directory above a removed block may be a mount point.
 
         Deleting a file updates its directory's modification time, so a directory that is older than
         the block never had it. A later one may be a new mount point, so it counts briefly.
+        So does an old one of a worker that is no holder: the block may have moved away from it.
         """
         is_recent = self._registry.now - self._grown_at <= BRIEF_SILENCE_SECONDS
         entries = self._snapshot.table.entries.create_view(HeldBlock)
         blocks = map(entries.get, self._block_ids if empty_directories else ())
         return any(
-            is_recent or empty_directories[path] < block.modified_at
+            is_recent or (worker in block.holders and empty_directories[path] < block.modified_at)
             for block in filter(None, blocks)
             for path in empty_directories.keys() & map(str, PurePosixPath(block.path).parents)
         )
