@@ -22,6 +22,7 @@ from tests.support.stores import open_repository, run_in_event_loop
 
 HISTORY_COUNT = int(os.environ.get("FEWROUND_DELIVERY_HISTORIES", "240"))
 GROUP_COUNT = 8
+REGRESSION_SEEDS = (822, 1685, 2820)  # another file takes the path of a block that has been split
 
 
 def list_ids(files):
@@ -147,7 +148,10 @@ class History:
 @pytest.mark.parametrize("group", range(GROUP_COUNT))
 @run_in_event_loop
 async def test_accepted_commit_is_a_finished_delivery(tmp_path, group):
-    counts, seeds = Counter(), range(group, HISTORY_COUNT, GROUP_COUNT)
+    counts, seeds = (
+        Counter(),
+        sorted({*range(HISTORY_COUNT), *REGRESSION_SEEDS})[group::GROUP_COUNT],
+    )
     async with open_repository(SqliteStore(tmp_path)) as repository:
         for seed in seeds:
             await History(repository, seed, counts).run_deliveries()
