@@ -1,0 +1,40 @@
+# Review of the tests that changed for 0.5.0
+
+This covers every existing test that changed between 2a96771 (0.4.0) and 9d1c1c2. No test file was deleted, and a file
+that only gained tests is not listed. The reviewer wrote none of these changes, apart from the rows marked *own* and the
+remedies after "Now". Those have had no second review. A verdict is by reading, unless its row gives a run.
+
+No fault test has another limit or seed. The rows marked *fault* have another timing or workload.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `coordinator/test_commit_histories.py` | 400 histories, not 250, with the same seed. A repeated list of paths is refused during a silence | **It was weaker:** it accepted any status of a repeated commit. Now it requires `unchanged`, or `refused` in that case |
+| `coordinator/test_commit.py`, the restored copy | A row count alone no longer drops the copy | **It was weaker:** the plain list of paths was gone. Now both of its outcomes are asserted |
+| `datasets/test_hash_index.py` | It disabled the search for compactions with new inputs | **It was weaker:** a false pair from that search passed. Now it also runs with the search, and each further pair must be true |
+| `programs/test_penalized_fits.py` | A quadratic replaces the monotonic cubic, whose reference was wrong | **It was weaker:** `test_monotonic_curves.py` allowed about 0.6 standard errors. Now it requires 0.01, and two rounds. The check of `drift_bound` showed a bug: a drift of 0.02 on 400,000 rows, with a bound of 10⁻⁶. No gamma or binomial cubic has a reference |
+| `store/test_cluster_restore.py` (*fault*) | Two workers, not one | **It had lost a workload.** Now the store is lost with one worker and with two |
+| `programs/test_sandwich.py`, the reply's size | With 60 parameters, a reply may have 2²¹ values up to 2³⁰ rows; it had under 2¹⁸ from 2²² rows on | **No.** That is the cost of a smaller sketch error |
+| `programs/test_sandwich.py`, the others | Errors of 0.2% and 1%, not 0.7% and 3% | Stricter |
+| `coordinator/test_faults.py`, `faulty_node.py`, `processes.py` (*fault*) | A replacement worker imports its code before the pause | Yes. The pause of 4.5 s and the limit of 15 s are unchanged. The silence no longer includes the imports, which took up to 22 s |
+| `store/test_etcd_faults.py` (*fault*) | It waits until the lease's guard has started | Yes. The stall is still 4 s. It no longer requires a start within 3 s, which is no promise |
+| `end_to_end/test_delta_tables.py`, `test_worker_replacement.py`, `coordinator/test_missing_files.py` (*fault*) | The commit during a silence lists hashes, not the parent's row count | Yes. The manual now asks for that, and the faults and assertions are unchanged |
+| `end_to_end/test_alerts.py` (*fault*) | The alert lasts 90 minutes after two failovers, and ends at 120. A coordinator without workers needs `store confirm` | Yes, with more assertions |
+| `coordinator/test_commit.py`, the other five | They assert a refusal where a commit dropped a block without evidence, and then follow the remedy | Yes. They had asserted the bugs |
+| `coordinator/test_commit_remedies.py` | The offered count is that after `--remove`. Two new codes are exempt | Yes. `test_commit_evidence.py` follows the remedies of those two |
+| `coordinator/test_incremental_lists.py` | The unlisted file is later than the listed ones | Yes. `test_commit_evidence.py` has the earlier one |
+| `compatibility/test_column_types.py`, `test_stores.py` | The setup adds `--remove`, or states its result for format 1 too | Yes, but format 1 no longer has a first commit without options. Without the statement, 6 cases fail with `omitted_files`, for a tombstone that the setup has just copied |
+| `support/full_comparison.py` | It has the new tolerance for 0.1% of duplicates | Yes. As before, it mirrors the rules and cannot find a wrong one |
+| `end_to_end/test_local_cluster.py`, `test_refit_commands.py`, `programs/test_limits.py`, `test_estimated_shape.py` | They asserted an open etcd, a lapsed limit and a leaked shape. A limit costs one more exchange | Yes. Each asserts the new behaviour exactly |
+| `end_to_end/test_sketch_key.py` | One more file may have the key | Yes. It is the authority's record of the key |
+| `model/test_levels.py`, `results/test_scoring.py` | Another Unicode form is no longer refused. A damaged page is exit 3 | Yes. `test_text_labels.py` requires that form's price |
+| `storage/test_decoding.py`, `test_stored_columns.py`, `model/test_conversions.py` | Long decimals are exact text, and stay in the cache | Yes. The values and counts are exact |
+| `storage/test_split.py` | The pieces are not under another value of their partition | Yes. `test_piece_partitions.py` has that case |
+| `programs/test_zero_rows.py` | A row without exposure and with an unknown label is filtered | Yes. The sums are compared as before |
+| `programs/test_sparse_samples.py`, `test_likelihood.py`, `history/test_checks.py` (`omit_read_block`) | A bound on each sample, two more powers, and an edit without a timing | Yes, or stricter |
+| `client/test_transport.py`, `coordinator/test_access.py`, `test_core.py`, `test_jobs.py`, `test_replica_checks.py`, `datasets/test_schemas.py`, `end_to_end/test_deployment.py`, `programs/test_certificate.py`, `test_row_layouts.py`, `store/test_repository.py`, `test_documentation.py` | New interfaces, format 4, an option of rsync, or a wait for a port | Yes |
+| `history/`, `check_finished_deliveries` (*own*) | A fault excuses only the codes that it can cause, and only its own worker's silence. A refit's commit ends when the job has a snapshot, which the producer polls | Stricter. It detects three edits that the former check passes |
+| `history/`, `check_required_refusals` (*own*) | A listed silence excuses no worker that contributed without a fault | Stricter, by one such edit |
+| `history/`, `check_read_blocks` (*own*) | A recent refit excuses only its own blocks, and a fit only the basis that it prepares | Stricter, by two edits. A new block need not be read if a job of the model ended over 2 s earlier: idle work also covers later files, as `test_preparation.py` shows |
+| `history/`, the producers (*own*, *fault*) | The Python client adds a refit's parent itself. The commit that adds `_batch` declares it. The exchange `new_parts` must cover the new rows | Yes. The manual asks for each |
+| `history/nightly/test_checks.py` (*own*) | The setup, which has no faults, has 180 s for each delivery, not for all | The assertions are unchanged. It took 102 s, since each fit of removed files now waits 15 s |
+| `coordinator/test_planner.py`, `worker/test_preparation.py` (*own*) | Briefly absent owners, and a refit with a next basis | Stricter. They fail if an absent owner stays for 0 s or 28.5 s, or if that refit prepares no replicas |
