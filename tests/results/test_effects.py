@@ -117,7 +117,7 @@ def test_tables_have_each_value_with_its_exposure(policies, deployment):
         assert rows.level_1.tolist() == list(map(str, values))
         expected = policies.groupby(name).exposure.sum().reindex(values, fill_value=0)
         np.testing.assert_allclose(rows.exposure, expected, rtol=1e-9)
-    rows = tables[tables.table == "density"]
+    rows = tables[tables.table == "density"].dropna(subset="exposure")
     edges = [*rows.level_1.astype(float), np.inf]
     expected, _ = np.histogram(policies.density, edges, weights=policies.exposure)
     np.testing.assert_allclose(rows.exposure, expected, atol=1e-8)

@@ -5,6 +5,7 @@ import html
 import pytest
 
 from fewround import Fit, RateChangeError
+from fewround.protocol.limits import create_limit, format_bound, format_value
 from tests.support.cluster import run_cluster
 from tests.support.fits import create_policies
 from tests.support.relativities import read_cards
@@ -37,7 +38,7 @@ def read_verdict(page):
 
 @pytest.mark.parametrize("status", ["passed", "broken", "not set"])
 def test_report_and_comparison_state_each_limit(fits, status):
-    first, refit = fits[0], fits[1][status]
+    first, refit = fits[1]["not set"] if status == "passed" else fits[0], fits[1][status]
     change = f"{refit.result.changes.rate_change:+.2%}"
     for page in (refit.render_report(), first.render_comparison(refit)):
         rows = read_cards(page, "changes")[0][3]
@@ -72,3 +73,27 @@ def test_failed_verification_takes_precedence_over_a_limit(fits):
     refit = fits[1]["broken"]
     altered = Fit(refit.document | {"row_count": refit.nobs + 1})
     assert "failed verification" in read_verdict(altered.render_report())
+
+
+def test_comparison_omits_the_changes_against_a_third_job(fits):
+    page = fits[0].render_comparison(fits[1]["passed"])
+    assert "mean rate" not in page and "against a third job" in page
+
+
+def test_changed_levels_are_changes_and_not_states(fits):
+    document = fits[1]["not set"].document
+    merged = {"factor": "area", "fallback": "A", "row_count": 1, "exposure": 1.0}
+    fields = {
+        "merged_levels": [
+            merged | {"level": x, "reason": y} for x, y in [("C", "absent"), ("D", "new")]
+        ],
+        "changes": document["changes"]
+        | {"levels": [{"factor": "area", "level": "C", "change": "removed"}]},
+    }
+    cards = read_cards(Fit(document | fields).render_report(), "changes")
+    assert cards[1][3] == [["area", "C", "removed; counts as A"]]
+
+
+def test_broken_limit_prints_beyond_its_bound():
+    limit = create_limit("delivery_ratio", 2.9986, 2.9968)
+    assert (format_value(limit), format_bound(limit)) == ("2.999", "2.997")

@@ -14,6 +14,7 @@ from fewround.model.design.encoding import Encoder, create_scoring_design
 from fewround.model.design.saved import load_model
 from fewround.model.families.families import get_family
 from fewround.protocol.rows import Batch
+from fewround.results.derived_columns import derive_columns
 from fewround.results.report.charts import format_value
 
 ROW_COUNT = 200
@@ -27,10 +28,30 @@ def check_relativities(fit, rows, evaluation=None):
     """
     rows = rows.iloc[:ROW_COUNT].reset_index(drop=True)
     _check_tables(fit, rows, fit.get_rating_tables(evaluation))
+    rows = add_derived_columns(fit, rows)
     cards = read_cards(fit.render_report(evaluation))
     rows = _round_to_listed_values(fit, rows, cards)
     _check_tables(fit, rows, fit.get_rating_tables(evaluation, per_value=True))
     _check_page(fit, rows, cards)
+
+
+def add_derived_columns(fit, rows):
+    """Add a column for each axis that is computed from text or dates, such as `month(start)`."""
+    design = create_scoring_design(load_model(fit.result)[0])
+    if not (derived := derive_columns(design)[1]):
+        return rows
+    variables = tuple(replace(design.variables[0], expression=x) for x in derived.values())
+    batch = _encode_rows(replace(design, variables=variables), rows)
+    return rows.assign(**dict(zip(derived, map(get_float_values, batch.variables), strict=True)))
+
+
+def _encode_rows(design, rows):
+    encoder = Encoder(design)
+    table = convert_frame(rows, encoder.column_names)
+    columns = {x: convert_column(table[x], table.field(x)) for x in table.column_names}
+    batch, errors = encoder.encode_batch(Batch("rows", 0, len(rows), columns, list(columns)))
+    assert errors == []
+    return batch
 
 
 def read_cards(page, anchor="relativities"):
@@ -57,11 +78,7 @@ class _Inputs:
         by_name = {x.name: x for x in design.variables}  # a centred and a plain one share a name
         powers = [(x, power) for x in by_name.values() for power in x.powers]
         variables = tuple(replace(x, expression=power.expression) for x, power in powers)
-        encoder = Encoder(replace(design, variables=variables))
-        table = convert_frame(rows, encoder.column_names)
-        columns = {x: convert_column(table[x], table.field(x)) for x in table.column_names}
-        batch, errors = encoder.encode_batch(Batch("rows", 0, len(rows), columns, list(columns)))
-        assert errors == []
+        batch = _encode_rows(replace(design, variables=variables), rows)
         self._rows = rows
         self._levels = {
             factor.name: [factor.levels[index] for index in get_values(column)]
@@ -129,7 +146,7 @@ def _round_to_listed_values(fit, rows, cards):
             if name not in factor_names:  # its values have no spaces, and precede the factors
                 listed[name] = [cell.split(", ")[index] for cell in header[1:]]
     rows = rows.copy()
-    for name in listed.keys() - factor_names:
+    for name in listed.keys() - factor_names - derive_columns(load_model(fit.result)[0])[1].keys():
         grid = np.array([float(text.replace(",", "")) for text in listed[name]])
         values = rows[name].to_numpy(float, na_value=np.nan)
         nearest = grid[np.abs(values[:, None] - grid).argmin(axis=1)]

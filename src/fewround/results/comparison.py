@@ -210,14 +210,26 @@ def _find_committed_changes(first: FitResult, second: FitResult) -> BlockCompari
 def compare_blocks(first: list[ManifestBlock], second: list[ManifestBlock]) -> BlockComparison:
     """Match blocks by identity, then the others by path."""
     first_paths, second_paths = ({b.id: b.path for b in side} for side in (first, second))
-    only_first = {block.path: block.row_count for block in first if block.id not in second_paths}
-    only_second = {block.path: block.row_count for block in second if block.id not in first_paths}
-
-    def describe_path(path: str) -> PathChange:
-        return PathChange(
-            path=path, first_row_count=only_first.get(path), second_row_count=only_second.get(path)
+    only_first: dict[str, list[ManifestBlock]] = defaultdict(list)  # workers may share a path
+    for block in first:
+        if block.id not in second_paths:
+            only_first[block.path].append(block)
+    only_second = [block for block in second if block.id not in first_paths]
+    previous_counts: dict[int, int] = {}  # by index in `only_second`
+    for needs_same_worker in (True, False):
+        for index, block in enumerate(only_second):
+            for old in only_first[block.path] if index not in previous_counts else ():
+                if not needs_same_worker or set(old.workers) & set(block.workers):
+                    previous_counts[index] = old.row_count
+                    only_first[block.path].remove(old)
+                    break
+    changes = [
+        PathChange(
+            path=x.path, first_row_count=previous_counts.get(i), second_row_count=x.row_count
         )
-
+        for i, x in enumerate(only_second)
+    ]
+    removed = itertools.chain(*only_first.values())
     unchanged = {(b.id, b.path) for b in first} & {(b.id, b.path) for b in second}
     renamed = [
         PathChange(first_path=first_paths[block.id], path=block.path)
@@ -225,9 +237,9 @@ def compare_blocks(first: list[ManifestBlock], second: list[ManifestBlock]) -> B
         if block.id in first_paths and (block.id, block.path) not in unchanged
     ]
     return BlockComparison(
-        added=[describe_path(path) for path in only_second if path not in only_first],
-        removed=[describe_path(path) for path in only_first if path not in only_second],
-        rewritten=[describe_path(path) for path in only_second if path in only_first],
+        added=[change for change in changes if change.first_row_count is None],
+        removed=[PathChange(path=x.path, first_row_count=x.row_count) for x in removed],
+        rewritten=[change for change in changes if change.first_row_count is not None],
         renamed=renamed,
         unchanged_count=len(unchanged),
     )
@@ -300,8 +312,10 @@ def _get_reference(factor: Factor) -> Label:
 def _relate_polynomials(design: Design, basis: Design) -> Substitutions:
     """Write the orthogonal polynomials of `design`, which depend on rows, in those of `basis`."""
     substitutions: Substitutions = {}
-    for name in design.polynomials.keys() & basis.polynomials.keys():
-        columns, targets = design.polynomials[name], basis.polynomials[name]
+    bases = {x[0].arguments: x for x in sorted(basis.polynomials.values(), key=len)}
+    for columns in design.polynomials.values():
+        if (targets := bases.get(columns[0].arguments)) is None:
+            continue
         center, scale = np.array(targets[0].constants[:2], float)
         values = Polynomial([center, scale])  # as a function of the standardized value of `basis`
 
@@ -309,7 +323,7 @@ def _relate_polynomials(design: Design, basis: Design) -> Substitutions:
             settings = np.array(column.constants, float)
             return Polynomial(settings[:1:-1])((values - settings[0]) / settings[1]).coef
 
-        for degree, column in enumerate(columns, 1):
+        for degree, column in enumerate(columns[: len(targets)], 1):  # a higher one stays
             matrix = np.eye(degree + 1)
             for index, target in enumerate(targets[:degree], 1):
                 matrix[: index + 1, index] = expand_polynomial(target)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -32,7 +33,7 @@ def evaluate_variable(variable: Variable, columns: Mapping[str, ArrayLike]) -> F
     values = np.array(variable.multiplier)
     with np.errstate(all="ignore"):
         for power in variable.powers:
-            values = values * _evaluate_on_columns(power.expression, columns) ** power.exponent
+            values = values * evaluate_on_columns(power.expression, columns) ** power.exponent
     return values
 
 
@@ -54,7 +55,44 @@ def find_column_range(design: Design, name: str) -> ColumnRange | None:
     minimum, maximum = min(x.minimum for x in ranges), max(x.maximum for x in ranges)
     digit_count = 8 - math.floor(math.log10(min(maximum - minimum, 1.0)))
     minimum, maximum = (round(x, digit_count) + 0.0 for x in (minimum, maximum))
-    return ColumnRange(minimum, maximum, ranges[0].typical)
+    lower = _find_outer_end(design, name, minimum, minimum - maximum)
+    upper = _find_outer_end(design, name, maximum, maximum - minimum)
+    return None if lower is None or upper is None else ColumnRange(lower, upper, ranges[0].typical)
+
+
+def _find_outer_end(design: Design, name: str, end: float, span: float) -> float | None:
+    """Return `end` or the next round value, if any fitted row beyond it has the same variables.
+
+    `span` is the width of the range, with the sign of the outward direction.
+    """
+    step = 1.0 if end % 1 == 0 and abs(span) >= 5 else choose_step(abs(span) / 100 or 1.0)
+    powers = {x.expression for item in design.variables for x in item.powers}
+    powers = {x for x in powers if name in list_columns(x)}
+    for candidate in (end, float(f"{end + math.copysign(step, span):.15g}")):
+        points = candidate + span * np.geomspace(1e-3, 10, 50)
+        for item in design.variables:
+            if list_columns(item.expression) == [name] and len(points):
+                with suppress(EvaluationError):
+                    values = evaluate_on_columns(item.expression, {name: points})
+                    margin = 1e-9 * (item.maximum - item.minimum)
+                    points = points[
+                        (item.minimum - margin <= values) & (values <= item.maximum + margin)
+                    ]
+        if not len(points) or all(
+            _is_constant(x, np.append(points, candidate), name) for x in powers
+        ):
+            return candidate
+    return None
+
+
+def _is_constant(expression: Expression, points: FloatArray, name: str) -> bool:
+    if list_columns(expression) != [name]:
+        return False
+    try:
+        values = evaluate_on_columns(expression, {name: points})
+    except EvaluationError:  # it has no curve
+        return True
+    return bool(np.all(values == values[0]))
 
 
 def is_linear(design: Design, name: str) -> bool:
@@ -94,7 +132,7 @@ def is_skewed(minimum: float, maximum: float) -> bool:
     return minimum >= 1 and maximum > MAXIMUM_STEP_COUNT * minimum
 
 
-def _evaluate_on_columns(expression: Expression, columns: Mapping[str, ArrayLike]) -> FloatArray:
+def evaluate_on_columns(expression: Expression, columns: Mapping[str, ArrayLike]) -> FloatArray:
     arrays = {name: np.array(values, np.float64, ndmin=1) for name, values in columns.items()}
     row_count = len(next(iter(arrays.values())))
     with np.errstate(all="ignore"):
@@ -112,7 +150,7 @@ def _create_column(values: FloatArray) -> Column:
 
 def _invert_variable(variable: Variable, name: str) -> ColumnRange | None:
     def is_defined(points: FloatArray) -> NDArray[np.bool_]:
-        return np.isfinite(_evaluate_on_columns(variable.expression, {name: points}))
+        return np.isfinite(evaluate_on_columns(variable.expression, {name: points}))
 
     try:
         grid = _SEARCH_GRID if is_defined(np.zeros(1))[0] else _MAGNITUDES  # such as 1 / x
@@ -124,11 +162,11 @@ def _invert_variable(variable: Variable, name: str) -> ColumnRange | None:
     grid = grid[is_defined(grid)]
     if len(grid) < 2:
         return None
-    first, last = _evaluate_on_columns(variable.expression, {name: grid[[0, -1]]})
+    first, last = evaluate_on_columns(variable.expression, {name: grid[[0, -1]]})
     sign = 1.0 if last > first else -1.0
 
     def evaluate_increasing(points: FloatArray) -> FloatArray:
-        return sign * _evaluate_on_columns(variable.expression, {name: points})
+        return sign * evaluate_on_columns(variable.expression, {name: points})
 
     low, high = sorted([sign * variable.minimum, sign * variable.maximum])
     center = sign * variable.center if low < sign * variable.center < high else (low + high) / 2

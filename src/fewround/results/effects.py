@@ -10,19 +10,24 @@ import numpy as np
 from scipy.sparse import csr_array
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import list_columns
+from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import EvaluationError
 from fewround.model.design.design import Design, Term, Variable
 from fewround.model.design.saved import load_model
+from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import NORMAL_QUANTILE, EvaluationResult, FitResult, GroupTable
+from fewround.results.checksums import CHECKSUM_PROBLEM, has_wrong_checksum
 from fewround.results.curves import (
+    MAXIMUM_STEP_COUNT,
     choose_step,
     evaluate_variable,
     find_column_range,
     is_linear,
     list_round_values,
 )
-from fewround.results.design_matrix import NO_LEVEL, create_design_matrix
+from fewround.results.derived_columns import derive_columns, list_integer_columns
+from fewround.results.design_matrix import NO_LEVEL, create_design_matrix, tabulate_term
+from fewround.results.interpolation import INTERPOLATION_TOLERANCE, list_breakpoints, refine_values
 from fewround.results.row_overlap import has_same_files
 
 Point = Mapping[str, Any]  # a value for some axes, by name; the others are at their base
@@ -66,14 +71,17 @@ class FittedModel:
 
     def __init__(self, fit: FitResult, evaluations: Sequence[EvaluationResult] = ()) -> None:
         check_evaluations(fit, evaluations)
-        self.design, self.coefficients = load_model(fit)
+        design, self.coefficients = load_model(fit)
+        self.design, self._derived = derive_columns(design)
+        self._integer_names = list_integer_columns(design, self._derived)
         self.ratio_name = RATIO_NAMES.get(str(fit.model.link))
         self._covariance = (
             np.nan_to_num(np.array(fit.covariance, float)) if fit.covariance else None
         )
         self._lacks_error = np.array([x.standard_error is None for x in fit.coefficients])
         own = [evaluation for evaluation in evaluations if has_fitted_rows(fit, evaluation)]
-        tables = {table.name: table for table in (own[0].tables if own else ())}
+        # The tables of factors are first, and a named factor may have the name of a column.
+        tables = {table.name: table for table in reversed(own[0].tables if own else ())}
         self.axes = {
             factor.name: _create_factor_axis(self.design, index, tables.get(factor.name))
             for index, factor in enumerate(self.design.factors)
@@ -83,9 +91,14 @@ class FittedModel:
                 axis := self._create_numeric_axis(name, tables.get(name))
             ):
                 self.axes[name] = axis
-        self._curve_indices = {
-            index for index, item in enumerate(self.design.variables) if self._is_curve(item)
-        }
+        self._curve_indices = self._find_curves()
+        self.table_values: dict[str, list[float]] = {}  # of each numeric axis, for interpolation
+        for axis in [x for x in self.axes.values() if x.is_numeric]:
+            if values := self._refine_axis(axis):
+                self.table_values[axis.name] = values
+            else:  # its terms stay variables
+                del self.axes[axis.name]
+                self._curve_indices = self._find_curves()
         fixed = filter(None, map(self.get_fixed_variable, reversed(self.design.terms)))
         self.base_values = {x.name: _choose_base_value(x) for x in fixed}  # of fixed variables
         used = {name for term in self.design.terms for name in self.list_axis_names(term)}
@@ -100,6 +113,22 @@ class FittedModel:
         if term.variable_index is not None and term.variable_index in self._curve_indices:
             names += list_columns(self.design.variables[term.variable_index].expression)
         return names
+
+    def get_expression(self, name: str) -> Expression:
+        """Return what identifies the axis or the fixed variable `name` in any fit."""
+        if name in self.axes and self.axes[name].is_numeric:
+            return self._derived.get(name, create_column(name))
+        inputs: list[Any] = [*self.design.factors, *self.design.variables]
+        expression: Expression = next(x.expression for x in inputs if x.name == name)
+        return expression
+
+    def list_omitted_inputs(self, axis: Axis) -> list[str]:
+        """Return the factors and fixed variables that read the column of a numeric `axis`."""
+        fixed = filter(None, map(self.get_fixed_variable, self.design.terms))
+        inputs: list[Any] = [*self.design.factors, *fixed] if axis.is_numeric else []
+        return list(
+            dict.fromkeys(x.name for x in inputs if axis.name in list_columns(x.expression))
+        )
 
     def get_fixed_variable(self, term: Term) -> Variable | None:
         """Return the term's variable if it is not a function of numeric axes, such as lookup()."""
@@ -197,6 +226,47 @@ class FittedModel:
             for estimate, error in zip(estimates.tolist(), errors.tolist(), strict=True)
         ]
 
+    def _find_curves(self) -> set[int]:
+        return {index for index, item in enumerate(self.design.variables) if self._is_curve(item)}
+
+    def _refine_axis(self, axis: Axis) -> list[float] | None:
+        design = self.design
+        terms = [
+            (
+                x.factor_indices,
+                design.variables[x.variable_index],
+                tabulate_term(design, x) @ self.coefficients,
+            )
+            for x in design.terms
+            if x.variable_index is not None and axis.name in self.list_axis_names(x)
+        ]
+        if axis.is_discrete or not terms:
+            return list(axis.values)
+        expressions = [x.expression for _, variable, _ in terms for x in variable.powers]
+        others = [self.axes[name] for name in list_columns(*expressions) if name != axis.name]
+        base = {x.name: x.base for x in others}
+        settings = [base, *(base | {x.name: x.values[end]} for x in others for end in (0, -1))]
+
+        def compute_curves(points: FloatArray) -> FloatArray:
+            """Return a column for each of `settings` and each cell of the interacting factors."""
+            curves: dict[object, FloatArray] = {}
+            for index, setting in enumerate(settings):
+                columns = {name: np.full(len(points), x) for name, x in setting.items()}
+                for factors, variable, effects in terms:
+                    values = evaluate_variable(variable, columns | {axis.name: points})
+                    curves[index, factors] = curves.get((index, factors), 0) + np.outer(
+                        values, effects
+                    )
+            return np.hstack(list(curves.values()))
+
+        tolerance, is_integer = INTERPOLATION_TOLERANCE, axis.name in self._integer_names
+        breakpoints = itertools.chain(*map(list_breakpoints, expressions))
+        with np.errstate(all="ignore"):
+            if design.specification.link == "identity":  # the effects have the response's unit
+                curves = compute_curves(np.array(axis.values, float))
+                tolerance *= np.fmax.reduce(np.ptp(curves, 0), initial=0) or 1.0
+            return refine_values(axis.values, compute_curves, breakpoints, tolerance, is_integer)
+
     def _accepts_null(self, name: str) -> bool:
         point = {axis.name: axis.base for axis in self.axes.values()} | {name: NULL}
         for variable in (self.design.variables[index] for index in self._curve_indices):
@@ -225,6 +295,9 @@ class FittedModel:
         if table and table.kind == "levels":
             pairs = [(x.label, x.exposure) for x in table.groups]
             pairs = sorted((int(label), size) for label, size in pairs if isinstance(label, int))
+            if pairs and pairs[-1][0] - pairs[0][0] <= MAXIMUM_STEP_COUNT:
+                sizes = dict(pairs)
+                pairs = [(x, sizes.get(x, 0.0)) for x in range(pairs[0][0], pairs[-1][0] + 1)]
         elif table and (histogram := table.histogram):
             is_discrete = histogram.is_discrete
             pairs = list(zip(histogram.values, histogram.exposures, strict=False))
@@ -234,13 +307,17 @@ class FittedModel:
             return Axis(name, values, median, exposures, True, is_discrete)
         if (fitted := find_column_range(self.design, name)) is None:
             return None
-        grid = list_round_values(fitted.minimum, fitted.maximum, is_linear(self.design, name))
+        is_straight = is_linear(self.design, name) or name in self._derived
+        grid = list_round_values(fitted.minimum, fitted.maximum, is_straight)
         typical = min(grid, key=lambda value: abs(value - fitted.typical))
-        return Axis(name, grid, typical, None, True, False)
+        is_discrete = name in self._derived and name in self._integer_names
+        return Axis(name, grid, typical, None, True, is_discrete and set(np.diff(grid)) == {1})
 
 
 def check_evaluations(fit: FitResult, evaluations: Sequence[EvaluationResult]) -> None:
     for evaluation in evaluations:
+        if has_wrong_checksum(evaluation):
+            raise RefusalError("invalid_model", f"Job {evaluation.job_id}: {CHECKSUM_PROBLEM}")
         if evaluation.fit_job_id != fit.job_id:
             raise RefusalError(
                 "invalid_model",
@@ -260,11 +337,11 @@ def has_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> bool:
 
 
 def _choose_base_value(variable: Variable) -> float:
-    """Return a round value near the mean of a variable that has no curve."""
-    if any(power.shift for power in variable.powers):  # a shift is the mean of its expression
-        mean = variable.multiplier * math.prod(x.shift**x.exponent for x in variable.powers)
-    else:
-        mean = variable.center or (variable.minimum + variable.maximum) / 2
+    """Return 0 if a variable without a curve can be 0, and otherwise a value that rows have."""
+    if not any(power.shift for power in variable.powers):
+        return min(max(0.0, variable.minimum), variable.maximum)
+    # A shift is the mean of its expression, and the range is that of the shifted product.
+    mean = variable.multiplier * math.prod(x.shift**x.exponent for x in variable.powers)
     step = choose_step((variable.maximum - variable.minimum) / 10 or 1.0)
     return float(f"{round(mean / step) * step:.12g}")
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, list_summands
+from fewround.expressions.nodes import Expression, create_column, list_summands
 from fewround.model.design.design import Design, Factor, Term, Variable, has_basis_column
 from fewround.model.design.periods import find_latest_period
 from fewround.model.design.saved import load_model
@@ -24,6 +24,7 @@ Document = dict[str, Any]
 
 OTHER_LEVELS_NOTE = "also for unlisted levels"
 _LARGEST_UNSCALED_ESTIMATE = 5.0  # a relativity of 148 per unit
+_MAXIMUM_PRODUCT_CELL_COUNT = 100_000
 _find_latest_period = lru_cache(8)(find_latest_period)  # every cell of a table asks
 
 
@@ -104,6 +105,7 @@ def list_rating_rows(
     }
     rows = []
     for table in tables:
+        definitions = _define_names(model, table)
         for cell in table.cells:
             row: Document = {"table": table.name}
             pairs = itertools.zip_longest(range(factor_count), table.factor_names, cell.levels)
@@ -111,28 +113,47 @@ def list_rating_rows(
                 row[f"factor_{index + 1}"] = factor_name
                 row[f"level_{index + 1}"] = None if level is None else str(level)
             row["variable"] = table.variable_name
-            row["estimate"] = cell.effect.estimate
+            row["estimate"] = None if math.isnan(cell.effect.estimate) else cell.effect.estimate
             row["standard_error"] = cell.effect.standard_error
             ends = cell.effect.get_interval()
-            if model.ratio_name and table.is_polynomial:
+            if model.ratio_name and (table.is_polynomial or row["estimate"] is None):
                 row["relativity"], ends = None, None
             elif model.ratio_name:
                 row["relativity"] = exponentiate(cell.effect.estimate)
                 ends = ends and (exponentiate(ends[0]), exponentiate(ends[1]))
             row["lower"], row["upper"] = ends or (None, None)
-            row["note"] = cell.note or None
+            row["note"] = "; ".join(filter(None, [cell.note, *definitions])) or None
             if evaluation:
                 row["exposure"] = exposures.get((table.factor_names, cell.levels))
             rows.append(row)
     return rows
 
 
+def _define_names(model: FittedModel, table: RatingTable) -> list[str]:
+    """Return the definition of each named term among the inputs of `table`."""
+    axes = [
+        x
+        for x in table.factor_names
+        if x in model.axes and model.get_expression(x) != create_column(x)
+    ]
+    operands = [*axes, *(table.name.split(":") if table.variable_name else ())]
+    names = {operand.partition("[")[0] for operand in operands}
+    return [
+        f"{name} stands for {text}"
+        for name, text in (model.design.specification.terms or {}).items()
+        if name in names
+    ]
+
+
 def _tabulate_values(model: FittedModel, tables: Sequence[RatingTable]) -> list[RatingTable]:
-    """Replace each term with at most one numeric column by the report's base and relativities."""
+    """Replace each term that a table can represent by the report's base and relativities."""
     terms, kept = [], []
     for table, term in itertools.zip_longest(tables, model.design.terms):
-        column_count = len(model.list_axis_names(term)) - len(term.factor_indices) if term else 0
-        if term and column_count <= 1 and not model.get_fixed_variable(term):
+        names = model.list_axis_names(term) if term else []
+        sizes = [len(model.table_values.get(x, model.axes[x].values)) for x in names]
+        is_product = len(model.table_values.keys() & names) > 1
+        is_too_large = is_product and math.prod(sizes) > _MAXIMUM_PRODUCT_CELL_COUNT
+        if term and not is_too_large and not model.get_fixed_variable(term):
             terms.append(term)
         else:
             kept.append(table)
@@ -146,7 +167,7 @@ def _tabulate_axes(model: FittedModel, names: tuple[str, ...], terms: list[Term]
     for axis in axes:
         if axis.is_numeric:
             note = [] if axis.is_discrete else ["interpolate the estimate between values"]
-            notes.append({int(x) if x % 1 == 0 else x: note for x in axis.values})
+            notes.append({int(x) if x % 1 == 0 else x: note for x in model.table_values[axis.name]})
             notes[-1] |= {NULL: [f"for null values of {axis.name}"]} if axis.accepts_null else {}
         else:
             factor, indices = factors[axis.name], enumerate(axis.values)
@@ -199,7 +220,7 @@ def _list_offset_tables(design: Design) -> list[RatingTable]:
     if offset is None:
         return []
     tables = [_tabulate_lookup(summand) for summand in list_summands(offset.expression)]
-    if None in tables:
+    if None in tables or len({x.name for x in tables if x}) < len(tables):
         return [RatingTable("offset", (), offset.name, [Cell((), Effect(1.0, None), "fixed")])]
     return [table for table in tables if table]
 
@@ -213,8 +234,9 @@ def _tabulate_lookup(summand: Expression) -> RatingTable | None:
             entries += [] if default is None else [(None, default, f"fixed; {OTHER_LEVELS_NOTE}")]
             cells = [
                 Cell((level,), Effect(math.log(value), None), note)
+                if isinstance(value, int | float) and value > 0
+                else Cell((level,), Effect(math.nan, None), f"{note}; cannot be scored")
                 for level, value, note in entries
-                if isinstance(value, int | float) and value > 0  # others cannot be scored
             ]
             return RatingTable(f"offset({name})", (str(name),), None, cells)
     return None

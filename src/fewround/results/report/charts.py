@@ -133,9 +133,9 @@ def create_line_chart(
     if bars is not None:
         centers, sizes = np.array(positions), np.array(bars.values, float)
         if is_histogram:  # bars of equal width, so that heights are comparable
-            edges = np.linspace(positions[0], positions[-1], HISTOGRAM_BAR_COUNT + 1)
-            cumulative = np.interp(edges, positions, sizes.cumsum() - sizes)
-            sizes = np.diff([*cumulative[:-1], sizes.sum()])
+            ends = [*positions, min(2 * positions[-1] - positions[-2], 100)]  # of the last bin too
+            edges = np.linspace(ends[0], ends[-1], HISTOGRAM_BAR_COUNT + 1)
+            sizes = np.diff(np.interp(edges, ends, [0.0, *sizes.cumsum()]))
             centers = (edges[1:] + edges[:-1]) / 2
         width = round(float(np.clip(0.85 * np.diff(centers).min(initial=100), 0.3, 7)), 2)
         heights = (BAR_HEIGHT * sizes / (sizes.max() or 1.0)).round(2).tolist()

@@ -8,8 +8,8 @@ from fewround.protocol.comparison import FitComparison
 from fewround.protocol.limits import list_broken_limits
 from fewround.protocol.results import FitResult
 from fewround.results.comparison import compare_fits
-from fewround.results.effects import Axis, FittedModel
-from fewround.results.inference_text import get_drift_unit
+from fewround.results.effects import NULL, Axis, FittedModel
+from fewround.results.inference_text import describe_inference, get_drift_unit
 from fewround.results.report.charts import format_number
 from fewround.results.report.effect_sections import (
     create_effect_card,
@@ -25,7 +25,12 @@ from fewround.results.report.layout import (
     create_table,
     format_p_value,
 )
-from fewround.results.report.refit_section import add_limits, describe_changes, describe_shifts
+from fewround.results.report.refit_section import (
+    add_limits,
+    describe_changes,
+    describe_shifts,
+    has_previous_fit,
+)
 from fewround.results.report.run_sections import LISTED_BLOCK_COUNT, format_bound, format_time
 from fewround.results.summary_tables import (
     UNKNOWN_BLOCK_CHANGES,
@@ -59,8 +64,15 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
     else:
         counts = ", ".join(f"{len(x):,} {kind}" for kind, x in blocks.group_changes().items())
         statements.append(f"Blocks: {blocks.unchanged_count:,} unchanged, {counts}.")
+    for side, fit in zip(SIDES, (first, second), strict=True):
+        statements += [f"The {side} fit: {sentence}" for sentence in describe_inference(fit)]
+    is_consecutive = has_previous_fit(second, first)
+    is_broken = second.changes and list_broken_limits(second.changes)
+    if second.changes and not is_consecutive:
+        statements.append("The second fit's limits are against a third job, not the first fit.")
     verdict = Verdict("Both fits are complete and verified", statements)
-    verdict = add_limits(verdict, second, "The second fit")
+    if is_consecutive or is_broken:
+        verdict = add_limits(verdict, second, "The second fit")
     if first.changes and list_broken_limits(first.changes):
         verdict = add_limits(verdict, first, "The first fit")
     if problems := [
@@ -75,7 +87,7 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
         "Coefficients removed": f"{sum(not entry.second for entry in entries):,}",
     }
     sections = [
-        *describe_changes(second, has_shifts=False),
+        *(describe_changes(second, has_shifts=False) if is_consecutive else ()),
         _describe_fits(first, second, comparison),
         _describe_effects(FittedModel(first), FittedModel(second)),
         _describe_coefficients(columns),
@@ -124,14 +136,26 @@ def _describe_effects(first: FittedModel, second: FittedModel) -> Section:
     note = "The inputs of both fits, from a common base. Any interval is of 95% confidence."
     is_same_link = first.design.specification.link == second.design.specification.link
     cards = list(_compare_axes(first, second)) if is_same_link else []
+    titles = {card.title for card in cards}
+    charted = {
+        (x.is_numeric, first.get_expression(x.name)) for x in map(first.axes.__getitem__, titles)
+    }
+    if omitted := [
+        name
+        for model in (first, second)
+        for name, axis in model.axes.items()
+        if (axis.is_numeric, model.get_expression(name)) not in charted
+    ]:
+        note += f" See the coefficients for {', '.join(dict.fromkeys(omitted))}."
+    if first.design.roles.offset != second.design.roles.offset:
+        note += " The fits have different offsets, which no chart includes."
     cards.sort(key=lambda card: card.line_chart is None)
     return Section("relativities", "Effects", note, cards)
 
 
 def _compare_axes(first: FittedModel, second: FittedModel) -> Iterator[Card]:
-    for name, old in first.axes.items():
-        new = second.axes.get(name)
-        if new is None or new.is_numeric != old.is_numeric:
+    for old in first.axes.values():
+        if (new := _find_matching_axis(first, old, second)) is None:
             continue
         shared = [x for x in (old.base, new.base, *old.values) if _has_value(x, old, new)]
         if not shared:
@@ -139,19 +163,47 @@ def _compare_axes(first: FittedModel, second: FittedModel) -> Iterator[Card]:
         values = list(dict.fromkeys([*old.values, *new.values]))
         are_numbers = all(type(value) in (int, float) for value in values)
         values, base = sorted(values) if are_numbers else values, shared[0]
-        axis = replace(old, values=values, accepts_null=False)
-        held = second.list_held_values([name]) | first.list_held_values([name])
-        axes = {key: [x.axes[key] for x in (first, second) if key in x.axes] for key in held}
-        if not all(_has_value(value, *axes[key]) for key, value in held.items()):
+        axis = replace(old, values=values, accepts_null=old.accepts_null or new.accepts_null)
+        if (points := _choose_held_values(first, old, second, new)) is None:
             continue  # the coefficients still show the change
-        series = []
-        for side, model in zip(SIDES, (first, second), strict=True):
-            known = [value for value in axis.values if _has_value(value, model.axes[name])]
-            effects = model.compute_effects([held | {name: x} for x in known], held | {name: base})
+        series, note = [], describe_conditions({old.name: base}, points[1] | points[0])
+        for side, model, own, held in zip(SIDES, (first, second), (old, new), points, strict=True):
+            known = [x for x in axis.values if _has_value(x, own)] + [NULL] * own.accepts_null
+            origin = held | {own.name: base}
+            effects = model.compute_effects([held | {own.name: x} for x in known], origin)
             by_value = dict(zip(known, effects, strict=True))
-            aligned = [by_value.get(value) for value in axis.values]
+            aligned = [by_value.get(value) for value in axis.list_table_values()]
             series.append(create_series(model, side.capitalize(), aligned))
-        yield create_effect_card(first, axis, series, describe_conditions({name: base}, held))
+            if omitted := model.list_omitted_inputs(own):
+                note += f"; the {side} fit without {', '.join(omitted)}"
+        yield create_effect_card(first, axis, series, note)
+
+
+def _find_matching_axis(model: FittedModel, axis: Axis, other: FittedModel) -> Axis | None:
+    """Return the axis of `other` that has the expression of `axis`, under any name."""
+    key = axis.is_numeric, model.get_expression(axis.name)
+    matches = (
+        x for x in other.axes.values() if (x.is_numeric, other.get_expression(x.name)) == key
+    )
+    return next(matches, None)
+
+
+def _choose_held_values(
+    first: FittedModel, old: Axis, second: FittedModel, new: Axis
+) -> list[dict[str, Any]] | None:
+    """Return one point of the interacting inputs, by the names of each fit, if they share one."""
+    points: list[dict[str, Any]] = [{}, {}]
+    for index, model, axis, other in ((1, second, new, first), (0, first, old, second)):
+        for name, value in model.list_held_values([axis.name]).items():
+            own, points[index][name] = model.axes.get(name), value
+            if own is None and name in other.base_values:
+                points[1 - index][name] = value
+            elif own and (match := _find_matching_axis(model, own, other)):
+                shared = [x for x in (value, match.base, *own.values) if _has_value(x, own, match)]
+                if not shared:
+                    return None
+                points[index][name] = points[1 - index][match.name] = shared[0]
+    return points
 
 
 def _has_value(value: Any, *axes: Axis) -> bool:

@@ -1,17 +1,16 @@
 """The report's charts of relativities: one per factor, numeric column and interaction."""
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import product, zip_longest
 from typing import Any
 
 import numpy as np
 
-from fewround.expressions.nodes import list_columns
 from fewround.model.design.design import Term
 from fewround.protocol.results import FitResult, exponentiate
-from fewround.results.effects import Axis, Effect, FittedModel, Point
+from fewround.results.effects import NULL, Axis, Effect, FittedModel, Point
 from fewround.results.rating_tables import RatingTable, list_rating_tables
 from fewround.results.report.charts import (
     Series,
@@ -27,6 +26,7 @@ MAXIMUM_SERIES_COUNT = 4  # per chart; the stylesheet has as many colours
 MAXIMUM_CHART_COUNT = 4  # per interaction
 MAXIMUM_UNSORTED_LEVEL_COUNT = 40  # more levels than this are readable only in order of size
 MAXIMUM_POINT_COUNT = 30  # a numeric column with more values is a curve
+_MAXIMUM_GAP = 20  # between levels on a number line, in median steps
 # By link: how a row's entries combine, before its exposure and offset.
 _RULES = {
     "log": "The base times a row's relativity in each chart is its predicted rate.",
@@ -71,9 +71,11 @@ def is_ordered(labels: Sequence[Any]) -> bool:
 
 
 def is_numeric(labels: Sequence[Any]) -> bool:
-    """Return whether `labels` are ascending numbers, which a line chart can join."""
-    are_numbers = all(type(x) in (int, float) and math.isfinite(x) for x in labels)
-    return len(labels) > 2 and are_numbers and list(labels) == sorted(labels)
+    """Return whether `labels` are ascending numbers without a wide gap, as 202612, 202701 has."""
+    if len(labels) <= 2 or not all(type(x) in (int, float) and math.isfinite(x) for x in labels):
+        return False
+    steps = np.sort(np.diff(np.array(labels, float)))
+    return bool(steps[0] > 0 and steps[-1] <= _MAXIMUM_GAP * steps[(len(steps) - 1) // 2])
 
 
 def create_series(model: FittedModel, name: str, effects: Sequence[Effect | None]) -> Series:
@@ -97,6 +99,7 @@ def create_effect_card(
     series: Sequence[Series],
     note: str,
     exposure_name: str = "",
+    digit_count: int = 4,
 ) -> Card:
     """Chart and tabulate `series`, which have a value for each of `axis.list_table_values()`."""
     baseline = float(bool(model.ratio_name))
@@ -111,9 +114,12 @@ def create_effect_card(
         header.append(exposure_name + ("" if axis.is_discrete else " up to the next value"))
         columns.append([*exposures, *[None] * axis.accepts_null])
     rows = [
-        [format_value(value), *map(format_number, numbers)]
+        [format_value(value), *(format_number(x, digit_count) for x in numbers)]
         for value, *numbers in zip(axis.list_table_values(), *columns, strict=True)
     ]
+    if axis.accepts_null:  # it has no position on the number line
+        figures = ", ".join(f"{x.name} {format_number(x.values[-1])}" for x in series)
+        note += f"; for null values: {figures}"
     card = Card(axis.name, Table(header, rows), note=note)
     if not axis.is_numeric and not is_numeric(axis.values):
         return replace(card, level_chart=create_level_chart(scale, series, baseline, exposures))
@@ -145,9 +151,8 @@ def _format_point(point: Mapping[str, Any]) -> str:
 def _describe_main_effect(model: FittedModel, axis: Axis, exposure_name: str) -> Card:
     base, name = {axis.name: axis.base}, get_effect_name(model)
     note = describe_conditions(base, model.list_held_values([axis.name]))
-    factors = [x.name for x in model.design.factors if axis.name in list_columns(x.expression)]
-    if axis.is_numeric and factors:
-        note += f"; without {', '.join(factors)}, charted separately"
+    if omitted := model.list_omitted_inputs(axis):
+        note += f"; without {', '.join(omitted)}, shown separately"
     keys = [(value,) for value in axis.list_table_values()]
     effects = model.compute_relativities([axis.name], keys, model.design.terms)
     if len(effects) > MAXIMUM_UNSORTED_LEVEL_COUNT and not is_ordered(axis.values):
@@ -200,8 +205,8 @@ def _rank_cells(
 
 def _list_series_values(axis: Axis) -> Sequence[Any]:
     """Return a factor's levels, or a low, the base and a high value of a numeric column."""
-    if not axis.is_numeric:
-        return axis.values
+    if not axis.is_numeric or len(axis.values) <= MAXIMUM_SERIES_COUNT:
+        return axis.list_table_values()
     if axis.exposures:
         cumulative = np.cumsum(axis.exposures)
         indices = np.searchsorted(cumulative, [0.1 * cumulative[-1], 0.9 * cumulative[-1]])
@@ -209,7 +214,16 @@ def _list_series_values(axis: Axis) -> Sequence[Any]:
         middle, last = axis.values.index(axis.base), len(axis.values) - 1
         step = max(min(middle, last - middle) // 2, 1)
         indices = np.clip([middle - step, middle + step], 0, last)
-    return sorted({axis.base, *(axis.values[index] for index in indices)})
+    values = {axis.base, *(axis.values[index] for index in indices)}
+    if len(values) == 1:  # most rows have the base value
+        values |= {axis.values[0], axis.values[-1]}
+    return [*sorted(values), *[NULL] * axis.accepts_null]
+
+
+def _count_digits(effects: Iterable[Effect]) -> int:
+    """Return the digits that a ratio per unit needs, since rows raise it to a large power."""
+    smallest = min((abs(x.estimate) for x in effects if 0 < abs(x.estimate) < 1), default=1.0)
+    return min(5 + int(-math.log10(smallest)), 16)
 
 
 def _describe_base(fit: FitResult, model: FittedModel) -> Card:
@@ -220,7 +234,13 @@ def _describe_base(fit: FitResult, model: FittedModel) -> Card:
             effects[_describe_unit(model, table, term)] = table.cells[0].effect
     series = create_series(model, "", list(effects.values()))
     rows = [
-        [name, *(format_number(x, 5) for x in (value, *(ends or (None, None))))]
+        [
+            name,
+            *(
+                format_number(x, 5 if name == "Base" else _count_digits([effects[name]]))
+                for x in (value, *(ends or (None, None)))
+            ),
+        ]
         for name, value, ends in zip(effects, series.values, series.intervals, strict=True)
     ]
     point = {name: axis.base for name, axis in model.axes.items()} | model.base_values
@@ -248,4 +268,6 @@ def _describe_unit_tables(fit: FitResult, model: FittedModel) -> Iterator[Card]:
 def _describe_unit_table(model: FittedModel, table: RatingTable, note: str) -> Card:
     labels = [" × ".join(map(format_value, cell.levels)) for cell in table.cells]
     series = create_series(model, get_effect_name(model), [cell.effect for cell in table.cells])
-    return create_effect_card(model, Axis(table.name, labels, 0, None, False), [series], note)
+    digit_count = _count_digits(cell.effect for cell in table.cells) if table.variable_name else 4
+    axis = Axis(table.name, labels, 0, None, False)
+    return create_effect_card(model, axis, [series], note, digit_count=digit_count)

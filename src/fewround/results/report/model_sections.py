@@ -96,7 +96,9 @@ def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: s
         **format_score("", evaluation),
         "Gini": format_ratio(evaluation.gini),
     }
-    lift = _describe_groups(fit, "Group, from the lowest predicted rate", evaluation.lift)
+    lift = _describe_groups(
+        fit, evaluation, "Group, from the lowest predicted rate", evaluation.lift
+    )
     cards = [replace(lift, title="Lift", note="groups of similar size")]
     for table in sorted(evaluation.tables, key=lambda table: table.is_in_model):
         groups, notes = table.groups, [] if table.is_in_model else ["not in the model"]
@@ -104,7 +106,9 @@ def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: s
         if len(groups) > MAXIMUM_UNSORTED_LEVEL_COUNT and not is_ordered(labels):
             groups = sorted(groups, key=lambda group: -(_get_rate(group, "expected") or 0.0))
             notes.append(f"{len(groups):,} levels, sorted by expected rate")
-        cards.append(replace(_describe_groups(fit, table.name, groups), note="; ".join(notes)))
+        cards.append(
+            replace(_describe_groups(fit, evaluation, table.name, groups), note="; ".join(notes))
+        )
     return Section(anchor, f"Actual against expected{suffix}", note, cards, figures)
 
 
@@ -122,7 +126,9 @@ def _describe_overlap(fit: FitResult, evaluation: EvaluationResult) -> tuple[str
     return " on selected rows" if upper else " on other rows", statement
 
 
-def _describe_groups(fit: FitResult, name: str, groups: Sequence[Group]) -> Card:
+def _describe_groups(
+    fit: FitResult, evaluation: EvaluationResult, name: str, groups: Sequence[Group]
+) -> Card:
     labels: list[Any] = [group.label for group in groups]
     exposures = [group.exposure for group in groups]
     exposure_name = get_exposure_name(fit)
@@ -137,6 +143,7 @@ def _describe_groups(fit: FitResult, name: str, groups: Sequence[Group]) -> Card
     columns["exposure"] = Column(exposure_name, exposures, "g")
     card = Card(name, create_table(columns), is_wide=True)
     response = fit.design["roles"]["response"]["name"]
+    response = "claim amount" if evaluation.severity_job_id else response
     has_exposure = exposure_name == "Exposure"
     title = f"{response} per unit of exposure" if has_exposure else f"Mean of {response}"
     scale = create_value_scale(title, series, None)

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from fewround.errors import abbreviate_names
 from fewround.protocol.limits import (
     LIMIT_TITLES,
     describe_causes,
@@ -58,7 +59,8 @@ def describe_changes(fit: FitResult, has_shifts: bool = True) -> list[Section]:
         return []
     note, figures = f"Job {fit.job_id} against job {_get_previous_job_id(fit, changes)}.", {}
     if (blocks := changes.new_blocks) is None:
-        note += " The new rows are unknown, because the store lacks the previous snapshot."
+        note += " The new rows are unknown: the store lacks the previous snapshot, or the"
+        note += " previous fit cannot score them."
     elif not blocks.block_count:
         note += " No file is new."
     else:
@@ -70,6 +72,10 @@ def describe_changes(fit: FitResult, has_shifts: bool = True) -> list[Section]:
             "Expected": format_number(blocks.expected),
             "Actual / expected": format_ratio(blocks.ratio),
         }
+        if blocks.part_ratio and blocks.part_ratio > 1:
+            note += f" A part of the files differs by a factor of {blocks.part_ratio:.2f}."
+        if names := ", ".join(blocks.rescaled_columns):
+            note += f" The values of {names} are in another unit than the fitted ones."
         if blocks.usual_ratio is not None:
             figures["Usual actual / expected"] = format_ratio(blocks.usual_ratio)
     rows = [
@@ -77,16 +83,18 @@ def describe_changes(fit: FitResult, has_shifts: bool = True) -> list[Section]:
         for x in list_limits(changes)
     ]
     cards = [Card("Limits", Table(["Limit", "Status", "Value", "Bound"], rows, 2))]
-    rows = [[x.factor, str(x.level), _LEVEL_CHANGES[x.change]] for x in changes.levels]
-    rows += [
-        [x.factor, str(x.level), f"new; counts as {x.fallback}"]
-        for x in fit.merged_levels
-        if x.reason == "new"
+    fallbacks = {(x.factor, x.level): f"; counts as {x.fallback}" for x in fit.merged_levels}
+    rows = [
+        [x.factor, str(x.level), _LEVEL_CHANGES[x.change] + fallbacks.get((x.factor, x.level), "")]
+        for x in changes.levels
     ]
     if rows:
         cards.append(Card("Changed levels", Table(["Factor", "Level", "Change"], rows, 3)))
     else:
-        note += " No level was added or removed."
+        note += " No level gained or lost a coefficient."
+    if fit.merged_levels:
+        labels = abbreviate_names(f"{x.level} of {x.factor}" for x in fit.merged_levels)
+        note += f" These labels count as a fallback, since this fit or an earlier one: {labels}."
     if has_shifts and changes.shifts:
         columns = tabulate_shifts(changes.shifts)
         cards.append(
@@ -106,6 +114,10 @@ def describe_shifts(title: str, columns: Columns, axis_title: str) -> Card:
     return Card(
         title, create_table(columns), level_chart=chart if has_chart else None, is_wide=True
     )
+
+
+def has_previous_fit(fit: FitResult, previous: FitResult) -> bool:
+    return fit.changes is not None and _get_previous_job_id(fit, fit.changes) == previous.job_id
 
 
 def _get_previous_job_id(fit: FitResult, changes: RefitChanges) -> str | None:

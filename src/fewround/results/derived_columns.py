@@ -1,0 +1,78 @@
+"""Numbers that a model computes from text or dates, as columns that can have an axis."""
+
+import ast
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression, create_column, list_columns
+from fewround.expressions.operands import EvaluationError
+from fewround.expressions.syntax import parse_expression, parse_syntax
+from fewround.model.design.design import Design
+from fewround.results.curves import evaluate_on_columns
+
+_CONDITIONS = {"equal", "not_equal", "less", "less_equal", "greater", "greater_equal"}
+_CONDITIONS |= {"in", "not", "and", "or"}
+
+
+def derive_columns(design: Design) -> tuple[Design, dict[str, Expression]]:
+    """Replace each condition, and each argument of a basis, that reads other values than numbers.
+
+    Return the design with those columns, and their expressions by name.
+    """
+    names = {
+        item.expression: item.name
+        for item in design.variables
+        if item.expression.operator in _CONDITIONS
+    }
+    arguments = {name: spline.argument for name, spline in design.splines.items()}
+    arguments |= {name: columns[0].arguments[0] for name, columns in design.polynomials.items()}
+    for name, argument in arguments.items():
+        if text := _find_source((design.specification.terms or {}).get(name, name), argument):
+            names[argument] = text
+    taken = {*list_columns(*(x.expression for x in design.variables))}
+    taken.update(factor.name for factor in design.factors)
+    names = {x: name for x, name in names.items() if name not in taken and not _reads_numbers(x)}
+
+    def substitute_columns(expression: Expression) -> Expression:
+        if expression in names:
+            return create_column(names[expression])
+        operands = tuple(map(substitute_columns, expression.arguments))
+        return Expression(expression.operator, operands, expression.constants)
+
+    variables = tuple(
+        replace(
+            item,
+            expression=substitute_columns(item.expression),
+            powers=tuple(
+                replace(x, expression=substitute_columns(x.expression)) for x in item.powers
+            ),
+        )
+        for item in design.variables
+    )
+    return replace(design, variables=variables), {name: x for x, name in names.items()}
+
+
+def list_integer_columns(design: Design, derived: dict[str, Expression]) -> set[str]:
+    names = {name for name, x in design.roles.column_types if x.kind in ("integer", "boolean")}
+    return names | {
+        name for name, x in derived.items() if x.operator in {*_CONDITIONS, "year", "month"}
+    }
+
+
+def _find_source(text: str, expression: Expression) -> str | None:
+    """Return the part of the operand `text` that denotes `expression`."""
+    for node in ast.walk(parse_syntax(text)):
+        with suppress(RefusalError):
+            if isinstance(node, ast.expr) and parse_expression(ast.unparse(node)) == expression:
+                return ast.unparse(node)
+    return None
+
+
+def _reads_numbers(expression: Expression) -> bool:
+    try:
+        evaluate_on_columns(expression, dict.fromkeys(list_columns(expression) or [""], 1.0))
+    except EvaluationError:
+        return False
+    return True

@@ -1,0 +1,79 @@
+"""The values that a table needs, so that linear interpolation reproduces its curve."""
+
+import math
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import pairwise
+
+import numpy as np
+
+from fewround.expressions.nodes import Expression
+from fewround.expressions.splines import get_pieces
+from fewround.protocol.aggregate import FloatArray
+
+INTERPOLATION_TOLERANCE = 1e-3  # on the scale of the link
+_MAXIMUM_SAMPLE_COUNT = 50_000
+_MAXIMUM_ROW_COUNT = 2_000
+_FRACTIONS = (0.23, 0.5, 0.79)  # uneven, so that a periodic term cannot be equal at all of them
+
+
+def refine_values(
+    values: Sequence[float],
+    compute_curves: Callable[[FloatArray], FloatArray],
+    breakpoints: Iterable[float],
+    tolerance: float,
+    is_integer: bool,
+) -> list[float] | None:
+    """Return `values` and those between them that `tolerance` needs, or None if they are too many.
+
+    `compute_curves` returns a row for each point. A step gets the nearest number on each side.
+    """
+    seeds = {round(x) if is_integer else x for x in breakpoints if values[0] < x < values[-1]}
+    points = sorted({*values, *seeds})
+    samples = dict(zip(points, compute_curves(np.array(points, float)), strict=True))
+
+    def measure_errors(left: float, right: float, inner: Sequence[float]) -> FloatArray:
+        fractions = (np.array(inner) - left) / (right - left)
+        line = samples[left] + np.outer(fractions, samples[right] - samples[left])
+        return np.asarray(np.fmax.reduce(np.abs([samples[x] for x in inner] - line), 1, initial=0))
+
+    intervals = list(pairwise(points))
+    while probes := {x: inner for x in intervals if (inner := _list_probes(*x, is_integer))}:
+        points = [x for inner in probes.values() for x in inner]
+        if len(samples) + len(points) > _MAXIMUM_SAMPLE_COUNT:
+            return None
+        samples.update(zip(points, compute_curves(np.array(points, float)), strict=True))
+        intervals = [
+            part
+            for (left, right), inner in probes.items()
+            if measure_errors(left, right, inner).max() > tolerance / 4
+            for part in pairwise([left, *inner, right])
+        ]
+    points, kept = sorted(samples), list(values)
+    spans = list(pairwise(np.searchsorted(points, values).tolist()))
+    while spans:  # keep the worst sample of each span, until none exceeds the tolerance
+        start, stop = spans.pop()
+        if inner := points[start + 1 : stop]:
+            errors = measure_errors(points[start], points[stop], inner)
+            if errors.max() > tolerance / 2:
+                index = start + 1 + int(errors.argmax())
+                kept.append(points[index])
+                spans += [(start, index), (index, stop)]
+    return sorted(kept) if len(kept) <= _MAXIMUM_ROW_COUNT else None
+
+
+def list_breakpoints(expression: Expression) -> Iterator[float]:
+    """Yield the knots and the constants of `expression`, at which its value may be isolated."""
+    if expression.operator == "spline":
+        yield from get_pieces(expression)[:, 0].tolist()
+    elif expression.operator != "polynomial":
+        yield from (float(x) for x in expression.constants if isinstance(x, int | float))
+    for argument in expression.arguments:
+        yield from list_breakpoints(argument)
+
+
+def _list_probes(left: float, right: float, is_integer: bool) -> list[float]:
+    """Return up to three round numbers strictly between `left` and `right`."""
+    digit_count = 2 - math.floor(math.log10(right - left))
+    digit_count = 0 if is_integer else digit_count
+    points = {round(left + x * (right - left), digit_count) for x in _FRACTIONS}
+    return sorted(x for x in points if left < x < right)

@@ -1,0 +1,169 @@
+"""The tables, the page and `predict` give one price, also between the listed values."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from scipy.interpolate import RegularGridInterpolator
+
+import fewround
+from fewround.protocol.results import ManifestBlock
+from fewround.results.comparison import compare_blocks
+from fewround.results.report.charts import Series, create_line_chart, create_scale
+from fewround.results.report.effect_sections import is_numeric
+from tests.support.relativities import add_derived_columns, check_relativities, read_cards
+
+# A model has one term of each list.
+TERM_LISTS = (
+    ["log1p(density)", "bs(density, df=6)", "density + I(density == 0)", "fuel * sqrt(density)"],
+    [
+        "value + I(value > 12000)",
+        "I(value // 10000)",
+        "ceil(value / 20000)",
+        "I(1 / value)",
+        "log(value) * power",
+    ],
+    ["bs(clip(age, upper=80), df=6)", "log(age) * I(region == 'B')", "log(age) * is_rare"],
+    ["1", "bs(month(start), df=4)", "poly(year(start), 2)", "year(start)"],
+)
+
+
+def create_rows(row_count=6000):
+    generator = np.random.default_rng(0)
+    days = pd.to_timedelta(generator.integers(0, 1400, row_count), "D")
+    rows = pd.DataFrame(
+        {
+            "density": np.floor(generator.lognormal(4, 2, row_count)).clip(0, 27_000),
+            "value": generator.uniform(500, 60_000, row_count),
+            "age": np.append([999] * 9, generator.integers(18, 80, row_count - 9)),
+            "power": generator.choice([4, 5, 7], row_count),
+            "fuel": generator.choice(["diesel", "petrol"], row_count),
+            "region": generator.choice(["A", "B", "C"], row_count),
+            "is_rare": generator.random(row_count) < 0.06,
+            "start": pd.Timestamp("2020-01-01") + days,
+        }
+    )
+    predictor = 0.2 * np.log1p(rows.density) + 0.5 * (rows.value > 12_000) - 1
+    predictor += 20 / rows.age * (rows.region == "B")
+    return rows.assign(claims=generator.poisson(np.exp(predictor)))
+
+
+ROWS = create_rows()
+
+
+def fit_terms(terms_text, rows=ROWS, **options):
+    return fewround.fit(rows, f"claims ~ {terms_text}", **options)
+
+
+def interpolate_predictor(tables, rows, variables):
+    predictor = pd.Series(0.0, rows.index)
+    for _, table in tables.groupby("table"):
+        names = table.filter(like="factor_").iloc[0].dropna().tolist()
+        if not names:
+            predictor += table.estimate.iloc[0] * variables.get(table.variable.iloc[0], 1)
+            continue
+        codes = {"diesel": 0, "petrol": 1}
+        levels = [
+            table[f"level_{i + 1}"].map(lambda x, codes=codes: float(codes.get(x, x))).unique()
+            for i in range(len(names))
+        ]
+        grid = table.estimate.to_numpy().reshape([len(x) for x in levels])
+        points = rows.assign(fuel=rows.fuel.map(codes))[names].to_numpy(float)
+        points = points.clip([x[0] for x in levels], [x[-1] for x in levels])
+        predictor += RegularGridInterpolator(levels, grid)(points)
+    return predictor
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_tables_page_and_predict_give_one_price(seed):
+    generator = np.random.default_rng(seed)
+    fit = fit_terms(" + ".join(generator.choice(terms) for terms in TERM_LISTS))
+    evaluation = fewround.evaluate(fit, ROWS) if seed % 2 else None
+    tables = fit.get_rating_tables(evaluation, per_value=True)
+    variables = {"year(start)": ROWS.start.dt.year}
+    predictor = interpolate_predictor(tables, add_derived_columns(fit, ROWS), variables)
+    np.testing.assert_allclose(predictor, np.log(fit.predict(ROWS)), atol=3e-3, rtol=0)
+    check_relativities(fit, ROWS.sample(200, random_state=seed), evaluation)
+
+
+def test_column_of_unknown_range_stays_a_variable():
+    variables = {
+        "clip(age, upper=25)": ROWS.age.clip(upper=25),
+        "abs(age - 45)": abs(ROWS.age - 45),
+    }
+    fit = fit_terms(" + ".join(variables))
+    predictor = interpolate_predictor(fit.get_rating_tables(per_value=True), ROWS, variables)
+    np.testing.assert_allclose(predictor, np.log(fit.predict(ROWS)))
+
+
+def test_tables_define_names_and_list_every_level():
+    offset = "offset(log(lookup(region, {'X': 0}, default=1)))"
+    fit = fit_terms(f"value + power + {offset}", terms={"value": "log(value)"})
+    assert fit.get_rating_tables().set_index("table").note["value"] == "value stands for log(value)"
+    tables = fit.get_rating_tables(fewround.evaluate(fit, ROWS), per_value=True)
+    assert tables.level_1[tables.table == "power"].tolist() == ["4", "5", "6", "7"]
+    assert tables.note[tables.level_1 == "X"].tolist() == ["fixed; cannot be scored"]
+    assert not tables.note.str.contains("stands for").any()  # its levels are of the column
+
+
+def test_page_has_a_small_slope_and_a_rare_indicator():
+    fit = fit_terms("I(value * (fuel == 'diesel')) + age * is_rare")
+    cards = {x[0]: x for x in read_cards(fit.render_report(fewround.evaluate(fit, ROWS)))}
+    label, relativity, *_ = cards["Base and numeric terms"][3][1]
+    assert label.endswith("= 0")
+    assert np.log(float(relativity)) == pytest.approx(
+        fit.params.filter(like="value").iloc[0], rel=1e-3
+    )
+    assert cards["age × is_rare"][2] == ["age", "0", "1"]
+
+
+def test_comparison_matches_factors_by_expression():
+    second = fit_terms("age * C(region, Treatment(reference='B'))")
+    cards = read_cards(fit_terms("age * region").render_comparison(second))
+    assert [card[0] for card in cards] == ["age", "region"]
+    figures = np.array([row[1:] for card in cards for row in card[3][:10]], float)
+    np.testing.assert_allclose(*figures.T, rtol=2e-3)
+
+
+def test_comparison_states_null_values_bands_and_the_kind_of_error():
+    rows, terms = ROWS.assign(x=ROWS.power.where(~ROWS.is_rare)), "fillna(x, 0) + isnull(x) + age"
+    first, second = (
+        fit_terms(terms + x, rows, covariance="robust") for x in ("", " + cut(age, [0, 25, inf])")
+    )
+    page = first.render_comparison(second)
+    cards = {card[0]: card for card in read_cards(page)}
+    assert cards["x"][3][-1][0] == "(null)" and "for null values: First" in cards["x"][1]
+    assert "second fit without cut(" in cards["age"][1] and "are robust" in page
+
+
+@pytest.mark.parametrize("definition", ["poly(value, 3)", "poly(log(value), 2)"])
+def test_compare_relates_polynomials_by_their_argument(definition):
+    first, second = (fit_terms("car", terms={"car": x}) for x in ("poly(value, 2)", definition))
+    listed = [x["second"]["estimate"] for x in first.compare(second)["coefficients"] if x["second"]]
+    np.testing.assert_allclose(listed, second.params, atol=1e-6)
+    renamed = fit_terms("poly(value, 2)", ROWS[ROWS.value > 9000])
+    intercept = first.compare(renamed)["coefficients"][0]["second"]["estimate"]
+    assert intercept == pytest.approx(np.log(renamed.predict(ROWS)).mean())
+
+
+def test_compare_distinguishes_workers_with_one_path():
+    old = [ManifestBlock("a", "part", 1, ("y",))]
+    blocks = compare_blocks(
+        old, [ManifestBlock(x, "part", n, (x,)) for n, x in enumerate("xyz", 2)]
+    )
+    assert [x.second_row_count for x in blocks.added] == [2, 4]
+    assert [(x.first_row_count, x.second_row_count) for x in blocks.rewritten] == [(1, 3)]
+
+
+def test_charts_do_not_distort_periods_or_the_last_bar():
+    assert not is_numeric([202611, 202612, 202701]) and is_numeric([1, 2, 4])
+    bars, scale = Series("Exposure", [1.0] * 62), create_scale("", [0, 1])
+    chart = create_line_chart("age", range(18, 80), scale, [], bars=bars, is_histogram=True)
+    np.testing.assert_allclose([bar[2] for bar in chart.bars], 30, rtol=0.02)
+
+
+def test_pure_premium_axis_names_the_amount():
+    fit = fit_terms("region")
+    severity = fewround.fit(ROWS, "value ~ 1", family="gamma", weights="claims")
+    assert "Mean of claim amount" in fit.render_report(
+        fewround.evaluate(fit, ROWS, severity=severity)
+    )
