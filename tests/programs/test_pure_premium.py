@@ -184,3 +184,11 @@ def test_test_frame_that_the_severity_saw_is_refused():
     for severity in (fit_severity(*MEAN_COST), subset):
         evaluation = fewround.evaluate(frequency, TEST_ROWS, severity=severity)
         assert evaluation["actual"] == pytest.approx(TEST_ROWS.amount.sum())
+
+
+@pytest.mark.xfail(strict=True, reason="Digests do not show whether a smaller frame is a subset")
+def test_leak_through_a_smaller_frame_is_refused():
+    frequency = fewround.fit(ROWS.query(PAST), "claims ~ 1", exposure="exposure")
+    severity = fewround.fit(ROWS.query("claims > 0"), MEAN_COST[0], family="gamma", **MEAN_COST[1])
+    with pytest.raises(RefusalError):
+        fewround.evaluate(frequency, TEST_ROWS, severity=severity)

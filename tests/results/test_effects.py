@@ -88,7 +88,7 @@ def test_main_effects_and_interactions_are_ratios_of_predictions(policies, deplo
         np.testing.assert_allclose(series.values, predict_ratios("age", fuel=fuel), rtol=1e-8)
     (card,) = (card for title, card in cards.items() if "year" in title and "power" in title)
     main, other = card.title.split(" × ")
-    assert len(card.line_chart.series) == 3
+    assert len(card.line_chart.series) == policies.power.nunique()
     for series in card.line_chart.series:
         expected = predict_ratios(main, **{other: float(series.name)})
         np.testing.assert_allclose(series.values, expected, rtol=1e-8)

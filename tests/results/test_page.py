@@ -158,6 +158,7 @@ def test_layout_with_400_long_levels_and_interactions(results, open_report, widt
 @pytest.mark.parametrize(("width", "media"), [(390, "screen"), (1280, "screen"), (718, "print")])
 def test_layout_with_totals_in_the_billions(results, open_report, width, media):
     fit, evaluation = copy.deepcopy(results[2])
+    del evaluation["checksum"]
     for group in (group for table in evaluation["tables"] for group in table["groups"]):
         group |= {key: group[key] * 4e6 for key in ("exposure", "actual", "expected")}
     page = open_report(fit, evaluation)

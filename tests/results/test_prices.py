@@ -167,3 +167,35 @@ def test_pure_premium_axis_names_the_amount():
     assert "Mean of claim amount" in fit.render_report(
         fewround.evaluate(fit, ROWS, severity=severity)
     )
+
+
+def test_raw_polynomial_has_the_errors_of_the_orthogonal_one():
+    rows = ROWS.assign(year=2010 + ROWS.index % 15)
+    errors = [
+        fit.get_rating_tables(fewround.evaluate(fit, rows), per_value=True).standard_error
+        for fit in (fit_terms(f"poly(year, 3, raw={x})", rows) for x in (True, False))
+    ]
+    np.testing.assert_allclose(*errors, rtol=1e-2)
+
+
+@pytest.mark.parametrize("term", ["I((age - 40) ** 2)", "age:density"])
+def test_extrapolation_inside_a_power_or_a_product_is_counted(term, caplog):
+    fit_terms(term).predict({"age": [3, 5, 40], "density": [1, 1, 1]})
+    assert caplog.messages == ["age: 2 rows outside the fitted range."]
+
+
+def test_factor_with_the_name_of_a_column_has_its_exposure():
+    fit = fit_terms("age + log(age)", terms={"age": "cut(age, [0, 40, inf])"})
+    assert fit.get_rating_tables(fewround.evaluate(fit, ROWS)).exposure.sum() == len(ROWS)
+
+
+def test_intercept_has_no_shift_between_spline_bases():
+    first, second = (fit_terms(f"fuel + bs(value, df={count})") for count in (4, 6))
+    shifts = [entry["shift"] for entry in first.compare(second)["coefficients"]]
+    assert shifts[0] is None and shifts[1] is not None
+
+
+@pytest.mark.xfail(strict=True, reason="A result lacks the range of a function's argument")
+def test_extrapolation_inside_abs_is_counted(caplog):
+    fit_terms("abs(age - 40)").predict({"age": [3, 40]})
+    assert caplog.messages == ["age: 1 row outside the fitted range."]

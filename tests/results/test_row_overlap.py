@@ -47,6 +47,7 @@ def test_overlap_with_another_snapshot_is_that_of_the_shared_files(is_shared, ex
     (block,) = fit.document["manifest"]["blocks"]
     blocks = [block if is_shared else block | {"id": "a"}, block | {"id": "b", "row_count": 500}]
     evaluation["manifest"] |= {"snapshot": "later", "blocks": blocks, "column_digests": {}}
+    del evaluation["checksum"]
     statement = read_statement(fit, evaluation)
     assert statement.startswith(expected)
     assert "unless other files repeat rows" in statement

@@ -16,6 +16,7 @@ from fewround.programs.inference.coefficients import (
     apply_penalty_to_result,
     check_coefficient_precision,
     compute_information_criteria,
+    compute_saved_root,
     describe_coefficients,
     list_covariances,
 )
@@ -176,6 +177,8 @@ def describe_fit(
         coefficients=describe_coefficients(objective.design, coefficients, covariance.matrix),
         term_tests=compute_term_tests(objective.design, solution.estimate, covariance),
         covariance=list_covariances(covariance.matrix),
+        covariance_root=compute_saved_root(objective, covariance.root),
+        operand_ranges=msgspec.to_builtins(list(bound.operand_ranges)),
         sketch_error=covariance.sketch_error,
         cluster_count=covariance.cluster_count,
         shape_estimate=shape_estimate,

@@ -398,6 +398,9 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     likelihood_dispersion: float | None = None
     log_likelihood_error: float | None = None
     penalty: PenaltySummary | None = None
+    # R with `covariance` = R R', if sums over `covariance` would cancel, as for powers of a year.
+    covariance_root: list[list[float]] | None = None
+    operand_ranges: list[dict[str, Any]] = []  # a `Variable` for each base of a product or power
     # With clusters: the largest relative standard deviation of a standard error.
     sketch_error: float | None = None
     cluster_count: Count | None = None
@@ -443,6 +446,8 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
             sizes |= {len(point.coefficients) for point in self.cross_validation.path}
         if self.covariance is not None:
             sizes |= {len(self.covariance), *map(len, self.covariance)}
+        if (root := self.covariance_root) is not None:
+            sizes.add(len(root) if len(set(map(len, root))) == 1 else -1)
         if self.design.get("parameter_names") not in (names, tuple(names)) or sizes - {len(names)}:
             raise ValueError("the coefficients, covariance and rounds do not all match the design")
         describe_splines(self.design)  # a summary reads them without `load_model`

@@ -35,6 +35,7 @@ Point = Mapping[str, Any]  # a value for some axes, by name; the others are at t
 NULL = math.nan  # as a value of a numeric axis
 # The meaning of exp(effect), for the links that give it one.
 RATIO_NAMES = {"log": "Relativity", "logit": "Odds ratio", "cloglog": "Hazard ratio"}
+_SMALLEST_VARIANCE_SHARE = 1e-14  # of its summands; rounding errors dominate a smaller variance
 _VARIANCE_BATCH_ROW_COUNT = 1024
 
 
@@ -78,6 +79,7 @@ class FittedModel:
         self._covariance = (
             np.nan_to_num(np.array(fit.covariance, float)) if fit.covariance else None
         )
+        self._root = np.array(fit.covariance_root) if fit.covariance_root else None
         self._lacks_error = np.array([x.standard_error is None for x in fit.coefficients])
         own = [evaluation for evaluation in evaluations if has_fitted_rows(fit, evaluation)]
         # The tables of factors are first, and a named factor may have the name of a column.
@@ -217,7 +219,12 @@ class FittedModel:
             if self._covariance is not None:
                 for start in range(0, len(errors), _VARIANCE_BATCH_ROW_COUNT):
                     part = rows[start : start + _VARIANCE_BATCH_ROW_COUNT]
-                    variances = part.multiply(part @ self._covariance).sum(axis=1)
+                    if self._root is not None:
+                        variances = np.square(part @ self._root).sum(axis=1)
+                    else:
+                        variances = part.multiply(part @ self._covariance).sum(axis=1)
+                        magnitudes = abs(part) @ np.sqrt(self._covariance.diagonal())
+                        variances[variances < _SMALLEST_VARIANCE_SHARE * magnitudes**2] = 0.0
                     errors[start : start + len(variances)] = np.sqrt(variances)
                 errors[abs(rows) @ self._lacks_error > 0] = 0.0
             estimates = rows @ self.coefficients

@@ -13,6 +13,7 @@ from fewround.protocol.aggregate import FloatArray
 INTERPOLATION_TOLERANCE = 1e-3  # on the scale of the link
 _MAXIMUM_SAMPLE_COUNT = 50_000
 _MAXIMUM_ROW_COUNT = 2_000
+_DIGIT_COUNT = 12  # significant; a spreadsheet must keep the two sides of a step apart
 _FRACTIONS = (0.23, 0.5, 0.79)  # uneven, so that a periodic term cannot be equal at all of them
 
 
@@ -73,7 +74,8 @@ def list_breakpoints(expression: Expression) -> Iterator[float]:
 
 def _list_probes(left: float, right: float, is_integer: bool) -> list[float]:
     """Return up to three round numbers strictly between `left` and `right`."""
-    digit_count = 2 - math.floor(math.log10(right - left))
+    finest_count = _DIGIT_COUNT - 1 - math.floor(math.log10(max(abs(left), abs(right), 1e-18)))
+    digit_count = min(2 - math.floor(math.log10(right - left)), finest_count)
     digit_count = 0 if is_integer else digit_count
     points = {round(left + x * (right - left), digit_count) for x in _FRACTIONS}
     return sorted(x for x in points if left < x < right)

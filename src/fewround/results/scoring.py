@@ -18,7 +18,7 @@ from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.design.design import Design, EncodedBatch, Factor
 from fewround.model.design.encoding import Encoder, create_scoring_design
 from fewround.model.design.periods import find_latest_period
-from fewround.model.design.saved import convert_to_working, load_model
+from fewround.model.design.saved import add_operand_ranges, convert_to_working, load_model
 from fewround.model.families.families import get_family
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
@@ -35,6 +35,7 @@ class Scorer:
 
     def __init__(self, fit: FitResult) -> None:
         design, coefficients = load_model(fit)
+        design = add_operand_ranges(design, fit)
         self._design = create_scoring_design(design)
         estimate = convert_to_working(design, coefficients)
         self._effects = [tabulate_term(design, term) @ estimate for term in design.terms]

@@ -11,7 +11,7 @@ from fewround.errors import RefusalError
 from fewround.expressions.interpreter import is_well_formed
 from fewround.expressions.nodes import Expression
 from fewround.model.design.column_types import add_column_types
-from fewround.model.design.design import Design, Roles, get_coefficient_transform
+from fewround.model.design.design import Design, Roles, Variable, get_coefficient_transform
 from fewround.model.design.legacy_columns import list_legacy_columns
 from fewround.model.design.selection import list_role_inputs
 from fewround.protocol.aggregate import FloatArray
@@ -52,6 +52,18 @@ def load_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> tuple[Design, F
         roles = replace(design.roles, legacy_columns=list_legacy_columns(design))
         design = replace(design, roles=roles)
     return design, np.array([entry.estimate for entry in saved.coefficients])
+
+
+def add_operand_ranges(design: Design, fit: FitResult) -> Design:
+    """Return `design` with a variable without a term for each of `fit.operand_ranges`."""
+    try:
+        variables = msgspec.convert(fit.operand_ranges, tuple[Variable, ...])
+    except msgspec.ValidationError as error:
+        raise _refuse_document(str(error)) from None
+    design = replace(design, variables=design.variables + variables)
+    if not _has_valid_expressions(design):
+        raise _refuse_document("an expression of `operand_ranges` is incomplete")
+    return design
 
 
 def _upgrade_roles(roles: Roles, document: Any) -> Roles:

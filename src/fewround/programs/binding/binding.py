@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.nodes import Expression, create_column
-from fewround.model.design.design import Design, Factor, Input, Roles, Term
+from fewround.model.design.design import Design, Factor, Input, Roles, Term, Variable
 from fewround.model.design.periods import add_later_periods, map_later_periods
 from fewround.model.design.selection import create_selection_roles
 from fewround.model.formula.coding import CodedTerm, code_terms
@@ -58,6 +58,7 @@ class BoundDesign:
     excluded_row_count: int
     totals: RowTotals
     merged_levels: list[MergedLevel]
+    operand_ranges: tuple[Variable, ...] = ()  # see `FitResult`
 
 
 @dataclass(frozen=True, slots=True)
@@ -92,7 +93,15 @@ def bind_design(
     design, statistics = operands.design, operands.statistics
     design = replace(design, parameter_names=tuple(parameter_names))
     design = yield from _add_terms(design, coded_terms, plans, statistics, run)
-    return _create_bound_design(design, statistics, operands.merged_levels)
+    bound = _create_bound_design(design, statistics, operands.merged_levels)
+    known = {item.expression for item in design.variables}
+    bases = {x.expression: item.name for item in design.variables for x in item.powers}
+    ranges = tuple(
+        statistics.numbers[base].create_variable(Input(name, base), False)
+        for base, name in bases.items()
+        if base in statistics.numbers and base not in known
+    )
+    return dataclasses.replace(bound, operand_ranges=ranges)
 
 
 def bind_operands(

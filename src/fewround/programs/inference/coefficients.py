@@ -20,6 +20,7 @@ from fewround.protocol.results import (
     PenaltySummary,
 )
 
+_CANCELLATION = 1e4  # a variance from the covariance loses the square of this factor
 _MAXIMUM_EXPONENT = 709.0
 _PREDICTOR_ROUNDING = 1e-5  # the relative error that saved coefficients may give the predictors
 
@@ -54,6 +55,17 @@ def describe_coefficients(
                 relativity=math.exp(estimate) if is_representable else None,
             )
         )
+    return rows
+
+
+def compute_saved_root(objective: Objective, root: FloatArray) -> list[list[float]] | None:
+    """Return the working `root` of the covariance for the user's coefficients, if those cancel."""
+    if not any(power.shift for item in objective.design.variables for power in item.powers):
+        return None
+    transform = objective.transform
+    if (np.abs(np.linalg.inv(transform)) @ np.abs(transform).sum(axis=1)).max() < _CANCELLATION:
+        return None
+    rows: list[list[float]] = np.nan_to_num(transform @ root).tolist()
     return rows
 
 
@@ -131,4 +143,6 @@ def apply_penalty_to_result(result: FitResult, solution: Solution) -> FitResult:
         return result
     absent = dict.fromkeys(("standard_error", "statistic", "p_value", "lower", "upper"))
     coefficients = [structs.replace(entry, **absent) for entry in coefficients]
-    return structs.replace(result, coefficients=coefficients, term_tests=[], covariance=None)
+    return structs.replace(
+        result, coefficients=coefficients, term_tests=[], covariance=None, covariance_root=None
+    )
