@@ -92,6 +92,7 @@ def test_recomputation_finds_a_consistent_forgery(deployment, tmp_path):
     entry["relativity"] = math.exp(entry["estimate"])
     forged["manifest"]["blocks"][0]["id"] = "0" * 32
     forged["deviance"] += 1
+    del forged["checksum"]
     path = write_document(tmp_path / "fit.json", forged)
     run_command("verify", path)
     text = cluster.run_command("verify", path, "--recompute", exit_code=1).stdout

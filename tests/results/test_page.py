@@ -241,7 +241,7 @@ def test_curve_has_a_true_axis_with_titles(results, open_report):
 def test_lift_has_its_rates_and_whole_axis_labels(results, open_report):
     _, _, (fit, evaluation) = results
     lift = [x | {key: x[key] * 3e6 for key in ("actual", "expected")} for x in evaluation["lift"]]
-    page = open_report(fit, evaluation | {"lift": lift})
+    page = open_report(fit, evaluation | {"lift": lift, "checksum": None})
     page.set_viewport_size({"width": 390, "height": 844})
     card = find_card(page, "evaluation", "Lift")
     assert "2,000,000" in card.locator("svg text").all_text_contents()
