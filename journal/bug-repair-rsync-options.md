@@ -7,3 +7,6 @@
 - **Fix.** `--no-implied-dirs`, and `-cK` for a Delta table.
 - **Cost.** `-c` reads both copies.
 - **Test.** `end_to_end/test_worker_replacement.py`
+
+rsync 3.5 follows no link below its destination, even with `--no-implied-dirs` or `-K`, so the first fix failed there.
+The steps now name each file as the destination, at the cost of one connection for each file.

@@ -66,14 +66,7 @@ def test_documented_options_exist():
     # These pages also show the options of tests and benchmarks.
     excluded_names = {"performance.md", "study.md"}
     text = "".join(page.read_text() for page in PAGES if page.name not in excluded_names)
-    other_programs_options = {
-        "--system",
-        "--now",
-        "--peer-urls",
-        "--from0",
-        "--no-implied-dirs",
-        "--files-from",
-    }
+    other_programs_options = {"--system", "--now", "--peer-urls"}
     assert set(re.findall(r"(?<![\w-])--[a-z][a-z0-9-]*", text)) - options == other_programs_options
 
 

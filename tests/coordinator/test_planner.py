@@ -96,6 +96,10 @@ class Cluster:
             case "speed":
                 registry.speeds[worker] = generator.uniform(0.1, 3)
 
+    def list_connected_files(self):
+        connected = filter(self.registry.get_liveness, self.locations.inventories)
+        return {name: self.locations.inventories[name].files for name in connected}
+
     def list_owner_files(self):
         """Return those of the connected workers, and of a few that are absent for up to 15 s."""
         times, inventories = self.connection_times, self.locations.inventories

@@ -185,9 +185,7 @@ def run_dataset_retire(arguments: Namespace) -> int:
 
 def add_dataset_missing_arguments(parser: ArgumentParser) -> None:
     add_dataset_retire_arguments(parser)
-    parser.add_argument(
-        "--holder", help="print only this holder's paths, for rsync --from0 --files-from=-"
-    )
+    parser.add_argument("--holder", help="print only this holder's paths, each ended by a NUL byte")
 
 
 def run_dataset_missing(arguments: Namespace) -> int:
