@@ -82,7 +82,29 @@ def test_curve_beside_a_monotonic_factor_is_the_constrained_minimum(family, sign
     assert diagnostics.round_count <= 2
 
 
-@pytest.mark.xfail(strict=True, reason="drift_bound omits the error of the 1,024 subintervals")
 def test_drift_bound_covers_a_curve_whose_slope_touches_zero():
     drift, diagnostics = measure_drift("gaussian", 1, alpha=0, seed=1, row_count=400_000)
     assert drift - ORACLE_PRECISION <= diagnostics.drift_bound
+
+
+@pytest.mark.parametrize("tangency", [0.3137, 0.5, 0.50002, 0.9])
+@pytest.mark.parametrize(("degree", "is_refined"), [(3, True), (4, True), (5, True), (3, False)])
+def test_drift_bound_covers_the_distance_to_a_known_minimum(
+    monkeypatch, degree, tangency, is_refined
+):
+    """The residual's score is a multiple of the constraint at `tangency`, as optimality needs."""
+    if not is_refined:
+        monkeypatch.setattr("fewround.programs.newton.monotonic_curves._REFINEMENT_LIMIT", 1)
+    x = np.linspace(0, 1, 2000)
+    curves = BSpline(np.pad([0, 0.5, 1], degree, "edge"), np.eye(degree + 2), degree)
+    basis, triangle = np.linalg.qr(curves(x))
+    normal = basis @ np.linalg.solve(triangle.T, curves(tangency, 1))
+    noise = np.random.default_rng(0).normal(size=len(x))
+    expected = 300 * (x - tangency) ** 3
+    y = expected - 40 * normal / np.linalg.norm(normal) + noise - basis @ (noise @ basis)
+    frame = pd.DataFrame({"x": x, "y": y})
+    formula = f"y ~ increasing(bs(x, knots=[0.5], degree={degree}))"
+    fit = fewround.fit(frame, formula, family="gaussian")
+    drift = np.linalg.norm(fit.predict(frame) - expected) / np.sqrt(fit.result.dispersion)
+    drift_bound = fit.result.manifest.diagnostics.drift_bound
+    assert drift <= drift_bound <= (1e-5 if is_refined else 0.01)

@@ -13,18 +13,19 @@ from functools import cached_property
 import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
-from scipy.linalg import block_diag
 
 from fewround.errors import RefusalError
 from fewround.model.design.aliases import find_aliases
-from fewround.model.design.curve_constraints import create_curve_constraints
+from fewround.model.design.curve_constraints import (
+    CURVE_ROUNDING,
+    CurveConstraints,
+    create_slope_polynomials,
+)
 from fewround.model.design.design import Design, Term
 from fewround.model.design.predictor_bounds import IndexArray
 from fewround.protocol.aggregate import FloatArray
 
 Mask = NDArray[np.bool_]
-
-_CURVE_ROUNDING = 1e-10
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,7 +54,7 @@ class Penalty:
     accumulation: FloatArray  # its inverse
     directions: FloatArray  # 1 if the coordinate cannot be negative, -1 if not positive, else 0
     is_curve: Mask
-    curve_constraints: FloatArray  # curve_constraints @ u[is_curve] >= 0
+    curve_constraints: CurveConstraints  # of u[is_curve]
     is_restricted: Mask  # penalized, or part of a monotonic term
     net_weights: FloatArray  # of each coefficient in the elastic net: 0 or 1
     groups: tuple[CredibilityGroup, ...]
@@ -145,8 +146,8 @@ class Penalty:
     def _find_violations(self, point: FloatArray) -> Mask:
         """Return the coordinates of the wrong sign, except those of curves that are monotonic."""
         values = point[self.is_curve]
-        margin = _CURVE_ROUNDING * np.abs(values).max(initial=0.0)
-        is_monotonic = (self.curve_constraints @ values >= -margin).all()
+        margin = CURVE_ROUNDING * np.abs(values).max(initial=0.0)
+        is_monotonic = (self.curve_constraints.list_critical_rows(values) @ values >= -margin).all()
         return np.asarray((point * self.directions < 0) & ~(self.is_curve & is_monotonic))
 
     def project_estimate(self, estimate: FloatArray) -> FloatArray:
@@ -260,21 +261,26 @@ def _constrain_curves(
     curves: Sequence[Sequence[Term]],
     accumulation: FloatArray,
     directions: FloatArray,
-) -> tuple[Mask, FloatArray]:
+) -> tuple[Mask, CurveConstraints]:
     """Return `Penalty.is_curve` and `Penalty.curve_constraints`, given the terms of each curve."""
-    is_curve, blocks, order = np.zeros(len(directions), np.bool_), [np.zeros((0, 0))], []
+    is_curve, blocks = np.zeros(len(directions), np.bool_), []
+    # Known signs make the L1 norm linear.
+    has_lasso = bool(design.specification.alpha and design.specification.l1_ratio)
     for terms in curves:
         indices = np.array([term.parameter_indices[0] for term in terms])
         columns = [design.variables[term.variable_index or 0].expression for term in terms]
-        rows, coordinates = create_curve_constraints(columns), indices[directions[indices] != 0]
-        if design.specification.alpha and design.specification.l1_ratio:
-            rows = np.vstack([rows, np.eye(len(indices))])  # known signs make the L1 norm linear
-        rows = terms[0].direction * rows @ accumulation[np.ix_(indices, coordinates)]
-        rows[np.abs(rows) < _CURVE_ROUNDING] = 0.0
-        blocks.append(rows[np.count_nonzero(rows, axis=1) > 0])
+        coordinates = indices[directions[indices] != 0]
+        block = create_slope_polynomials(columns, constrains_signs=has_lasso)
+        block = terms[0].direction * block @ accumulation[np.ix_(indices, coordinates)]
+        block[np.abs(block) < CURVE_ROUNDING] = 0.0
+        blocks += [(rows, coordinates) for rows in block if rows.any()]
         is_curve[coordinates] = True
-        order += coordinates.tolist()
-    return is_curve, block_diag(*blocks)[:, np.argsort(order)]
+    power_count = max((len(rows) for rows, _ in blocks), default=1)
+    curve_indices = np.flatnonzero(is_curve)
+    polynomials = np.zeros((len(blocks), power_count, len(curve_indices)))
+    for polynomial, (rows, coordinates) in zip(polynomials, blocks, strict=True):
+        polynomial[: len(rows), curve_indices.searchsorted(coordinates)] = rows
+    return is_curve, CurveConstraints(polynomials)
 
 
 def _convert_aliases(aliases: FloatArray, transform: FloatArray) -> FloatArray:

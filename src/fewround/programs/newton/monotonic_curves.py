@@ -15,8 +15,10 @@ from fewround.programs.newton.quadratic_model import QuadraticModel
 from fewround.protocol.aggregate import FloatArray
 
 _ITERATION_LIMIT, _PROJECTION_ITERATION_LIMIT = 30, 200
+_REFINEMENT_LIMIT = 6
 _TRIAL_LENGTHS = (1.0, 0.5, 0.25, 0.1, 0.03, 0.01, 0.001)
 _ROUNDING = 1e-12  # relative to the norm of the Newton point
+_MINIMUM_CURVATURE = 1e4  # in rounding errors of a slope; with less, its piece counts as flat
 
 
 def minimize_over_curves(
@@ -58,29 +60,82 @@ def _project_on_constraints(
 ) -> tuple[FloatArray, FloatArray] | None:
     """Return the feasible `root @ z` whose z is nearest to `newton_point`, and its score.
 
-    Each iteration adds the most violated constraints. The result is None unless it is feasible and
-    optimal to rounding, since the certificate relies on that.
+    Where a slope touches zero, cutting planes locate that tangency only to the square root of the
+    rounding error, so Newton steps with the constraint's curvature follow. The score is always that
+    of the returned curve's own tangencies: the certificate sees any remaining error as a residual.
+    The result is None unless it is feasible, and complementary to the score, to rounding.
     """
+    size = float(np.linalg.norm(newton_point)) or 1.0
+    errors = _ROUNDING * size * np.linalg.norm(root, axis=1)
+    rows, metric_root = root[:0], np.eye(len(root))
+    for _ in range(_REFINEMENT_LIMIT):
+        solution = _solve_by_cutting_planes(
+            penalty, root @ metric_root, newton_point @ metric_root, rows, errors
+        )
+        if solution is None:
+            return None
+        values = root @ (nearest := metric_root @ solution[0])
+        rows, curvature_roots = _merge_tangent_rows(penalty, solution[1], values, errors)
+        multipliers = _solve_multipliers(rows @ root, nearest - newton_point)
+        score = -multipliers @ rows
+        residual = np.linalg.norm(nearest - newton_point + score @ root)
+        if not len(curvature_roots) or residual <= _ROUNDING * size:
+            break
+        weighted = np.sqrt(multipliers[: len(curvature_roots), None]) * curvature_roots @ root
+        triangle = np.linalg.qr(np.vstack([weighted, np.eye(len(root))])).R
+        metric_root = solve_triangular(triangle, np.eye(len(root)))
+    is_complementary = abs(score @ values) <= np.abs(score) @ errors
+    return (values * (np.abs(values) > errors), score) if is_complementary else None
+
+
+def _solve_by_cutting_planes(
+    penalty: Penalty, root: FloatArray, target: FloatArray, rows: FloatArray, errors: FloatArray
+) -> tuple[FloatArray, FloatArray] | None:
+    """Return the z nearest to `target` with a feasible `root @ z`, and its active constraints.
+
+    It starts with the constraints `rows`, and adds those that are violated beyond `errors`.
+    """
+    for _ in range(_PROJECTION_ITERATION_LIMIT):
+        multipliers = _solve_multipliers(normals := rows @ root, -target)
+        values = root @ (nearest := target + multipliers @ normals)
+        rows, critical = rows[multipliers > 0], penalty.curve_constraints.list_critical_rows(values)
+        if not (is_violated := critical @ values < -np.abs(critical) @ errors).any():
+            return nearest, rows
+        rows = np.vstack([rows, critical[is_violated]])
+    return None
+
+
+def _solve_multipliers(normals: FloatArray, target: FloatArray) -> FloatArray:
+    """Return the m >= 0 whose `m @ normals` is nearest to `target`."""
     from scipy.optimize import nnls  # 0.2 s, which other models do not need
 
-    constraints, size = penalty.curve_constraints, float(np.linalg.norm(newton_point)) or 1.0
-    errors = _ROUNDING * size * np.linalg.norm(root, axis=1)
-    margins = np.abs(constraints) @ errors
-    rows, multipliers, nearest = constraints[:0], np.zeros(0), newton_point
-    for _ in range(_PROJECTION_ITERATION_LIMIT):
-        slacks = constraints @ (values := root @ nearest) / margins
-        if not len(violated := np.flatnonzero(slacks < -1)):
-            score = -multipliers @ rows
-            is_optimal = abs(score @ values) <= np.abs(score) @ errors
-            return (values * (np.abs(values) > errors), score) if is_optimal else None
-        groups = np.array_split(violated, min(len(violated), len(values)))
-        added = constraints[[group[slacks[group].argmin()] for group in groups]]
-        rows = np.vstack(
-            [rows[multipliers > 0], added / np.linalg.norm(added @ root, axis=1)[:, None]]
-        )
-        multipliers = size * nnls((rows @ root).T, -newton_point / size, maxiter=100 * len(rows))[0]
-        nearest = newton_point + multipliers @ (rows @ root)
-    return None
+    if not len(normals):
+        return np.zeros(0)
+    norms, size = np.linalg.norm(normals, axis=1), float(np.linalg.norm(target)) or 1.0
+    multipliers = nnls(normals.T / norms, target / size, maxiter=100 * len(normals))[0]
+    return np.asarray(multipliers * size / norms)
+
+
+def _merge_tangent_rows(
+    penalty: Penalty, rows: FloatArray, values: FloatArray, errors: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Replace the active `rows` around each tangency of `values` by the constraint at it.
+
+    Return the rows, tangencies first, and for each tangency the k whose -kk' is its Hessian.
+    """
+    tangents, derivatives, second_derivatives = penalty.curve_constraints.evaluate_local_minima(
+        values
+    )
+    margins, curvatures = np.abs(tangents) @ errors, second_derivatives @ values
+    is_tangency = (tangents @ values < margins) & (curvatures > _MINIMUM_CURVATURE * margins)
+    tangents, margins = tangents[is_tangency], margins[is_tangency]
+    curvature_roots = derivatives[is_tangency] / np.sqrt(curvatures[is_tangency, None])
+    # Within this distance of a tangency's row, the slope rises by at most eight margins.
+    radii = 4 * np.sqrt(margins) * np.linalg.norm(curvature_roots, axis=1)
+    for tangent, radius in zip(tangents, radii, strict=True):
+        scales = np.linalg.norm(tangent) / np.linalg.norm(rows, axis=1, keepdims=True)
+        rows = rows[np.linalg.norm(scales * rows - tangent, axis=1) > radius]
+    return np.vstack([tangents, rows]), curvature_roots
 
 
 def _follow_curves(
