@@ -6,7 +6,8 @@
 - **Cause:** Narrow integers had no range check. Arrow's dictionary reader appends PLAIN text to the dictionary, so an
   invalid index became valid.
 - **Fix:** The compiled decoder checks the range. Text chunks with both kinds of page go to Arrow's dense reader, which
-  checks indices. With Gzip, Brotli, LZ4 or delta encoding, Arrow discards an integer's excess bits, which undoes a flip
-  among them.
+  checks indices. Narrow integers use the compiled decoder with Gzip, Brotli and raw LZ4 too.
+- **Open:** Arrow discards an integer's excess bits, which undoes a flip among them but hides a writer's error. It still
+  reads the delta and byte-split encodings, Hadoop's LZ4, and the input of commands such as `predict`.
 - **Cost:** Not measured.
 - **Test:** `tests/storage/test_invalid_values.py`.

@@ -6,6 +6,17 @@ import pyarrow.parquet as pq
 import pytest
 
 from fewround.storage.reader import BlockUnavailableError
+from fewround.tabular.parquet_tables import iterate_parquet_tables
+
+
+def write_int8_file(data, values, **options):
+    """Write int16 `values`, and change the column's converted and logical types to int8."""
+    file = data.write_file("a", {"x": pa.array(values, pa.int16())}, store_schema=False, **options)
+    int16_type, int8_type = b"x\x25\x20\x4c\xac\x13\x10", b"x\x25\x1e\x4c\xac\x13\x08"
+    file.write_bytes(file.read_bytes().replace(int16_type, int8_type))
+    if pq.read_schema(file).field("x").type != pa.int8():
+        raise RuntimeError("The footer has no int16 annotation to replace.")
+    return file
 
 
 @pytest.mark.parametrize("dtype", ["int8", "uint8", "int16", "uint16"])
@@ -18,6 +29,39 @@ def test_integer_outside_its_type_is_refused(data, dtype, uses_dictionary):
     file.write_bytes(content)
     with pytest.raises(BlockUnavailableError, match=f"outside the range of {dtype}"):
         data.read_values(data.scan_files()["a"], "x")
+
+
+TRUNCATED_BY_ARROW = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="Arrow discards the excess bits"
+)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"use_dictionary": False, "data_page_version": "2.0"},
+        pytest.param(
+            {"use_dictionary": False, "column_encoding": "DELTA_BINARY_PACKED"},
+            marks=TRUNCATED_BY_ARROW,
+        ),
+    ],
+)
+@pytest.mark.parametrize("compression", ["snappy", "zstd", "gzip", "brotli", "lz4"])
+def test_int8_range_is_checked_with_each_codec(data, compression, options):
+    values = [-128, None, 127] * 100
+    write_int8_file(data, values, compression=compression, **options)
+    assert data.read_values(data.scan_files()["a"], "x") == values
+    write_int8_file(data, [*values, 300] * 2, compression=compression, **options)
+    with pytest.raises(BlockUnavailableError, match="outside the range of int8"):
+        data.read_values(data.scan_files()["a"], "x")
+
+
+@TRUNCATED_BY_ARROW
+def test_int8_range_is_checked_in_the_input_of_commands(data):
+    file = write_int8_file(data, [1, 300])
+    with pytest.raises(ValueError, match="outside the range of int8"):
+        list(iterate_parquet_tables(file, 10))
 
 
 @pytest.mark.parametrize("is_categorical", [False, True])

@@ -14,7 +14,7 @@ from fewround.parquet.bit_packing import ZERO, Bytes
 from fewround.parquet.thrift import ABSENT, Fields, create_fields, parse_struct, read_list_header
 
 # Values of CompressionCodec and Type in parquet.thrift.
-UNCOMPRESSED, SNAPPY, ZSTD = 0, 1, 6
+UNCOMPRESSED, SNAPPY, GZIP, BROTLI, ZSTD, LZ4_RAW = 0, 1, 2, 4, 6, 7
 PHYSICAL_TYPES = {"INT32": 1, "INT64": 2, "FLOAT": 4, "DOUBLE": 5, "BYTE_ARRAY": 6}
 
 # Field ids of FileMetaData, RowGroup, ColumnChunk, ColumnMetaData and Statistics.

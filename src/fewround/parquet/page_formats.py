@@ -1,5 +1,6 @@
 """What the compiled decoder supports, and the steps between stored pages and a column."""
 
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import cramjam
@@ -19,7 +20,15 @@ from fewround.columns.memory import allocate_array, copy_array
 from fewround.columns.operations import get_range
 from fewround.columns.row_loops import gather_entries
 from fewround.parquet.bit_packing import PADDING_BYTES, Bytes
-from fewround.parquet.footer import PHYSICAL_TYPES, SNAPPY, UNCOMPRESSED, ZSTD
+from fewround.parquet.footer import (
+    BROTLI,
+    GZIP,
+    LZ4_RAW,
+    PHYSICAL_TYPES,
+    SNAPPY,
+    UNCOMPRESSED,
+    ZSTD,
+)
 from fewround.parquet.labels import NO_LABEL_TABLE, create_label_table, get_label_entries
 from fewround.parquet.page_headers import (
     CHECKSUM,
@@ -48,6 +57,13 @@ _FORMATS: dict[tuple[str, str], tuple[ColumnKind, type]] = {
     ("FLOAT", "float"): ("float", np.float32),
     ("DOUBLE", "double"): ("float", np.float64),
 }
+# By codec. Each fills its second argument, and returns the byte count.
+_DECOMPRESSORS: dict[int, Callable[[memoryview, memoryview], int]] = {
+    SNAPPY: cramjam.snappy.decompress_raw_into,
+    GZIP: cramjam.gzip.decompress_into,
+    BROTLI: cramjam.brotli.decompress_into,
+    LZ4_RAW: lambda source, target: cramjam.lz4.decompress_block_into(source, target, len(target)),
+}
 
 
 class UnsupportedChunkError(Exception):
@@ -62,7 +78,9 @@ class ValueFormat(NamedTuple):
     narrow_type: str | None  # the integer type of fewer bits than `dtype`
 
     def check_chunk(self, codec: int, physical_type: int) -> None:
-        if physical_type != self.physical_type or codec not in (UNCOMPRESSED, SNAPPY, ZSTD):
+        # Arrow would truncate a narrow integer that is out of range.
+        other_codecs = _DECOMPRESSORS if self.narrow_type else (SNAPPY,)
+        if physical_type != self.physical_type or codec not in (UNCOMPRESSED, ZSTD, *other_codecs):
             raise UnsupportedChunkError
 
     def check_range(self, column: Column) -> None:
@@ -120,8 +138,8 @@ def prepare_pages(data: Bytes, pages: Pages, codec: int) -> tuple[Bytes, int]:
         for offset, size, checksum in pages[:, [OFFSET, STORED_SIZE, CHECKSUM]].tolist():
             if checksum >= 0 and zlib_ng.crc32(data.data[offset : offset + size]) != checksum:
                 raise UnsupportedChunkError
-    if codec == SNAPPY:
-        return _decompress_snappy_pages(data, pages), 0
+    if codec in _DECOMPRESSORS:
+        return _decompress_pages(data, pages, codec), 0
     return data, ZSTD_CONTEXT.address if codec == ZSTD else 0
 
 
@@ -163,7 +181,7 @@ def parse_strings(entries: Bytes, entry_count: int) -> NDArray[np.object_]:
     return np.array(labels, object)
 
 
-def _decompress_snappy_pages(data: Bytes, pages: Pages) -> Bytes:
+def _decompress_pages(data: Bytes, pages: Pages, codec: int) -> Bytes:
     """Return the decompressed pages, and make the table `pages` refer to them."""
     sizes = pages[:, DECODED_SIZE]
     output = allocate_array(int(sizes.sum()), np.uint8)
@@ -176,7 +194,7 @@ def _decompress_snappy_pages(data: Bytes, pages: Pages) -> Bytes:
             if raw_size < size:
                 compressed = source[offset + raw_size : offset + stored_size]
                 body = target[position + raw_size : position + size]
-                if cramjam.snappy.decompress_raw_into(compressed, body) != len(body):
+                if _DECOMPRESSORS[codec](compressed, body) != len(body):
                     raise UnsupportedChunkError
             position += size
     except (cramjam.DecompressionError, ValueError) as error:
