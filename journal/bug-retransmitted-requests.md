@@ -8,7 +8,7 @@
   retire a worker that had returned.
 - **Cause:** The coordinator could not tell a retransmission from a new call, and two requests had no precondition.
 - **Fix:** Commits and submissions have a `request_id`. A change of the key states `key_version`, and the retirement
-  of a silent worker `if_silent`. The client accepts `not_found` for a worker that was a member. Only the leader's
-  memory has the last 16 refused commits; after that, a duplicate still needs its parent and every rule.
+  of a silent worker `if_silent`. The client accepts `not_found` for a worker that was a member. The latest refused
+  commits are [stored](bug-refused-commit-after-restart.md); after that, a duplicate still needs its parent and every rule.
 - **Cost:** One more request for `dataset create --key`, and one more scan for `dataset retire`. Not measured.
 - **Test:** `tests/coordinator/test_repeated_requests.py` and `tests/client/test_preconditions.py`.

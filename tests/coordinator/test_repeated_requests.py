@@ -102,6 +102,23 @@ async def test_duplicate_of_a_refused_commit_is_refused(tmp_path):
 
 
 @run_in_event_loop
+async def test_latest_refusals_survive_a_restart(tmp_path, monkeypatch):
+    monkeypatch.setattr("fewround.store.refusals._RETAINED_COUNT", 3)
+    requests = [CommitRequest(expect_rows=200, request_id=letter * 32) for letter in "abcd"]
+    for request in requests:
+        async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+            set_files(leader, worker="a")
+            refusal = await run_commit(leader, "claims", request, None)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader, worker="ab")
+        for request in requests[1:]:
+            outcome = await run_commit(leader, "claims", request, None)
+            assert outcome.status == "refused"
+            assert [x.message for x in outcome.obstacles] == [x.message for x in refusal.obstacles]
+        assert (await run_commit(leader, "claims", requests[0], None)).status == "committed"
+
+
+@run_in_event_loop
 async def test_duplicate_submission_does_not_restart_a_cancelled_job(tmp_path):
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         submission = replace(REFIT, request_id=REQUEST_ID)

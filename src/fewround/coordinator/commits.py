@@ -72,7 +72,10 @@ async def run_commit(
         # The leadership may have ended during the wait for `commit_locks`.
         await leader.repository.confirm_leadership()
         request_key = (name, request.request_id) if request.request_id else None
-        if request_key and (refusal := leader.refused_commits.get_value(request_key)):
+        if request_key and (
+            refusal := leader.refused_commits.get_value(request_key)  # with its lists of files
+            or leader.repository.refusals.find_outcome(*request_key)
+        ):
             return refusal  # a delayed duplicate must not commit after its client saw a refusal
         inventories = await leader.driver.scan_dataset(name)
         absent = _list_absent(leader, name, inventories)
@@ -86,6 +89,8 @@ async def run_commit(
                 outcome = await commit_inventories(inventories)
         is_job = request.request_id in leader.repository.jobs  # its status records a refusal
         if request_key and outcome.status == "refused" and not is_job:
+            if not request.dry_run:
+                await leader.repository.save_refusal(request_key[1], outcome)
             leader.refused_commits.put_value(request_key, outcome)
     if outcome.under_replicated_count is not None:
         leader.under_replicated_counts[name] = outcome.under_replicated_count

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from fewround.protocol.api import JobStatus
 from fewround.protocol.block_table import Block
-from fewround.protocol.commit import SnapshotSummary
+from fewround.protocol.commit import CommitOutcome, SnapshotSummary
 from fewround.protocol.datasets import TableVersion
 from fewround.protocol.schema import Schema
 
@@ -21,6 +21,7 @@ JOB_PREFIX = "jobs/"  # + job id/: JobStatus
 DATASET_PREFIX = "datasets/"  # + name: DatasetRecord, without `snapshots`
 SNAPSHOT_PREFIX = "snapshots/"  # + name/sequence/: SnapshotRecord
 COMMIT_PREFIX = "commits/"  # + name/digest of the key/: KeyedCommit that made no snapshot
+REFUSAL_PREFIX = "refusals/"  # + name/index in a ring buffer/: RefusedCommit
 FAILURE_PREFIX = "failures/"  # + name/cause: the time of the last such failure
 ATTEMPT_PREFIX = "attempts/"  # + "jobs/": AttemptRecord
 
@@ -111,6 +112,14 @@ class KeyedCommit(Struct, frozen=True, array_like=True):
     request_id: str | None = None  # see `CommitRequest`
 
 
+class RefusedCommit(Struct, frozen=True, array_like=True):
+    """The outcome that each retransmission of a refused request gets."""
+
+    sequence: int  # among the dataset's refusals
+    request_id: str
+    outcome: CommitOutcome
+
+
 class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     name: str
     worker_count: int
@@ -150,6 +159,7 @@ RECORD_TYPES: dict[str, type] = {
     DATASET_PREFIX: DatasetRecord,
     SNAPSHOT_PREFIX: SnapshotRecord,
     COMMIT_PREFIX: KeyedCommit,
+    REFUSAL_PREFIX: RefusedCommit,
     FAILURE_PREFIX: float,
     ATTEMPT_PREFIX: AttemptRecord,
 }

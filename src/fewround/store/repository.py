@@ -15,6 +15,7 @@ from fewround.errors import suggest_match
 from fewround.lru import LruCache
 from fewround.protocol.api import FINAL_STATES, AnySubmission, DatasetCreation, JobStatus
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks
+from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot, StoreRevision, TableVersion
 from fewround.protocol.schema import Schema
 from fewround.store.audit_lines import audit_write
@@ -46,6 +47,7 @@ from fewround.store.records import (
     FAILURE_PREFIX,
     IDENTITY_PREFIX,
     JOB_PREFIX,
+    REFUSAL_PREFIX,
     RESULT_PREFIX,
     SNAPSHOT_PREFIX,
     SUBMISSION_PREFIX,
@@ -53,10 +55,12 @@ from fewround.store.records import (
     DatasetRecord,
     HeldBlock,
     KeyedCommit,
+    RefusedCommit,
     SnapshotRecord,
     format_commit_key,
     format_sequence_key,
 )
+from fewround.store.refusals import RefusalLog
 from fewround.store.verification import attach_snapshots
 
 _CACHED_ASSIGNMENT_BYTES = 2**20
@@ -107,6 +111,7 @@ class Repository:
         self._commits = commits  # by `format_commit_key`
         self._failure_times: dict[str, float] = {}  # by dataset/cause
         self.attempts = AttemptRecord()
+        self.refusals = RefusalLog({})
         self._write_lock = asyncio.Lock()
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._blocks: dict[str, tuple[int, PackedBlocks[HeldBlock]]] = {}  # with their sequence
@@ -132,12 +137,13 @@ class Repository:
         `previous` saves time if `store` has developed from its state, and is ignored otherwise.
         """
         fenced_store = await FencedStore.begin(store)
-        datasets, jobs, commits, failure_times, attempts = await asyncio.gather(
+        datasets, jobs, commits, failure_times, attempts, refusals = await asyncio.gather(
             _read_datasets(fenced_store),
             fenced_store.read_records(JOB_PREFIX, JobStatus),
             fenced_store.read_records(COMMIT_PREFIX, KeyedCommit),
             fenced_store.read_records(FAILURE_PREFIX, float),
             fenced_store.read_records(ATTEMPT_PREFIX, AttemptRecord),
+            fenced_store.read_records(REFUSAL_PREFIX, RefusedCommit),
         )
         await fenced_store.confirm_leadership()  # no other leader wrote between the reads
         await fenced_store.add_checksums()
@@ -145,6 +151,7 @@ class Repository:
         commits = {COMMIT_PREFIX + key: commit for key, commit in commits.items()}
         repository = cls(fenced_store, datasets, jobs, commits, previous)
         repository._failure_times = failure_times
+        repository.refusals = RefusalLog(refusals)
         repository.attempts = attempts.get("jobs/", AttemptRecord())
         return repository
 
@@ -255,6 +262,13 @@ class Repository:
             )
         members = tuple(member for member in dataset.members if member != worker)
         await self._save_dataset(replace(dataset, members=members))
+
+    @_serialize_write
+    async def save_refusal(self, request_id: str, outcome: CommitOutcome) -> None:
+        key, record = self.refusals.create_record(request_id, outcome)
+        with suppress(StoreFullError):  # a full store also rejects the commit of a duplicate
+            await self._store.write({REFUSAL_PREFIX + key: record}, {})
+        self.refusals.records[key] = record
 
     def find_commit(self, name: str, idempotency_key: str) -> KeyedCommit | None:
         """Return the accepted commit with this key, whether or not it made its snapshot."""
