@@ -318,6 +318,23 @@ def test_partition_column_with_an_underscore_commits_if_it_is_known_or_declared(
     assert workers.commit_files(column_types={"_run": "number"}) == 3
 
 
+@pytest.mark.parametrize("name", ["_temp_band", "_tmp_band"])
+def test_partition_column_with_a_temporary_prefix_commits_once_it_is_declared(workers, name):
+    workers.data["a"].write_file(f"{name}=1/a", {"x": [1]})
+    assert workers.commit_files() == {"hidden_partitions"}
+    assert workers.commit_files(column_types={name: "number"}) == 1
+    workers.data["a"].write_file(f"{name}=2/a", {"x": [2]})
+    assert workers.commit_files() == 2
+    workers.data["a"].write_file(f"{name}=3.tmp/a", {"x": [3]})
+    assert workers.commit_files() == {"temporary_files"}
+
+
+def test_staging_directory_of_a_partition_is_temporary(workers):
+    workers.data["a"].write_file("band=1/a", {"x": [1]})
+    workers.data["a"].write_file("_temp_band=2/a", {"x": [2]})
+    assert workers.commit_files() == {"temporary_files"}
+
+
 @pytest.mark.parametrize("suffix", ["part", "partial", "temp", "filepart", "tmp"])
 def test_directory_with_a_temporary_suffix_needs_hashes_once(workers, suffix):
     workers.data["a"].write_file(f"m=3.{suffix}/a", {"x": [1]})
