@@ -12,7 +12,10 @@ import pyarrow as pa
 import pytest
 
 import fewround
+from fewround.columns.construction import convert_column
+from fewround.model.design.column_types import ConversionError, interpret_column
 from fewround.model.design.saved import load_model
+from tests.support.blocks import expand_column
 from tests.support.designs import bind_tables
 
 FIXTURE_PATH = Path(__file__).parents[1] / "fixtures" / "legacy-columns.json"
@@ -64,6 +67,29 @@ def test_saved_levels_match_composed_labels(name):
     bound = bind_tables(options.pop("formula"), TABLE, table, frozen=saved, **options)
     assert (bound.design.parameter_names, bound.merged_levels) == (saved.parameter_names, [])
     assert bound.selected_row_count == 2 * fixture["fit"]["row_count"]
+
+
+def create_partition_design(formula, labels):
+    """Return the design that 0.4.0 saved for the directories `x=LABEL`."""
+    document = fewround.fit({"x": labels * 50, "y": [1, 3] * 50}, formula).document
+    roles = document["design"]["roles"]
+    del roles["legacy_columns"]
+    dict(roles["column_types"])["x"]["is_declared"] = True
+    return load_model(document)[0]
+
+
+@pytest.mark.parametrize("term", ["C(x, fallback='unknown')", "I(x == '{}')", "I(x in ['{}'])"])
+@pytest.mark.parametrize(
+    ("value", "label", "canonical_label"), [(True, "True", "true"), (500, "500.0", "500")]
+)
+def test_value_converts_only_to_the_spelling_of_its_directory(term, value, label, canonical_label):
+    def interpret_value(text):
+        design = create_partition_design(f"y ~ {term.format(text)}", [text, "unknown"])
+        return expand_column(interpret_column("x", convert_column(pa.array([value])), design.roles))
+
+    assert interpret_value(canonical_label) == [canonical_label]
+    with pytest.raises(ConversionError):
+        interpret_value(label)
 
 
 def record_fixture(model):

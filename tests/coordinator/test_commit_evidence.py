@@ -232,6 +232,12 @@ def test_tombstone_that_arrived_before_its_removal_is_left_out(dataset):
     dataset.expect_refusal("omitted_files", {"a": [M1], "b": [M1, delivered_again]})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A backfill leaves the same files.")
+def test_file_of_an_old_disk_that_no_commit_has_seen_is_refused(dataset):
+    dataset.create_and_commit({"a": [M2], "b": [M3]})
+    dataset.commit({"a": [M1, M2], "b": [M3]}, "refused")
+
+
 @pytest.mark.xfail(strict=True, reason="A correction of only one file leaves the same files.")
 def test_half_of_a_correction_does_not_pass_its_row_count(dataset):
     dataset.create_and_commit({"a": [M1], "b": [M2]})

@@ -101,8 +101,12 @@ async def test_duplicate_of_a_refused_commit_is_refused(tmp_path):
         assert (await run_commit(leader, "claims", request, None)).status == "committed"
 
 
+@pytest.mark.parametrize(
+    "first_index",
+    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="Its record is overwritten."))],
+)
 @run_in_event_loop
-async def test_latest_refusals_survive_a_restart(tmp_path, monkeypatch):
+async def test_latest_refusals_survive_a_restart(tmp_path, monkeypatch, first_index):
     monkeypatch.setattr("fewround.store.refusals._RETAINED_COUNT", 3)
     requests = [CommitRequest(expect_rows=200, request_id=letter * 32) for letter in "abcd"]
     for request in requests:
@@ -111,11 +115,11 @@ async def test_latest_refusals_survive_a_restart(tmp_path, monkeypatch):
             refusal = await run_commit(leader, "claims", request, None)
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         set_files(leader, worker="ab")
-        for request in requests[1:]:
+        for request in requests[first_index:]:
             outcome = await run_commit(leader, "claims", request, None)
             assert outcome.status == "refused"
             assert [x.message for x in outcome.obstacles] == [x.message for x in refusal.obstacles]
-        assert (await run_commit(leader, "claims", requests[0], None)).status == "committed"
+        assert len(leader.repository.refusals.records) == 3
 
 
 @run_in_event_loop

@@ -206,6 +206,15 @@ def test_small_new_file_is_found_inside_a_committed_one(site):
     assert site.commit() == 4_000_002
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=False, reason="Only a key is searched.")
+def test_small_new_file_is_found_inside_a_committed_one_without_a_key(site):
+    identifiers = pa.table({"policy_id": np.arange(4_000_000)})
+    site.commit_tables([identifiers, pa.table({"policy_id": [-1]})])
+    for row in range(0, 24, 6):
+        site.write_file("small", identifiers.slice(row, 6), "w1")
+        assert site.expect_refusal()["paths"] == ["part-0", "small"]
+
+
 @pytest.mark.parametrize(
     ("path", "loaded_at"), [("retry", 120), ("month=1/copy", 60)], ids=["time", "partition"]
 )

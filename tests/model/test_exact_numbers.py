@@ -88,6 +88,20 @@ def test_float64_is_not_taken_for_a_float32_of_many_digits():
     assert evaluate_text("x == 1048576.2", x=[1048576.25, 1048576.2]) == [0, 1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="levels match up to six digits")
+def test_float32_of_seven_digits_is_the_level_of_its_decimal():
+    columns = {"x": [1.0, 12345.67] * 50, "y": [1, 3] * 50}
+    fit = fewround.fit(columns, "y ~ C(x, fallback=1)")
+    assert list(fit.predict({"x": np.float32([12345.67])})) == pytest.approx([3], rel=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the powers cannot be centred")
+def test_raw_powers_of_a_year_interact_without_main_effects():
+    indices = np.arange(600)
+    columns = {"a": indices % 3, "year": 2015 + indices % 10, "y": 1 + indices % 7}
+    assert len(fewround.fit(columns, "y ~ C(a):poly(year, 2, raw=True)").params) == 7
+
+
 def test_bands_of_float32_have_the_rows_of_their_labels():
     values = np.random.default_rng(0).integers(0, 100, 5000) / 100
     description = fewround.describe({"x": values.astype(np.float32)}, by=["x"])

@@ -185,6 +185,37 @@ def test_predict_reads_partition_values_from_the_delta_log(tmp_path):
     assert pq.read_table(output)["prediction"].to_pylist() == pytest.approx([5], rel=0.01)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="times are rebased by whole days")
+def test_legacy_timestamp_of_spark_before_1900_has_local_mean_time(data):
+    """Spark's legacy calendar puts this zone at -08:00, and its current one at -07:52:58."""
+    metadata = {**SPARK_LEGACY_METADATA, "org.apache.spark.timeZone": "America/Los_Angeles"}
+    table = pa.table({"time": [datetime(1850, 1, 1, 8, tzinfo=UTC)]}, metadata=metadata)
+    pq.write_table(table, data.directory / "a")
+    expected = pa.scalar(datetime(1850, 1, 1, 7, 52, 58, tzinfo=UTC)).value
+    assert data.read_values(data.scan_files()["a"], "time") == [expected]
+
+
+@pytest.mark.parametrize(
+    "term",
+    [
+        "C(month(start))",
+        "C(start)",
+        "I(start - date('2024-01-01'))",
+        "I(start == '2024-01-31 23:00')",
+    ],
+)
+def test_fit_of_release_0_3_0_reads_int96_in_utc(tmp_path, term):
+    document = copy.deepcopy(
+        fit(FRAME.assign(start=STARTS.tz_convert(None)), f"y ~ {term}").document
+    )
+    for key in ("legacy_columns", "column_types"):
+        del document["design"]["roles"][key]
+    FRAME.to_parquet(path := tmp_path / "a.parquet", flavor="spark")
+    table = read_table(path)
+    column = convert_column(table["start"], table.field("start"))
+    assert interpret_column("start", column, load_model(document)[0].roles).time_zone is None
+
+
 def test_fit_of_release_0_4_0_reads_int96_in_utc(tmp_path):
     model = fit(FRAME.assign(start=STARTS.tz_convert(None)), "y ~ C(month(start))")
     document = copy.deepcopy(model.document)

@@ -4,35 +4,37 @@ Those releases kept text in its stored Unicode form, ordered it by code point, r
 to float64, and read INT96 in UTC. Saved holdouts and levels keep their rows only in that reading.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 
 import numpy as np
+from msgspec import structs
 
 from fewround.columns.decimals import MINIMUM_LONG_DECIMAL, parse_decimals
+from fewround.columns.definitions import describe_partition
+from fewround.columns.logical_types import ISO_TIME
 from fewround.columns.operations import get_entries
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.expressions.operands import apply_function
-from fewround.expressions.orders import find_ordered_columns
+from fewround.expressions.orders import ORDERING_OPERATORS, find_ordered_columns
 from fewround.expressions.syntax import parse_expression
 from fewround.model.design.design import Design, Factor
 from fewround.protocol.rows import Column
 from fewround.protocol.schema import ColumnType
 
+_TIME_OPERATORS = ("date", "year", "month", "subtract", "cut")
+
 
 def list_legacy_columns(design: Design) -> tuple[str, ...]:
-    roles = design.roles
-    inputs = (roles.response, roles.exposure, roles.offset, roles.weights, roles.where)
-    expressions = [item.expression for item in inputs if item]
-    expressions += [factor.expression for factor in design.factors]
-    expressions += [variable.expression for variable in design.variables]
+    roles, expressions = design.roles, _list_expressions(design)
     names = set[str]().union(*map(find_ordered_columns, expressions))
     names -= {name for name, item in roles.column_types if item.kind != "text"}
     local_type = ColumnType("timestamp")
     names.update(name for name, item in roles.column_types if item.has_same_values(local_type))
+    names |= _find_untyped_times(design)
     names.update(*map(_find_hashed_columns, expressions))
     names.update(*(list_columns(x.expression) for x in design.factors if _has_legacy_levels(x)))
     if fold_by := design.specification.fold_by:
@@ -40,6 +42,28 @@ def list_legacy_columns(design: Design) -> tuple[str, ...]:
         with suppress(RefusalError):
             names.update(list_columns(parse_expression(fold_by)))
     return tuple(sorted(names))
+
+
+def restrict_text_conversions(design: Design) -> tuple[tuple[str, ColumnType], ...]:
+    """Return `column_types`, without `is_declared` where a value's text could match no label.
+
+    Those releases set it for directories such as `x=True`, although a boolean converts to `true`.
+    """
+    types = dict(design.roles.column_types)
+    for name, column_type in types.items():
+        if column_type.kind == "text" and column_type.is_declared:
+            labels = _list_text_labels(design, name)
+            value_texts = [
+                label
+                for label in labels
+                if label.lower() in ("true", "false")
+                or describe_partition(label).type.kind != "text"
+            ]
+            if value_texts and all(
+                describe_partition(x).has_noncanonical_text for x in value_texts
+            ):
+                types[name] = structs.replace(column_type, is_declared=False)
+    return tuple(types.items())
 
 
 def restore_legacy_values(column: Column) -> Column:
@@ -50,6 +74,50 @@ def restore_legacy_values(column: Column) -> Column:
     if column.kind == "float" and get_entries(column).dtype.kind != "f":
         return apply_function("float", lambda entries: entries.astype(np.float64), [column])
     return column
+
+
+def _list_expressions(design: Design) -> list[Expression]:
+    roles = design.roles
+    inputs = (roles.response, roles.exposure, roles.offset, roles.weights, roles.where)
+    expressions = [item.expression for item in inputs if item]
+    expressions += [factor.expression for factor in design.factors]
+    return expressions + [variable.expression for variable in design.variables]
+
+
+def _iterate_nodes(expressions: Iterable[Expression]) -> Iterator[Expression]:
+    for expression in expressions:
+        yield expression
+        yield from _iterate_nodes(expression.arguments)
+
+
+def _list_text_labels(design: Design, name: str) -> list[str]:
+    """Return the levels of column `name`, and the constants that it is matched against."""
+    factors = (x for x in design.factors if _is_column(x.expression, name))
+    labels = [level for factor in factors for level in factor.levels]
+    for node in _iterate_nodes(_list_expressions(design)):
+        is_operand = any(_is_column(argument, name) for argument in node.arguments)
+        if is_operand and node.operator not in ORDERING_OPERATORS:
+            labels += node.constants
+            labels += [x.constants[0] for x in node.arguments if x.operator == "constant"]
+    return [label for label in labels if isinstance(label, str)]
+
+
+def _is_column(expression: Expression, name: str) -> bool:
+    return expression.operator == "column" and expression.constants[0] == name
+
+
+def _find_untyped_times(design: Design) -> set[str]:
+    """Return the columns that may be timestamps without a zone, whose type 0.3.0 did not save."""
+    if design.roles.ignores_logical_types:
+        return set()
+    expressions = _list_expressions(design)
+    untyped = set(list_columns(*expressions)) - dict(design.roles.column_types).keys()
+    names = {x for x in untyped if any(map(ISO_TIME.fullmatch, _list_text_labels(design, x)))}
+    for node in _iterate_nodes(expressions):
+        has_date_operand = any(argument.operator == "date" for argument in node.arguments)
+        if has_date_operand or node.operator in _TIME_OPERATORS:
+            names.update(list_columns(node))
+    return names & untyped
 
 
 def _find_hashed_columns(expression: Expression) -> Iterator[str]:

@@ -12,7 +12,7 @@ from fewround.expressions.interpreter import is_well_formed
 from fewround.expressions.nodes import Expression
 from fewround.model.design.column_types import add_column_types
 from fewround.model.design.design import Design, Roles, Variable, get_coefficient_transform
-from fewround.model.design.legacy_columns import list_legacy_columns
+from fewround.model.design.legacy_columns import list_legacy_columns, restrict_text_conversions
 from fewround.model.design.selection import list_role_inputs
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
@@ -50,6 +50,7 @@ def load_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> tuple[Design, F
         raise _refuse_document("an expression of its design is incomplete")
     if "legacy_columns" not in document.get("roles", {}):
         roles = replace(design.roles, legacy_columns=list_legacy_columns(design))
+        roles = replace(roles, column_types=restrict_text_conversions(design))
         design = replace(design, roles=roles)
     return design, np.array([entry.estimate for entry in saved.coefficients])
 
