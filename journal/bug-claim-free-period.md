@@ -11,3 +11,7 @@
   claims, so 3 expected claims became 11.
 - **Cost:** One more pass over all rows, only on a night with a claim-free new period; not measured.
 - **Tests:** `test_claim_free_period_of_aggregated_rows_is_refused`, `test_claim_free_period_is_judged_with_its_offset`.
+
+An independent tester (a model) of the fix found that weights in days turned one expected claim into 300
+(`claim_free_period_counts_weights_as_claims`). Pearson's dispersion now shows whether a row is one claim, in any unit.
+It does not set the size itself, since a poor fit of aggregated rows inflates it.

@@ -13,3 +13,7 @@
 - **Cost:** It shares the exchange of [the parts](bug-diluted-delivery.md).
 - **Tests:** `test_weak_column_in_another_unit_breaks_the_limit`;
   `test_weak_column_in_a_similar_or_hidden_unit_breaks_a_limit` is expected to fail.
+
+An independent tester (a model) of the fix found three faults, each now with a test. It counted unselected rows
+(`rescaled_column_counts_unselected_rows`), took the first days of a year for a unit
+(`rescaled_column_breaks_on_day_of_year`), and exempted a constant outside the fitted range (`rescaled_column_misses_all_zeros`).

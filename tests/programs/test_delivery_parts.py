@@ -48,7 +48,7 @@ def test_correct_small_files_pass(family):
 def test_files_that_are_sorted_by_claims_pass_after_two_accepted_nights():
     document, old, verdicts = fit_claims(), OLD, []
     for seed in range(1, 5):
-        rows = create_policies(3000, seed)
+        rows = create_policies(3000 if seed < 4 else 9000, seed)
         files = {"claims": rows.query("claims > 0"), "others": rows.query("claims == 0")}
         document = run_night(document, files, BOUNDS, old=old)
         old = pd.concat([old, rows], ignore_index=True)
@@ -80,3 +80,41 @@ def test_weak_column_in_another_unit_breaks_the_limit(term, unit):
 )
 def test_weak_column_in_a_similar_or_hidden_unit_breaks_a_limit(term, unit):
     assert list_broken_names(run_night_in_unit(term, unit))
+
+
+def test_bad_month_in_the_directory_of_each_branch_breaks_the_limit():
+    files = {
+        f"branch-{index // 4:02}/month-{index % 4}": rows.eval(f"claims = claims * {index % 4 > 0}")
+        for index, rows in enumerate(create_files(160, 100).values())
+    }
+    assert list_broken_names(run_night(fit_claims(), files, BOUNDS)) == ["delivery_ratio"]
+
+
+def test_one_large_claim_does_not_break_its_part():
+    old, files = create_policies(), create_files(64, 100)
+    files["0007"] = files["0007"].assign(cost=lambda x: x.cost * np.r_[500, np.ones(99)])
+    document = run_night(fit_family(old, "gamma", "area + age"), files, BOUNDS, old=old)
+    assert list_broken_names(document) == []
+
+
+@pytest.mark.parametrize(
+    ("fitted", "delivered", "is_broken"),
+    [
+        (range(365), [0, 1], False),
+        (range(1, 366), [1, 2], False),
+        (range(1, 366), [1], False),
+        (range(5000, 25_000), [0], True),
+    ],
+)
+def test_small_values_are_another_unit_unless_a_counter_has_restarted(fitted, delivered, is_broken):
+    old, new = OLD.assign(x=np.resize(fitted, len(OLD))), create_policies(1500, 1)
+    new["x"] = np.resize(delivered, len(new))
+    document = run_night(fit_claims("area + x", old), {"new": new}, BOUNDS, old=old)
+    assert bool(list_broken_names(document)) == is_broken
+
+
+def test_unit_is_not_judged_on_a_few_selected_rows():
+    new = create_policies(1500, 1).assign(density=lambda x: x.density / 1e5)
+    new["age"] = np.where(new.policy < 3, 50, 20)
+    previous = fit_claims("area + density", where="age > 30")
+    assert list_broken_names(run_night(previous, {"new": new}, BOUNDS)) == []

@@ -105,6 +105,8 @@ def test_claim_free_period_of_aggregated_rows_is_refused(family):
     ("response", "settings"),
     [
         ("claims", {}),
+        ("claims", {"weights": "365 * weight"}),
+        ("loss", {}),
         ("loss", {"family": "tweedie", "power": 1.5}),
         ("loss", {"dispersion": "pearson"}),
     ],

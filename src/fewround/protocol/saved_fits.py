@@ -32,6 +32,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     expected_jump: ExpectedJump | None = None
     recent_deliveries: list[Delivery] = []  # see `RefitChanges`
     dispersion: float = 1.0
+    pearson_dispersion: float | None = None
 
 
 def extract_saved_fit(fit: FitResult) -> SavedFit:
@@ -51,6 +52,7 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         expected_jump=manifest.expected_jump,
         recent_deliveries=fit.changes.recent_deliveries if fit.changes else [],
         dispersion=fit.dispersion,
+        pearson_dispersion=fit.pearson_dispersion,
     )
 
 

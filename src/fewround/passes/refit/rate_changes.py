@@ -111,6 +111,8 @@ class BlockTotals:
     actual: FloatArray
     expected: FloatArray
     variance: FloatArray  # of `actual`, for a dispersion of 1
+    residual_squares: FloatArray  # the same from the residuals, which one large claim dominates
+    row_count: int = 0
     ranges: tuple[Range, ...] = ()  # of each of `DeliveryRequest.variable_indices`
 
 
@@ -132,7 +134,8 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
         if self.factor_index is not None:
             count = len(self.model.design.factors[self.factor_index].levels)
         ranges = tuple(Range() for _ in self.variable_indices)
-        return BlockTotals(np.zeros(count), np.zeros(count), np.zeros(count), ranges)
+        actual, expected, variance, residual_squares = np.zeros((4, count))
+        return BlockTotals(actual, expected, variance, residual_squares, 0, ranges)
 
     def list_columns(self) -> Sequence[str]:
         return Encoder(self.model.design).column_names
@@ -161,7 +164,11 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
             pearson = family.evaluate_rows(means + residuals, family.apply_link(means))[-1]
             variances = np.nan_to_num(residuals**2 / pearson, posinf=MAXIMUM_MEAN)
             index = indices.get(batch.block_id, 0)
-            add_values(result.actual, get_float_values(rows.response), rows, index)
+            responses = get_float_values(rows.response)
+            weights = 1.0 if rows.weights is None else get_float_values(rows.weights)
+            result.row_count += rows.row_count
+            add_values(result.residual_squares, weights * (responses - means) ** 2, rows, index)
+            add_values(result.actual, responses, rows, index)
             add_values(result.expected, means, rows, index)
             add_values(result.variance, variances, rows, index)
             for extremes, variable_index in zip(result.ranges, self.variable_indices, strict=True):

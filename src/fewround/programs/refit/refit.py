@@ -122,8 +122,9 @@ def _count_expected_claims(
 ) -> Steps[float]:
     """Return the number of claims that `start` predicts for the `pending` levels of `factor`.
 
-    The response may be an amount. One claim is then at most the mean of the `claim_row_count` rows
-    that have any, and at most the variance of all rows' total over its mean.
+    The weighted response may have any unit. The size of a claim is the variance of the total over
+    its mean. If residuals show that to be near the mean of the `claim_row_count` rows with a claim,
+    each such row is one claim.
     """
     design, coefficients = load_model(start)
     model = FittedModel(
@@ -136,7 +137,9 @@ def _count_expected_claims(
     if not (expected and claim_row_count):
         return 0.0
     unit_variance = sums.variance.sum() / sums.expected.sum() if start.model.power else 1.0
-    claim_size = min(sums.actual.sum() / claim_row_count, (start.dispersion or 1.0) * unit_variance)
+    claim_size = sums.actual.sum() / claim_row_count
+    if 2 * (start.pearson_dispersion or 0.0) * unit_variance < claim_size:
+        claim_size = min(claim_size, (start.dispersion or 1.0) * unit_variance)
     return expected / float(claim_size)
 
 
