@@ -1,6 +1,7 @@
 # A delayed duplicate of a refused commit could commit after a restart
 
-- **Found by:** A review of the fix for repeated requests. No script.
+- **Found by:** A review of the fix for repeated requests, and an independent tester (a model). Script:
+  `restart_forgets_refused_commit`.
 - **Symptom:** A client saw a refusal, and a retransmission of that request then made a snapshot under the next leader.
 - **Cause:** Only the leader's memory had the refusals, and only 16 for all datasets.
 - **Fix:** The store has the last 256 of each dataset, written before the response, unless the store is full.
