@@ -297,7 +297,7 @@ async def test_reports_take_two_threads_and_none_for_a_closed_connection(monkeyp
         await may_finish.wait()
 
     monkeypatch.setattr(review_routes, "_get_report", render := AsyncMock(wraps=wait_for_finish))
-    monkeypatch.setattr(review_routes, "require_leader", lambda handler: handler)
+    monkeypatch.setattr(review_routes, "require_leader", lambda handler, **_: handler)
     handler = review_routes.create_review_routes()[0].handler
     request = Mock(**{"transport.is_closing.return_value": False})
     calls = [asyncio.create_task(handler(request, None)) for _ in range(40)]

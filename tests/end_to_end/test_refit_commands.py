@@ -176,7 +176,9 @@ def test_fit_of_another_model_has_the_limits_of_a_refit(cluster):
     body = {"kind": "fit", "dataset": "remodelled", "model": {"formula": formula}}
     with pytest.raises(ClientError, match="need a `previous` fit"):
         cluster.client.run(body | {"max_delivery_ratio": 2})
-    document = cluster.client.run(body | {"max_delivery_ratio": 2, "previous": first.job_id})
+    with pytest.raises(RateChangeError) as raised:
+        cluster.client.run(body | {"max_delivery_ratio": 2, "previous": first.job_id})
+    document = raised.value.fit.document
     statuses = [item["status"] for item in document["changes"]["limits"]]
     assert statuses == ["not_set", "not_set", "broken"]
 

@@ -58,4 +58,9 @@ def test_other_columns_types_and_batch_sizes_do_not_matter(monkeypatch, frame):
 def test_fit_of_an_earlier_release_has_no_test():
     smaller, larger = fit_nested_models(ROWS)
     manifest = {k: v for k, v in smaller.document["manifest"].items() if k != "column_digests"}
-    assert Fit(smaller.document | {"manifest": manifest}).compare(larger)["deviance_test"] is None
+    assert (
+        Fit(smaller.document | {"manifest": manifest, "checksum": None}).compare(larger)[
+            "deviance_test"
+        ]
+        is None
+    )

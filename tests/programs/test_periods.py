@@ -235,7 +235,7 @@ def test_holdout_of_a_later_period_is_scored_as_the_latest():
 def test_pure_premium_scores_a_later_period_in_both_models():
     frames = create_periods("year", [2029, 2030, 2031])
     frequency = fit_claims(pd.concat(frames[:2]), "C(year)")
-    severity = fit_locally(frames[0], "cost ~ C(year) + age", family="gamma")
+    severity = fit_locally(frames[0], "cost ~ C(year) + age", family="gamma", weights="claims")
     expected = Fit(frequency).predict(frames[2].assign(year=2030))
     expected *= Fit(severity).predict(frames[2].assign(year=2029))
     evaluation = evaluate_locally(frequency, frames[2], severity)

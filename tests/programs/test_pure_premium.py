@@ -192,3 +192,9 @@ def test_leak_through_a_smaller_frame_is_refused():
     severity = fewround.fit(ROWS.query("claims > 0"), MEAN_COST[0], family="gamma", **MEAN_COST[1])
     with pytest.raises(RefusalError):
         fewround.evaluate(frequency, TEST_ROWS, severity=severity)
+
+
+def test_rows_with_at_most_one_claim_need_no_count():
+    rows = TEST_ROWS.query("claims <= 1")
+    evaluation = evaluate_last_year(fit_frequency(), fit_severity("cost ~ 1", {}), rows)
+    assert evaluation["actual"] == pytest.approx(rows.amount.sum())

@@ -162,7 +162,10 @@ def _find_amount(
         return None if is_weighted else response
     if own_count and (is_count or is_weighted or is_subset):
         return _multiply_inputs(response, count if is_weighted else own_count)
-    return None
+    (has_one_claim,) = yield from _test_claim_rows(
+        selection, count, _create_equality(count.expression, create_constant(1))
+    )
+    return response if has_one_claim else None  # a mean cost is then the amount
 
 
 def _get_divisor(severity: Roles) -> Input | None:
