@@ -278,6 +278,7 @@ def test_nightly_script_refits_and_withholds_a_large_rate_change(cluster, tmp_pa
     last = accept_night("14", 16_000)
     assert len(last["coefficients"]) == 2
     last["manifest"]["snapshot"] = "0" * 16  # as after the restore of an earlier backup
+    del last["checksum"]
     (directory / "14.json").write_text(json.dumps(last))
     run_night("15", 16_000, exit_code=3, MAX_DELIVERY_RATIO="2")
     assert accept_night("15", 16_000)["changes"]["new_blocks"] is None
