@@ -13,6 +13,7 @@ import pytest
 
 import fewround
 from fewround.columns.construction import convert_column
+from fewround.errors import RefusalError
 from fewround.model.design.column_types import ConversionError, interpret_column
 from fewround.model.design.saved import load_model
 from tests.support.blocks import expand_column
@@ -90,6 +91,44 @@ def test_value_converts_only_to_the_spelling_of_its_directory(term, value, label
     assert interpret_value(canonical_label) == [canonical_label]
     with pytest.raises(ConversionError):
         interpret_value(label)
+
+
+def test_new_condition_does_not_inherit_the_reading_of_a_saved_holdout():
+    saved, _ = load_model(read_fixture("decimal holdout")["fit"])
+    assert saved.roles.legacy_columns == ("policy",)
+    bound = bind_tables("y ~ region", TABLE, frozen=saved, where="policy % 2 == 0")
+    assert bound.selected_row_count == len(TABLE) // 2
+    holdout = MODELS["decimal holdout"]["holdout"]
+    bound = bind_tables("y ~ region", TABLE, frozen=saved, where="y > 0", holdout=holdout)
+    assert bound.selected_row_count == read_fixture("decimal holdout")["fit"]["row_count"]
+
+
+def create_legacy_fit(table, formula, **options):
+    """Return the fit as 0.4.0 saved it, for a `table` that both releases read alike."""
+    document = fewround.fit(table, formula, **options).document
+    del document["design"]["roles"]["legacy_columns"]
+    document.pop("checksum", None)
+    return fewround.Fit({**document, "format_version": 3})
+
+
+@pytest.mark.parametrize("term", ["I(x >= 0.9166667)", "cut(x, [0, 0.9166667, 2], right=False)"])
+def test_float32_on_an_edge_of_seven_digits_keeps_its_price(term):
+    values = np.array([0.5, 11 / 12, 1], np.float32)
+    fit = create_legacy_fit({"x": values.astype(np.float64), "y": [1, 1, 4]}, f"y ~ {term}")
+    assert list(fit.predict(pa.table({"x": values}))) == pytest.approx([1, 1, 4], rel=0.01)
+
+
+def test_pure_premium_keeps_the_prices_of_an_earlier_severity_model():
+    table = TABLE.append_column("cost", [100.0 + 200 * (INDICES % 3 == 1) + INDICES % 5])
+    unordered = table.set_column(5, "risk", table["risk"].cast(pa.string()))
+    formula = "cost ~ I(risk >= 'medium')"
+    severity = create_legacy_fit(unordered, formula, family="gamma", weights="y")
+    frequency = fewround.fit(table, "y ~ risk")
+    expected = np.sum(frequency.predict(table) * severity.predict(table))
+    evaluation = fewround.evaluate(frequency, table, severity=severity)
+    assert evaluation["expected"] == pytest.approx(expected)
+    with pytest.raises(RefusalError, match="Fit a new severity model"):
+        fewround.evaluate(fewround.fit(table, "y ~ I(risk > 'low')"), table, severity=severity)
 
 
 def record_fixture(model):

@@ -115,3 +115,8 @@ def test_bands_of_float32_have_the_rows_of_their_labels():
 def test_long_run_of_zeros_is_no_number(suffix):
     with pytest.raises(ConversionError):
         convert_to_type(convert_column(pa.array(["0" * 10**6 + suffix])), ColumnType("number"))
+
+
+def test_bands_of_a_long_decimal_are_labels():
+    values = pa.array([Decimal("1000.50"), Decimal("99999999999999.99")], pa.decimal128(18, 2))
+    assert evaluate_text("cut(x, [0, 5000, inf], labels=['a', 'b']) in ['b']", x=values) == [0, 1]

@@ -111,3 +111,35 @@ def test_bands_compare_in_their_order(operator, index):
     for template in (f"{{0}} {operator} {{1}}", f"{{1}} {operator} {{0}}"):
         expected = evaluate_text(template.format("x", index), x=[0, 1, 2])
         assert evaluate_text(template.format(bands, label), x=[0, 1, 2]) == expected
+
+
+@pytest.mark.parametrize("operand", ["x", f"cut(y, [0, 1, 2, 3], labels={RISKS})"])
+@pytest.mark.parametrize(
+    "template", ["fillna({}, 'low')", "where(y < 2, 'low', {})", "group({}, {{'high': ['top']}})"]
+)
+def test_derived_labels_keep_their_order(operand, template):
+    where = f"{template.format(operand)} >= 'medium'"
+    assert fewround.describe(create_risks(), where=where)["row_count"] == 2
+
+
+@pytest.mark.parametrize("operand", ["x", f"cut(y, [0, 1, 2, 3], labels={RISKS})"])
+@pytest.mark.parametrize(
+    "template", ["where(y < 2, 'other', {})", "group({}, {{'top': ['high']}})"]
+)
+def test_derived_label_outside_the_order_is_refused(operand, template):
+    with pytest.raises(RefusalError, match="list the labels"):
+        fewround.describe(create_risks(), where=f"{template.format(operand)} >= 'medium'")
+
+
+def test_added_term_uses_the_order_of_a_column_that_the_fit_does_not_read():
+    frame = create_risks().assign(y=[1, 20, 21])
+    additions = ["I(x >= 'medium')", "I(x != 'low')"]
+    *_, actual, expected = fewround.terms(fewround.fit(frame, "y ~ 1"), frame, additions)["terms"]
+    assert actual["deviance_change"] == pytest.approx(expected["deviance_change"])
+
+
+def test_saved_periods_take_an_order_once_code_points_do_not_sort_them():
+    labels, where = [f"2024M{month}" for month in range(1, 11)], "x >= '2024M3'"
+    first = fewround.fit(create_risks(labels[:-1]), "y ~ 1", where=where)
+    second = fewround.fit(create_risks(labels), "y ~ 1", where=where, design_from=first)
+    assert second.result.row_count == 8

@@ -2,6 +2,7 @@
 
 import copy
 from datetime import UTC, date, datetime
+from decimal import Decimal
 
 import numpy as np
 import pandas as pd
@@ -13,7 +14,8 @@ from deltalake import write_deltalake
 from fewround.cli.main import main
 from fewround.columns.construction import convert_column
 from fewround.errors import RefusalError
-from fewround.model.design.column_types import interpret_column
+from fewround.model.design.column_types import ConversionError, interpret_column
+from fewround.model.design.design import Roles
 from fewround.model.design.saved import load_model
 from fewround.notebook.functions import fit
 from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema
@@ -158,6 +160,10 @@ def test_legacy_calendar_of_spark(data, tmp_path, derive_file, metadata, is_juli
         ("0.1", np.float32(0.1), 0.2),
         ("2.0", 2, 3),
         ("True", True, False),
+        ("t", True, False),
+        ("N", False, True),
+        ("oui", True, None),
+        ("99999999999999.9900", Decimal("99999999999999.9900"), Decimal("99999999999999.9901")),
         ("NULL", None, 1),
         ("NULL", "NULL", "North"),
         ("__HIVE_DEFAULT_PARTITION__", "", "North"),
@@ -226,3 +232,29 @@ def test_fit_of_release_0_4_0_reads_int96_in_utc(tmp_path):
     assert interpret_column("start", column, load_model(document)[0].roles).time_zone is None
     with pytest.raises(RefusalError, match="none in the model"):
         model.predict(table)
+
+
+@pytest.mark.parametrize(
+    ("label", "has_unstored_order"), [("low", True), ("2024M1", True), ("2024-01", False)]
+)
+def test_ordered_partition_column_has_no_stored_order(tmp_path, label, has_unstored_order):
+    frame = pd.DataFrame({"x": pd.Categorical([label], ordered=True), "y": 1})
+    frame.to_parquet(tmp_path, partition_cols=["x"])
+    (path,) = tmp_path.rglob("*.parquet")
+    assert read_definitions(path, ["x"])["x"].has_unstored_order == has_unstored_order
+
+
+def test_category_named_none_is_a_label_in_a_partition_column(tmp_path):
+    pd.DataFrame({"x": pd.Categorical(["None"]), "y": 1}).to_parquet(tmp_path, partition_cols=["x"])
+    (path,) = tmp_path.rglob("*.parquet")
+    expected = ColumnDefinition(ColumnType("text"), is_partition=True)
+    assert read_definitions(path, ["x"]) == {"x": expected}
+
+
+@pytest.mark.xfail(strict=True, raises=ConversionError, reason="the zone must be declared once")
+def test_zoned_int96_is_readable_with_the_type_that_release_0_4_0_committed(tmp_path):
+    FRAME.to_parquet(path := tmp_path / "a.parquet", flavor="spark")
+    table = read_table(path)
+    column = convert_column(table["start"], table.field("start"))
+    roles = Roles(column_types=(("start", ColumnType("timestamp")),))
+    assert interpret_column("start", column, roles).time_zone == "Europe/Paris"

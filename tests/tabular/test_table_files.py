@@ -1,6 +1,7 @@
 import datetime
 import gzip
 import random
+import tracemalloc
 from argparse import ArgumentTypeError
 
 import pyarrow as pa
@@ -10,6 +11,7 @@ import pytest
 from fewround.cli.csv_arguments import parse_date_format
 from fewround.errors import RefusalError
 from fewround.tabular.csv_cells import CsvFormat
+from fewround.tabular.csv_quotes import mark_quoted_cells
 from fewround.tabular.table_files import read_table
 
 CLEAN = "region,code,value,count\nNA,01,1234.5,0\nÎle,10,-0.25,2\n"
@@ -330,3 +332,34 @@ def test_blank_rows_are_counted(tmp_path):
     (tmp_path / "a.csv").write_text("a,b\n1,x\n,\n\n2,y\n,\n")
     counts = []
     assert (len(read_table(tmp_path / "a.csv", None, counts.append)), counts) == (2, [2])
+
+
+def test_multiline_cell_with_the_comma_count_of_a_row_is_read(read_text):
+    address = "Flat 2, 10 High Street\nLeeds, West Yorkshire, LS1"
+    table = read_text(f'name,address,age,y\n"a\nb",x,1,0\n"Doe, J","{address}",27,1\n')
+    assert table["address"].to_pylist() == ["x", address]
+    with pytest.raises(RefusalError, match="quotation mark in row 3, column 2"):
+        read_text('name,address,age,y\n"a\nb",x,1,0\n"Doe, J","x,27,1\nRoe,17",28,0\n')
+
+
+@pytest.mark.parametrize("step", [1, 12])
+def test_repeated_sequence_of_months_is_not_a_subtotal(read_text, step):
+    text = "month,cost\n" + f"{step},5\n{2 * step},7\n{3 * step},\n" * 20
+    assert len(read_text(text)) == 60
+
+
+@pytest.mark.parametrize(("header", "expected"), [('"band","y"', None), ("band,y", "NA")])
+def test_unquoted_na_among_bands_is_null_if_the_writer_quotes_all_text(read_text, header, expected):
+    table = read_text(f'{header}\nNA,1\n"(17,25]",0\n')
+    assert table["band"].to_pylist() == [expected, "(17,25]"]
+
+
+def test_quoted_cells_take_memory_in_proportion_to_their_bytes():
+    content = b'"12","34"\n' * 20_000
+    tracemalloc.start()
+    try:
+        mark_quoted_cells(content, ",", 2, 2)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < 10 * len(content)

@@ -84,7 +84,8 @@ def map_labels(expression: Expression, operands: list[Column]) -> Column:
     labels = _list_labels(expression, column, mapping)
     if expression.operator == "group":
         groups = [mapping.get(x, x if default is None else default) for x in labels]
-        return apply_function("string", lambda _: np.array(groups, object), [column])
+        grouped = apply_function("string", lambda _: np.array(groups, object), [column])
+        return replace(grouped, order=column.order)
     numbers = np.array([mapping.get(x, default) for x in labels], np.float64)
     if row_count := count_rows(column, np.isnan(numbers)):
         problem = "a value is not a key of lookup(); add it, or pass default="
@@ -117,7 +118,7 @@ def assign_bands(expression: Expression, operands: list[Column]) -> Column:
         indices[is_outside] = 0
     if column.dictionary is None:
         return Column("string", indices, labels, column.nulls)
-    return replace(column, kind="string", dictionary=labels[indices])
+    return replace(column, kind="string", dictionary=labels[indices], exact_texts=None)
 
 
 def compute_hash(expression: Expression, operands: list[Column]) -> Column:

@@ -11,6 +11,7 @@ from fewround.expressions.operands import EvaluationError, apply_function
 from fewround.protocol.rows import Column
 
 ORDERING_OPERATORS = ("less", "less_equal", "greater", "greater_equal")
+ORDER_PRESERVING_OPERATORS = ("where", "fillna", "group")
 
 
 def find_ordered_columns(expression: Expression, is_ordered: bool = False) -> set[str]:
@@ -18,7 +19,8 @@ def find_ordered_columns(expression: Expression, is_ordered: bool = False) -> se
     operator, arguments = expression.operator, expression.arguments
     if operator == "column":
         return {str(expression.constants[0])} if is_ordered else set()
-    is_ordered = operator in ORDERING_OPERATORS or (is_ordered and operator in ("where", "fillna"))
+    is_ordered &= operator in ORDER_PRESERVING_OPERATORS
+    is_ordered |= operator in ORDERING_OPERATORS
     return set().union(*(find_ordered_columns(item, is_ordered) for item in arguments))
 
 

@@ -12,7 +12,7 @@ from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError, suggest_match
 from fewround.expressions.nodes import Expression, create_column, create_constant
 from fewround.expressions.operators import OPERATORS
-from fewround.expressions.orders import ORDERING_OPERATORS
+from fewround.expressions.orders import ORDER_PRESERVING_OPERATORS, ORDERING_OPERATORS
 from fewround.limits import MAXIMUM_LABEL_LENGTH
 from fewround.protocol.aggregate import Label
 
@@ -244,12 +244,15 @@ def _translate_comparison(left: ast.expr, operator: ast.cmpop, right: ast.expr) 
 
 def _order_bands(comparison: Expression) -> Expression:
     """Translate `cut(...) < label` and its like to the list of the bands that it selects."""
-    bands, label = sorted(comparison.arguments, key=lambda item: item.operator != "cut")
-    if comparison.operator not in ORDERING_OPERATORS or bands.operator != "cut":
+    if comparison.operator not in ORDERING_OPERATORS:
         return comparison
-    labels = bands.constants[3::2]
-    if not any(isinstance(item, str) for item in labels):
+    bands, label = sorted(comparison.arguments, key=lambda item: not _find_band_order(item))
+    if not (labels := _find_band_order(bands)):
         return comparison
+    if not _has_only_labels(bands, labels):
+        raise UnsupportedSyntaxError(
+            "a label that is not a band of cut() has no order; list the labels with `in [...]`"
+        )
     if label.operator != "constant" or label.constants[0] not in labels:
         raise UnsupportedSyntaxError("order the bands of cut() only against one of their labels")
     selects_lower = comparison.operator.startswith("less") == (bands is comparison.arguments[0])
@@ -258,6 +261,29 @@ def _order_bands(comparison: Expression) -> Expression:
     )
     test = Expression("in", (bands,), labels[:count] or labels)
     return test if selects_lower == bool(count) else Expression("not", (test,))
+
+
+def _list_label_arguments(expression: Expression) -> tuple[Expression, ...]:
+    """Return the arguments whose labels `expression` may return."""
+    return expression.arguments[-2:] if expression.operator in ORDER_PRESERVING_OPERATORS else ()
+
+
+def _find_band_order(expression: Expression) -> tuple[Label, ...]:
+    """Return the labels of the first `cut` whose text `expression` may return, or ()."""
+    if expression.operator == "cut":
+        labels = expression.constants[3::2]
+        return labels if any(isinstance(label, str) for label in labels) else ()
+    return next(filter(None, map(_find_band_order, _list_label_arguments(expression))), ())
+
+
+def _has_only_labels(expression: Expression, order: tuple[Label, ...]) -> bool:
+    if expression.operator == "cut":
+        return expression.constants[3::2] == order
+    if expression.operator not in ("constant", *ORDER_PRESERVING_OPERATORS):
+        return False
+    return set(expression.constants[::2]) <= {None, *order} and all(
+        _has_only_labels(argument, order) for argument in _list_label_arguments(expression)
+    )
 
 
 def _translate_call(call: ast.Call) -> Expression:

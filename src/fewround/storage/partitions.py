@@ -2,6 +2,7 @@
 
 import re
 from datetime import datetime, timedelta
+from decimal import Decimal, InvalidOperation
 from pathlib import PurePosixPath
 from typing import Any
 from urllib.parse import unquote
@@ -22,6 +23,10 @@ _PARTITION_TIME = re.compile(
     r"(?P<local>\d{4}(-\d\d(-\d\d([ T]\d\d(:\d\d(:\d\d(\.\d{1,6})?)?)?)?)?)?)"
     rf"(?(4)\d*(?P<offset>{TIME_OFFSET})?)"
 )
+_BOOLEAN_DIGITS = {
+    **dict.fromkeys(["true", "t", "yes", "y"], "1"),
+    **dict.fromkeys(["false", "f", "no", "n"], "0"),
+}
 _MAXIMUM_UTC_OFFSET = np.timedelta64(14, "h")
 
 
@@ -65,16 +70,21 @@ def check_stored_partition(name: str, text: str | None, column: Column) -> None:
 
 
 def _has_partition_value(column: Column, entries: NDArray[Any], text: str) -> bool:
+    if column.is_decimal_text:
+        try:
+            return all(Decimal(entry) == Decimal(text) for entry in entries)
+        except InvalidOperation:
+            return False
     if column.kind == "string":
         return all(entry == text for entry in entries)
     if column.kind in TIME_KINDS:
         return text not in PARTITION_NULLS and _is_within_period(column, entries, text)
     if column.kind == "boolean":
-        text = {"true": "1", "false": "0"}.get(text.lower(), text)
+        text = _BOOLEAN_DIGITS.get(text.lower(), text)
     try:
         number = int(text) if re.fullmatch(r"-?[0-9]{1,20}", text) else float(text)
-    except ValueError:
-        return False
+    except ValueError:  # an unknown spelling contradicts no boolean
+        return column.kind == "boolean" and text not in PARTITION_NULLS
     with np.errstate(over="ignore"):
         return bool((entries == number).all())  # NumPy rounds `number` to a float32 column's type
 

@@ -1,6 +1,7 @@
 """What a worker remembers of a file between scans: its identity, checksums and layout."""
 
 import os
+import re
 import sys
 import time
 from collections import Counter
@@ -45,6 +46,8 @@ MAXIMUM_SEGMENT_BYTES = 2**28  # of all the columns of a file, decoded
 MINIMUM_SEGMENT_ROWS = 2**15  # smaller row groups share a segment
 MAXIMUM_KEPT_ROW_BYTES = 64  # of all columns that a commit keeps before any model has used some
 
+# Padded numbers and periods, such as 01, 2024-01 and 2024Q1, which code points sort.
+_SORTABLE_LABEL = re.compile(r"\d+|\d{4}[-/ ]?([QH]\d|[WM]?\d\d)")
 _PARQUET_MAGIC = b"PAR1"
 _ARROW_BUFFER_BYTES = 2**20
 _MEASURED_BATCH_ROWS = 2**10
@@ -190,7 +193,11 @@ def _encode_file_schema(
     metadata, names = reader.metadata, arrow_schema.names
     stored = _describe_fields(arrow_schema.remove_metadata().serialize().to_pybytes())
     pandas_columns = read_pandas_columns(metadata) if partitions else {}
-    kinds = {name: item.get_partition_kind() for name, item in pandas_columns.items()}
+    kinds = {
+        name: pandas_columns[name].get_partition_kind(text)
+        for name, text in partitions
+        if name in pandas_columns
+    }
     schema = {
         name: describe_partition(text, kinds.get(name))
         for name, text in partitions
@@ -204,6 +211,8 @@ def _encode_file_schema(
             schema[name] = replace(definition, type=replace(definition.type, is_factor=True))
         elif name in stored:
             text_names.append(name)
+        elif categoricals[name] and not _SORTABLE_LABEL.fullmatch(dict(partitions)[name] or ""):
+            schema[name] = replace(definition, has_unstored_order=True)
     categories, unstored_names = _read_categories(file, metadata, text_names)
     unstored_names += [x.name for x in arrow_schema if UNSTORED_ORDER_KEY in (x.metadata or {})]
     for name in stored.keys() & unstored_names:

@@ -9,6 +9,7 @@ import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from fewround.columns.definitions import PARTITION_NULLS
 from fewround.protocol.schema import LogicalKind
 
 ARROW_SCHEMA_KEY = b"ARROW:schema"
@@ -21,10 +22,12 @@ class PandasColumn(msgspec.Struct):
     numpy_type: Any = None
     metadata: dict[str, Any] | None = None
 
-    def get_partition_kind(self) -> LogicalKind | None:
-        """Return the column's kind if the name of a partition directory does not show it."""
+    def get_partition_kind(self, text: str | None) -> LogicalKind | None:
+        """Return the column's kind if the `text` of a partition directory does not show it."""
         if self.pandas_type == "unicode" or self.numpy_type in ("str", "string"):
             return "text"
+        if self.pandas_type == "categorical" and text in PARTITION_NULLS:
+            return "text"  # no category is null, and nulls have Hive's default directory
         return "boolean" if self.pandas_type == "bool" else None
 
 

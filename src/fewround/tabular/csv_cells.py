@@ -67,6 +67,7 @@ class CsvFile:
     columns: list[Cells]
     delimiter: str
     blank_row_count: int  # of the rows of empty cells that `columns` leave out
+    has_quoted_header: bool  # every name is quoted, even one that needs no quotes
 
     def has_unquoted_cell(self) -> bool:
         return any(cells.is_quoted.take(cells.indices).false_count for cells in self.columns)
@@ -87,7 +88,7 @@ def read_cells(path: Path, csv_format: CsvFormat, keeps_blank_rows: bool) -> Csv
     body = io.BytesIO()
     try:
         with io.TextIOWrapper(pa.input_stream(path), csv_format.encoding) as text:
-            names, delimiter = read_header(text, csv_format)
+            names, delimiter, has_quoted_header = read_header(text, csv_format)
             shutil.copyfileobj(text, codecs.getwriter("utf-8")(body))
     except (UnicodeError, LookupError) as error:
         raise ValueError(f"{error}. {ENCODING_HINT}") from error
@@ -104,7 +105,7 @@ def read_cells(path: Path, csv_format: CsvFormat, keeps_blank_rows: bool) -> Csv
     if keeps_blank_rows:
         is_kept = pa.array(np.logical_or.accumulate(np.asarray(is_kept)[::-1])[::-1])
     columns = [replace(cells, indices=cells.indices.filter(is_kept)) for cells in columns]
-    return CsvFile(columns, delimiter, is_kept.false_count)
+    return CsvFile(columns, delimiter, is_kept.false_count, has_quoted_header)
 
 
 def create_cells(name: str, column: pa.DictionaryArray) -> Cells:
@@ -113,8 +114,8 @@ def create_cells(name: str, column: pa.DictionaryArray) -> Cells:
     return Cells(name, pc.utf8_trim_whitespace(texts), column.indices, texts, is_quoted)
 
 
-def read_header(text: Iterator[str], csv_format: CsvFormat) -> tuple[list[str], str]:
-    """Consume the lines up to the header. Return its trimmed names and the delimiter."""
+def read_header(text: Iterator[str], csv_format: CsvFormat) -> tuple[list[str], str, bool]:
+    """Consume the lines up to the header. Return its names, delimiter and `has_quoted_header`."""
     lines = (line.removeprefix("\ufeff") for line in text)
     filled_lines = (
         line
@@ -136,8 +137,10 @@ def read_header(text: Iterator[str], csv_format: CsvFormat) -> tuple[list[str], 
     reader = csv.reader(parsed_lines, delimiter=delimiter, skipinitialspace=delimiter != " ")
     names = next(reader)
     header = "".join(itertools.islice(header_lines, reader.line_num))
-    mark_quoted_cells(header.encode(), delimiter, len(names), 1)  # refuses a stray quotation mark
-    return [name.strip() for name in names], delimiter
+    marked = mark_quoted_cells(header.encode(), delimiter, len(names), 1).decode()
+    has_plain_name = any(name and {delimiter, '"', "\n"}.isdisjoint(name) for name in names)
+    has_quoted_header = marked.count(QUOTED_PREFIX) == len(names) and has_plain_name
+    return [name.strip() for name in names], delimiter, has_quoted_header
 
 
 def parse_rows(body: bytes, delimiter: str, column_count: int) -> pa.Table:

@@ -24,7 +24,7 @@ def match_labels(file: CsvFile, cells: Cells, known: InputLabels, is_declared: b
         cells.untrimmed_values,
         remove_escapes(cells.untrimmed_values),
         cells.is_quoted,
-        mark_null_labels(cells, file.delimiter),
+        mark_null_labels(cells, file),
     )
     entries = list(zip(*(array.to_pylist() for array in arrays), strict=True))
     labels: list[str | None] = [None] * len(entries)

@@ -88,11 +88,22 @@ def find_subtotal(
     terms[rows] = 0
     with np.errstate(over="ignore", invalid="ignore"):
         sums, counts = (np.add.reduceat(x, np.append(0, rows + 1)) for x in (terms, terms != 0))
+        maxima = np.maximum.reduceat(np.abs(terms), np.append(0, rows + 1))
         for groups in (slice(None, -1), slice(1, None)):  # those above the rows, and those below
             is_tested = counts[groups] >= 2
             is_sum = is_tested & np.isclose(sums[groups], values[rows], ROUNDING_TOLERANCE, 0)
             is_sum &= values[rows] != 0
-            is_conclusive = counts[groups][is_sum].sum() >= minimum_term_count
-            if is_conclusive and is_sum.sum() > max(is_tested.sum() / 2, 1):
-                return int(rows[is_sum][0])
+            if is_sum.sum() > max(is_tested.sum() / 2, 1):
+                matches = (array[groups][is_sum] for array in (sums, maxima, counts))
+                if count_independent_terms(*matches) >= minimum_term_count:
+                    return int(rows[is_sum][0])
     return None
+
+
+def count_independent_terms(
+    sums: NDArray[np.float64], maxima: NDArray[np.float64], counts: NDArray[np.intp]
+) -> int:
+    """Count the terms of groups. A sequence that all repeat, as months 1, 2, 3, counts once."""
+    is_repeated = all((array == array[0]).all() for array in (sums, maxima, counts))
+    has_equal_terms = np.isclose(abs(sums[0]), counts[0] * maxima[0])
+    return int(counts[0] if is_repeated and not has_equal_terms else counts.sum())

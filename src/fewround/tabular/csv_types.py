@@ -49,7 +49,7 @@ def convert_columns(file: CsvFile, csv_format: CsvFormat) -> tuple[pa.Table, str
             errors.pop(cells.name, None)
         has_type = typed_names is not None or cells.name in csv_format.number_columns
         if values is None or (values.null_count == len(values) and not has_type):
-            values = pc.if_else(mark_null_labels(cells, file.delimiter), None, cells.values)
+            values = pc.if_else(mark_null_labels(cells, file), None, cells.values)
         arrays[cells.name] = values.take(cells.indices)
     if len(file.columns[0].indices) and not csv_format.keeps_last_row:
         check_last_row(arrays)
@@ -72,13 +72,14 @@ def convert_non_numbers(cells: Cells, csv_format: CsvFormat) -> pa.Array | None:
     return convert_dates(cells, csv_format)
 
 
-def mark_null_labels(cells: Cells, delimiter: str) -> pa.BooleanArray:
+def mark_null_labels(cells: Cells, file: CsvFile) -> pa.BooleanArray:
     """Return which values of a text column are null. R quotes every label, and not its `NA`."""
     is_marker = match_values(cells.values, MISSING)
     labels = cells.values.filter(pc.invert(is_marker))
-    needs_quotes = has_only_matches(labels, rf'(?s).*["\n\x{ord(delimiter):02x}].*')
+    needs_quotes = has_only_matches(labels, rf'(?s).*["\n\x{ord(file.delimiter):02x}].*')
+    quotes_all_labels = not needs_quotes or (file.has_quoted_header and len(labels) > 0)
     is_null = pc.equal(cells.values, "")
-    if needs_quotes or pc.or_(is_marker, cells.is_quoted).false_count:
+    if not quotes_all_labels or pc.or_(is_marker, cells.is_quoted).false_count:
         is_marker = pc.equal(cells.values, r"\N")
     return pc.or_(is_null, pc.and_not(is_marker, cells.is_quoted))
 

@@ -42,6 +42,7 @@ from fewround.model.design.legacy_columns import restore_legacy_values
 from fewround.protocol.rows import UTC_ZONE, Column
 from fewround.protocol.schema import ColumnType, format_type
 
+PERIOD_LABEL = re.compile(r"(19|20|21)\d\d([-/ ]?[QHWM]?\d\d?(\D|$)|$)")
 _COLUMN = create_column("")
 _INTEGER = re.compile(r"[-+]?0*[0-9]{1,19}(\.0*)?")
 # A float64 tells apart no more than 17 significant digits.
@@ -165,7 +166,10 @@ def add_column_types(roles: Roles, types: Mapping[str, ColumnType]) -> Roles:
 
 def _extend_order(kept: ColumnType, other: ColumnType) -> ColumnType:
     labels = set(kept.order or ())
-    is_extension = labels and tuple(x for x in other.order or () if x in labels) == kept.order
+    if labels:
+        is_extension = tuple(x for x in other.order or () if x in labels) == kept.order
+    else:  # periods save no order while code points sort them, as until 2024M10 follows 2024M9
+        is_extension = other.order is not None and all(map(PERIOD_LABEL.match, other.order))
     return replace(kept, order=other.order) if kept.order is None or is_extension else kept
 
 

@@ -1,7 +1,8 @@
 """The columns that a fit of release 0.4.0 or earlier must still read as that release did.
 
 Those releases kept text in its stored Unicode form, ordered it by code point, rounded long decimals
-to float64, and read INT96 in UTC. Saved holdouts and levels keep their rows only in that reading.
+to float64, read INT96 in UTC, and matched a float32 only with a constant of up to six digits. Saved
+holdouts and levels keep their rows only in that reading.
 """
 
 from collections.abc import Iterable, Iterator
@@ -14,7 +15,7 @@ from msgspec import structs
 from fewround.columns.decimals import MINIMUM_LONG_DECIMAL, parse_decimals
 from fewround.columns.definitions import describe_partition
 from fewround.columns.logical_types import ISO_TIME
-from fewround.columns.operations import get_entries
+from fewround.columns.operations import find_float32_alias, get_entries
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
@@ -26,6 +27,7 @@ from fewround.protocol.rows import Column
 from fewround.protocol.schema import ColumnType
 
 _TIME_OPERATORS = ("date", "year", "month", "subtract", "cut")
+_MATCHING_OPERATORS = (*ORDERING_OPERATORS, "equal", "not_equal", "in", "cut", "group", "lookup")
 
 
 def list_legacy_columns(design: Design) -> tuple[str, ...]:
@@ -36,6 +38,7 @@ def list_legacy_columns(design: Design) -> tuple[str, ...]:
     names.update(name for name, item in roles.column_types if item.has_same_values(local_type))
     names |= _find_untyped_times(design)
     names.update(*map(_find_hashed_columns, expressions))
+    names.update(list_columns(*filter(_matches_long_float32, _iterate_nodes(expressions))))
     names.update(*(list_columns(x.expression) for x in design.factors if _has_legacy_levels(x)))
     if fold_by := design.specification.fold_by:
         names.add(fold_by)  # the name of a column, or else an expression
@@ -67,11 +70,11 @@ def restrict_text_conversions(design: Design) -> tuple[tuple[str, ColumnType], .
 
 
 def restore_legacy_values(column: Column) -> Column:
-    """Return a stored column with the decimals and the zone that the earlier releases gave it."""
+    """Return a stored column with the numbers and the zone that the earlier releases gave it."""
     if column.is_int96:
         return replace(column, time_zone=None)
     column = replace(parse_decimals(column), exact_texts=None)
-    if column.kind == "float" and get_entries(column).dtype.kind != "f":
+    if column.kind == "float" and get_entries(column).dtype != np.float64:
         return apply_function("float", lambda entries: entries.astype(np.float64), [column])
     return column
 
@@ -127,6 +130,16 @@ def _find_hashed_columns(expression: Expression) -> Iterator[str]:
     else:
         for argument in expression.arguments:
             yield from _find_hashed_columns(argument)
+
+
+def _matches_long_float32(node: Expression) -> bool:
+    """Return whether a constant of `node` equals a float32, but not that float32 as a float64."""
+    constants = [x.constants[0] for x in node.arguments if x.operator == "constant"]
+    return node.operator in _MATCHING_OPERATORS and any(
+        find_float32_alias(x, np.dtype(np.float32)) != find_float32_alias(x, np.dtype(np.float64))
+        for x in (*constants, *node.constants)
+        if isinstance(x, int | float)
+    )
 
 
 def _has_legacy_levels(factor: Factor) -> bool:

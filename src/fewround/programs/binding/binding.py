@@ -114,7 +114,7 @@ def bind_operands(
 ) -> Steps[BoundOperands]:
     """Run the part of `bind_design` that does not depend on how terms combine the operands."""
     components = {component.name: component for component in model.list_components()}
-    roles, queries = _list_inputs(model, frozen)
+    roles, queries = _list_inputs(specification, model, frozen)
     statistics = yield from summarize_inputs(specification, roles, queries, run=run)
     yield from _check_offset_values(specification, statistics.roles, run)
     design = Design(
@@ -155,23 +155,25 @@ def create_validation_request(
     specification: ModelSpecification, frozen: Design
 ) -> Steps[LevelsRequest]:
     """Return the request with which `bind_design` validates the rows."""
-    roles, queries = _list_inputs(parse_model(specification), frozen)
+    roles, queries = _list_inputs(specification, parse_model(specification), frozen)
     return (yield from create_levels_request(specification, roles, queries))[0]
 
 
 def recreate_validation_request(design: Design) -> LevelsRequest:
     """Do the same without an exchange, for a design that `bind_design` has just returned."""
-    inputs = _list_inputs(parse_model(design.specification), design)
+    inputs = _list_inputs(design.specification, parse_model(design.specification), design)
     return create_typed_request(design.specification, *inputs)
 
 
-def _list_inputs(model: ParsedModel, frozen: Design | None) -> tuple[Roles, list[InputQuery]]:
+def _list_inputs(
+    specification: ModelSpecification, model: ParsedModel, frozen: Design | None
+) -> tuple[Roles, list[InputQuery]]:
     queries = _list_queries(model.list_components())
     queries += [  # to refuse a removed column that does not exist
         InputQuery(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
         for name in model.removed_columns
     ]
-    return copy_frozen_types(model.roles, frozen) if frozen else model.roles, queries
+    return copy_frozen_types(model.roles, frozen, specification) if frozen else model.roles, queries
 
 
 def code_operands(

@@ -119,8 +119,12 @@ def summarize_inputs(
         )
         raise RefusalError("invalid_value", message)
     column_names = set(map(str, result.present_columns))
-    orders = {
-        create_column(key): (x.categories, x.is_unordered, x.has_unstored_order)
+    orders = {  # the levels of a partition column are sorted, since no writer stores their order
+        create_column(key): (
+            x.categories,
+            x.is_unordered,
+            x.has_unstored_order and not x.is_partition,
+        )
         for key, x in schema.items()
     }
     counts = selected_row_count, excluded_row_count, result.totals

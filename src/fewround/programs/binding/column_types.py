@@ -1,6 +1,5 @@
 """The step that gives the columns of a model their types."""
 
-import re
 from collections.abc import Iterable
 
 from msgspec.structs import replace
@@ -8,14 +7,14 @@ from msgspec.structs import replace
 from fewround.columns.definitions import infer_definition
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
-from fewround.model.design.column_types import add_column_types, copy_column_types
+from fewround.model.design.column_types import PERIOD_LABEL, add_column_types, copy_column_types
 from fewround.model.design.design import Design, Roles
+from fewround.model.design.legacy_columns import list_legacy_columns
 from fewround.model.formula.parser import parse_model
 from fewround.passes.binding.column_types import ColumnTypesRequest, decode_definitions
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema
-
-_PERIOD = re.compile(r"(19|20|21)\d\d([-/ ]?[QHWM]?\d\d?(\D|$)|$)")
+from fewround.protocol.specification import ModelSpecification
 
 
 def bind_column_types(
@@ -40,12 +39,13 @@ def bind_column_types(
     return add_column_types(roles, types), schema
 
 
-def copy_frozen_types(roles: Roles, frozen: Design) -> Roles:
+def copy_frozen_types(roles: Roles, frozen: Design, specification: ModelSpecification) -> Roles:
     """Return `roles` with the types of `frozen`, in which a column with a slope stays a number.
 
     Release 0.3.0 saved no such type, and gave a slope to a categorical of numbers.
     """
     roles = copy_column_types(roles, frozen.roles)
+    roles = replace(roles, legacy_columns=_inherit_legacy_columns(frozen, specification))
     if roles.ignores_logical_types:  # such a fit has no categoricals
         return roles
     factor_names = {factor.name for factor in frozen.factors}
@@ -59,6 +59,19 @@ def copy_frozen_types(roles: Roles, frozen: Design) -> Roles:
     return add_column_types(roles, types)
 
 
+def _inherit_legacy_columns(frozen: Design, specification: ModelSpecification) -> tuple[str, ...]:
+    """Omit those that `frozen` has only for an option that `specification` does not repeat."""
+    names, saved = frozen.roles.legacy_columns, frozen.specification
+    options = ("where", "holdout", "fold_by")
+    changed = [x for x in options if getattr(saved, x) not in (None, getattr(specification, x))]
+    if not (names and changed):
+        return names
+    shared = replace(saved, **dict.fromkeys(changed))
+    where = parse_model(replace(shared, fold_by=saved.fold_by)).roles.where
+    design = replace(frozen, specification=shared, roles=replace(frozen.roles, where=where))
+    return tuple(name for name in list_legacy_columns(design) if name in names)
+
+
 def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tuple[str, ...]:
     """Ascending periods such as `2024-01` need no order, and so compare with any other period."""
     labels = [] if definition.is_unordered else list(map(str, definition.categories))
@@ -69,7 +82,7 @@ def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tupl
             f" < and > need. Declare it, as in --column-type '{name}=low<medium<high'."
         )
         raise RefusalError("invalid_model", message, [name])
-    has_periods = labels == sorted(labels) and all(map(_PERIOD.match, labels))
+    has_periods = labels == sorted(labels) and all(map(PERIOD_LABEL.match, labels))
     return () if has_periods else tuple(labels)
 
 

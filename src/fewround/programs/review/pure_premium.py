@@ -17,6 +17,7 @@ from fewround.expressions.nodes import (
 )
 from fewround.model.design.column_types import add_column_types, copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles
+from fewround.model.design.selection import ColumnPlan
 from fewround.model.formula.parser import parse_where
 from fewround.programs.binding.column_statistics import profile_inputs
 from fewround.protocol.aggregate import FloatArray, Range
@@ -49,7 +50,7 @@ def multiply_models(
     if frequency.specification.family == "gamma":
         message = "The first model has the gamma family. Name the frequency model first."
         raise RefusalError("invalid_model", message, ["frequency"])
-    roles = add_column_types(frequency.roles, dict(severity.roles.column_types))
+    roles = _merge_column_types(frequency, severity)
     selection = copy_column_types(Roles(where=parse_where(where)), roles)
     roles, count = yield from _convert_frequency_roles(roles, severity.roles, selection)
     yield from _check_rows_are_unseen(frequency, severity, selection, count, has_later_severity)
@@ -91,6 +92,27 @@ def multiply_models(
         )
         raise RefusalError("invalid_model", message, ["severity"])
     return design, np.concatenate([frequency_estimate, estimate])
+
+
+def _merge_column_types(frequency: Design, severity: Design) -> Roles:
+    """Return the roles of `frequency`, with types in which both models keep their predictions."""
+    expressions = [x.expression for x in severity.factors]
+    expressions += [x.expression for x in severity.variables]
+    names = set(ColumnPlan(severity.roles, expressions).value_names)
+    own_names, other_names = (set(x.roles.legacy_columns) for x in (frequency, severity))
+    own_types, other_types = (dict(x.roles.column_types) for x in (frequency, severity))
+    for name in sorted(names & (own_names ^ other_names) & own_types.keys() & other_types.keys()):
+        own, other = own_types[name], other_types[name]
+        has_order = any(x.order and list(x.order) != sorted(x.order) for x in (own, other))
+        if has_order or own.time_zone != other.time_zone:
+            model = "frequency" if name in own_names else "severity"
+            message = (
+                f"The {model} model reads column {name!r} as release 0.4.0 did, without the order"
+                f" or time zone that it has in the other model. Fit a new {model} model."
+            )
+            raise RefusalError("invalid_model", message, [model])
+    roles = add_column_types(frequency.roles, other_types)
+    return replace(roles, legacy_columns=tuple(sorted(own_names | (other_names & names))))
 
 
 def _add_factor(factors: list[Factor], factor: Factor) -> int:

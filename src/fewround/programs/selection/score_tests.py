@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.syntax import refuse_text
+from fewround.model.design.column_types import add_column_types
 from fewround.model.design.design import Design, Factor, Input, Term, Variable
 from fewround.model.formula.combinations import Feature, check_combination
 from fewround.model.formula.consistency import check_response_is_not_predictor
@@ -23,6 +24,7 @@ from fewround.programs.newton.rounding import bound_relative_error
 from fewround.programs.selection.submodels import run_queries
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
+from fewround.protocol.schema import ColumnTypes
 from fewround.protocol.specification import ModelSpecification
 
 MAXIMUM_CANDIDATE_COUNT = 200
@@ -49,6 +51,7 @@ class Candidate:
     name: str
     columns: list[_Columns]
     parameter_count: int
+    column_types: ColumnTypes
 
 
 @dataclass(slots=True)
@@ -108,7 +111,7 @@ def _code_candidate(
         )
         for term, plan in pairs
     ]
-    return Candidate(name, columns, len(indices))
+    return Candidate(name, columns, len(indices), dict(operands.design.roles.column_types))
 
 
 def _create_variable(plan: VariablePlan, operands: BoundOperands) -> Variable:
@@ -198,7 +201,9 @@ def _extend_design(design: Design, candidates: Sequence[Candidate]) -> Design:
     """Append the candidates' columns, which may repeat each other."""
     factors, variables = list(design.factors), list(design.variables)
     terms, size = list(design.terms), len(design.parameter_names)
+    roles = design.roles
     for candidate in candidates:
+        roles = add_column_types(roles, candidate.column_types)
         for columns in candidate.columns:
             factors += [factor for factor in columns.factors if factor not in factors]
             variables += [x for x in [columns.variable] if x and x not in variables]
@@ -217,4 +222,5 @@ def _extend_design(design: Design, candidates: Sequence[Candidate]) -> Design:
         variables=tuple(variables),
         terms=tuple(terms),
         parameter_names=names,
+        roles=roles,
     )
