@@ -8,6 +8,7 @@ from scipy.optimize import LinearConstraint, minimize
 from scipy.signal import argrelmin
 
 import fewround
+from fewround.errors import RefusalError
 
 ORACLE_PRECISION = 1e-3  # in standard errors: it constrains the slope only on a grid
 
@@ -108,3 +109,23 @@ def test_drift_bound_covers_the_distance_to_a_known_minimum(
     drift = np.linalg.norm(fit.predict(frame) - expected) / np.sqrt(fit.result.dispersion)
     drift_bound = fit.result.manifest.diagnostics.drift_bound
     assert drift <= drift_bound <= (1e-5 if is_refined else 0.01)
+
+
+def test_fold_without_the_largest_values_converges():
+    generator = np.random.default_rng(3)
+    x, count = generator.lognormal(9, 2, 2000), generator.poisson(0.6, 2000)
+    y = generator.poisson(0.2 * (x / 8000) ** 0.1 * (1 + 0.2 * count))
+    frame = pd.DataFrame({"x": x, "y": y, "id": np.arange(2000)})
+    fit = fewround.fit(frame, "y ~ increasing(bs(x, df=5))", folds=5, fold_by="id")
+    for fold in fit.result.cross_validation.folds:
+        assert fold.drift_bound <= 10 * fit.result.manifest.diagnostics.tolerance
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="only the constraints fix the curve")
+def test_spline_with_one_distant_value_is_fitted():
+    generator = np.random.default_rng(0)
+    x = generator.lognormal(9, 0.5, 20_000)
+    y = generator.poisson(0.2 * (x / 8000) ** 0.1)
+    x[:20] = 999_999_999
+    fit = fewround.fit(pd.DataFrame({"x": x, "y": y}), "y ~ increasing(bs(x, df=5))")
+    assert fit.verify() == []

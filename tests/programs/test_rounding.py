@@ -82,6 +82,37 @@ def test_credibility_of_uncentred_slopes(strength, weight):
     check_bounds(fit, fit_reference(matrix, cells.y, 1.0 * weight * cells.row_count, ridge_weights))
 
 
+@pytest.mark.parametrize(
+    "weight",
+    [
+        1000,
+        3000,
+        pytest.param(
+            100_000,
+            marks=pytest.mark.xfail(
+                strict=True, raises=RefusalError, reason="nesting in the rows gives no exact alias"
+            ),
+        ),
+    ],
+)
+def test_credibility_of_slopes_that_are_nested_in_a_factor(weight):
+    generator = np.random.default_rng(0)
+    district, year = generator.integers([12, 11], size=(20_000, 2)).T
+    year, y = year + 2015, generator.poisson(0.4, len(year))
+    frame = pd.DataFrame({"district": district, "zone": district % 4, "year": year, "y": y})
+    terms = "C(district, credibility=2500) * year + C(zone) * year"
+    fit = fit_panel([create_source(frame.assign(weight=weight))], "y", terms, weights="weight")
+    columns = {f"C(district, credibility=2500)[{i}]": district == i for i in range(12)}
+    columns |= {f"C(zone)[T.{i}]": district % 4 == i for i in range(1, 4)}
+    columns |= {f"{name}:year": column * year for name, column in columns.items()}
+    columns |= {"Intercept": np.ones(len(y)), "year": year}
+    names = get_column(fit, "name")
+    matrix = np.column_stack([columns[name] for name in names])
+    ridge_weights = [2500 * ("district" in name) for name in names]
+    assert fit["manifest"]["diagnostics"]["condition_number"] > 1e10
+    check_bounds(fit, fit_reference(matrix, y, np.full(len(y), 1.0 * weight), ridge_weights))
+
+
 def test_refit_that_needs_precise_sums_reads_the_rows():
     cells = create_cells(0, [0.5, 0.5], [0.01, 0.49, 0.5])
     cells["row_count"] //= 30

@@ -116,6 +116,28 @@ def test_errors_of_120000_rows_on_seven_uneven_workers_are_within_one_percent(se
     np.testing.assert_allclose(get_column(fit), get_column(exact), rtol=0.01)
 
 
+def measure_level_errors(cluster_count, seed):
+    """Return the relative errors of 100 levels, each with `cluster_count` residuals of ±1."""
+    sizes = [cluster_count] * 100 + [2000]
+    frame = pd.DataFrame({"level": np.repeat(range(101), sizes)})
+    frame = frame.assign(policy=frame.index + 10**6 * seed, y=(-1.0) ** frame.index)
+    sources = [create_source(frame[::2]), create_source(frame[1::2])]
+    fit = fit_panel(sources, "y", "0 + C(level)", family="gaussian", cluster="policy")
+    return get_column(fit) * np.sqrt(sizes) - 1
+
+
+@pytest.mark.parametrize("cluster_count", [50, 70, 90])
+def test_errors_of_levels_with_few_clusters_are_within_one_percent(cluster_count):
+    errors = measure_level_errors(cluster_count, 0)
+    assert np.abs(errors).max() < 0.01
+    assert np.std(errors) == pytest.approx(0.002, rel=0.3)
+
+
+@pytest.mark.xfail(strict=True, reason="two clusters can collide in two segments of the sketch")
+def test_errors_of_levels_with_two_clusters_are_within_one_percent():
+    assert np.abs(measure_level_errors(2, 43)).max() < 0.01  # the first seed that fails
+
+
 @pytest.mark.parametrize("count", [2, 60, 1000, 1500, 30_000, 60_000])
 def test_clusters_are_counted_across_workers(count):
     frame = create_panel(20_000)

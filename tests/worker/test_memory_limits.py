@@ -13,6 +13,7 @@ import fewround
 from fewround.errors import RefusalError
 from fewround.expressions.syntax import STRING_OR_QUOTED_NAME
 from fewround.model.design import encoding
+from fewround.programs.binding import variables
 from fewround.storage import records
 from fewround.worker.layout_cache import LayoutCache
 from tests.support.blocks import DATASET, DataDirectory
@@ -50,6 +51,19 @@ def test_interaction_of_long_expressions_is_refused():
     zero = "0 * (" + "+".join(["(" + "+".join("ab" * 10) + ")"] * 10) + ")"
     with pytest.raises(RefusalError, match="500,000 operators"):
         fewround.fit(create_frame(300), f"claims ~ bs(x + {zero}, df=30):bs(y + {zero}, df=30)")
+
+
+@pytest.mark.parametrize("terms", ["cr(x, df=40):cr(y, df=50)", "cr(x, df=40):cr(y, df=40)"])
+def test_interaction_of_splines_of_plain_columns_is_within_the_design_size(monkeypatch, terms):
+    check_design_size = variables._check_design_size
+
+    def stop_after_check(operands):
+        check_design_size(operands)
+        raise InterruptedError  # the fit of 2,000 parameters takes minutes
+
+    monkeypatch.setattr(variables, "_check_design_size", stop_after_check)
+    with pytest.raises(InterruptedError):
+        fewround.fit(create_frame(6000), f"claims ~ 0 + {terms}")
 
 
 def test_escaped_quote_starts_no_search_for_a_string():

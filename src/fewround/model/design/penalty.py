@@ -150,6 +150,9 @@ class Penalty:
         is_monotonic = (self.curve_constraints.list_critical_rows(values) @ values >= -margin).all()
         return np.asarray((point * self.directions < 0) & ~(self.is_curve & is_monotonic))
 
+    def violates_curves(self, estimate: FloatArray) -> bool:
+        return bool(self._find_violations(self.to_coordinates @ estimate)[self.is_curve].any())
+
     def project_estimate(self, estimate: FloatArray) -> FloatArray:
         """Return `estimate` with each difference that violates a constraint set to zero."""
         point = self.to_coordinates @ estimate

@@ -8,10 +8,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from fewround.columns.row_loops import mix_words
 from fewround.errors import RefusalError
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder, limit_batch_rows
-from fewround.model.sketch import SketchKey, rotate_buckets
+from fewround.model.sketch import SEGMENT_BUCKET_COUNT, SketchKey, rotate_buckets
 from fewround.passes.inference.clusters import ClusterRequest
 from fewround.passes.inference.dense_sums import add_dense_group_scores, compute_dense_scores
 from fewround.protocol.aggregate import FloatArray, Label
@@ -90,6 +91,7 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
         salt = int.from_bytes(self.key.derive_bytes(label, 7), "little")
         selected = _select_parameters(design, range(*self.parameter_range))
         sums = np.zeros((len(selected.parameter_names) + 1, self.bucket_count))
+        segment_size = min(self.bucket_count, SEGMENT_BUCKET_COUNT)
         retained: list[tuple[EncodedBatch, FloatArray, Hashes]] = []
 
         def add_batch(batch: Batch) -> None:
@@ -99,9 +101,11 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
             scores = compute_scores(design, self.estimate, rows)
             words = known_hashes[:-1].searchsorted(hashes) * 2 if len(known_hashes) else hashes
             words = words.view(np.uint64)
-            signed = (scores.view(np.uint64) ^ (words << np.uint64(63))).view(np.float64)
-            buckets = words.astype(np.uint32) >> 1 & self.bucket_count - 1
-            add_group_scores(selected, rows, signed, buckets, sums)
+            for start in range(0, self.bucket_count, segment_size):
+                signed = (scores.view(np.uint64) ^ (words << np.uint64(63))).view(np.float64)
+                buckets = (words.astype(np.uint32) >> 1 & segment_size - 1) + np.uint32(start)
+                add_group_scores(selected, rows, signed, buckets, sums)
+                words = mix_words(words, salt)
             result.task_count = 1
             if self.is_small:
                 retained.append((rows, scores, hashes))
@@ -116,6 +120,7 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
         )
         context = msgspec.msgpack.encode(settings, order="deterministic")
         result.buckets = rotate_buckets(sums[:-1], self.key, context)
+        result.buckets *= (segment_size / self.bucket_count) ** 0.5
         if retained:
             clusters = np.unique(np.concatenate([hashes for *_, hashes in retained]))
             sums = np.zeros((len(self.estimate) + 1, len(clusters)))

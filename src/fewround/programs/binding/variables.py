@@ -116,7 +116,9 @@ def _check_design_size(operands: Iterable[Input]) -> None:
 
 
 def _count_nodes(expression: Expression) -> int:
-    return 1 + len(expression.constants) + sum(map(_count_nodes, expression.arguments))
+    """A spline's pieces do not count: the limit on its columns already bounds them."""
+    constant_count = 0 if expression.operator == "spline" else len(expression.constants)
+    return 1 + constant_count + sum(map(_count_nodes, expression.arguments))
 
 
 def _plan_product(operands: Sequence[Input]) -> VariablePlan | None:

@@ -24,7 +24,7 @@ from fewround.programs.newton.penalized_step import (
 from fewround.programs.newton.quadratic_model import create_quadratic_model
 from fewround.programs.newton.round_sums import RoundSums, Score
 from fewround.programs.newton.rounding import bound_rounding
-from fewround.programs.newton.steps import adjust_penalized_step, adjust_step
+from fewround.programs.newton.steps import adjust_penalized_step, adjust_step, shorten_step
 from fewround.protocol.aggregate import FloatArray
 
 _MAXIMUM_CORRECTED_CHANGE = 50.0
@@ -79,6 +79,9 @@ class NewtonStep:
             step = adjust_step(objective, sums.hessian, self.step)
         else:
             step = adjust_penalized_step(objective, sums.hessian, self.step, self.bound_change())
+            # Zeroing a curve's negative differences would move it too far for a descent direction.
+            if np.isfinite(step).all() and objective.penalty.violates_curves(sums.estimate + step):
+                step = shorten_step(self.step, self.bound_change())
         estimate = sums.estimate + step
         is_finite = np.isfinite(estimate).all()
         return objective.project_estimate(estimate) if is_finite else sums.estimate

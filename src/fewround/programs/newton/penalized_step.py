@@ -24,6 +24,10 @@ from fewround.protocol.aggregate import FloatArray
 
 # A coordinate whose removal changes its score by less than this share of its kink is a zero.
 _NEGLIGIBLE_SHARE = 1e-10
+# If the rows nest levels with credibility in another factor, a strength alone determines some
+# directions, so the condition number grows with the rows. Below this one, the certificate's bound
+# on rounding decides whether the sums are accurate enough.
+_MAXIMUM_CREDIBILITY_CONDITION = 1e12
 
 
 class SubspaceDecomposition(Decomposition):
@@ -35,15 +39,21 @@ class SubspaceDecomposition(Decomposition):
         super().__init__(matrix if len(matrix) else np.ones((1, 1)))
         self.coordinate_root = np.zeros((len(is_included), len(self.indices)))
         self.coordinate_root[self.indices] = self.inverse_root[: len(self.indices)]
+        self._condition_limit = MAXIMUM_CONDITION
         needs_roots = penalty.groups and not self.condition_bound < SUM_INFLATION_LIMIT
         if needs_roots and (inverse := model.invert_information(penalty, is_included)):
             # Errors of the sums matter only as far as a direction changes the predictors.
             root = multiply_nearly_diagonal(model.basis, inverse[0])
             root *= compute_column_norms(model.hessian)[:, None]
             condition = math.prod(np.linalg.eigvalsh(x)[-1] for x in (self._matrix, root.T @ root))
-            if (condition := min(condition, self.condition_bound)) <= MAXIMUM_CONDITION:
+            self._condition_limit = _MAXIMUM_CREDIBILITY_CONDITION
+            if (condition := min(condition, self.condition_bound)) <= self._condition_limit:
                 self.coordinate_root, self.condition_bound = inverse[0], max(float(condition), 1.0)
         self.inverse_root = multiply_nearly_diagonal(penalty.to_parameters, self.coordinate_root)
+
+    @property
+    def is_well_conditioned(self) -> bool:
+        return self.condition_bound <= self._condition_limit
 
     def compute_condition_number(self) -> float:
         return min(super().compute_condition_number(), self.condition_bound)

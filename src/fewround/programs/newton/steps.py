@@ -66,8 +66,13 @@ def adjust_penalized_step(
 ) -> FloatArray:
     """Only a step with a large `change` is adjusted, since `adjust_step` ignores the penalty."""
     if change > _PLAIN_CHANGE:
-        return adjust_step(objective, hessian, step * min(_LARGEST_CHANGE / change, 1.0))
+        return adjust_step(objective, hessian, shorten_step(step, change))
     return step
+
+
+def shorten_step(step: FloatArray, change: float) -> FloatArray:
+    """Scale `step` so that its `change` is at most `_LARGEST_CHANGE`."""
+    return step * (_LARGEST_CHANGE / max(change, _LARGEST_CHANGE))
 
 
 def _get_shift_model(family: Family, mean: float) -> tuple[float, float]:
