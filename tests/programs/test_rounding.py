@@ -85,10 +85,10 @@ def test_credibility_of_uncentred_slopes(strength, weight):
 @pytest.mark.parametrize(
     "weight",
     [
-        1000,
-        3000,
+        20_000,
+        60_000,
         pytest.param(
-            100_000,
+            2_000_000,
             marks=pytest.mark.xfail(
                 strict=True, raises=RefusalError, reason="nesting in the rows gives no exact alias"
             ),
@@ -97,7 +97,7 @@ def test_credibility_of_uncentred_slopes(strength, weight):
 )
 def test_credibility_of_slopes_that_are_nested_in_a_factor(weight):
     generator = np.random.default_rng(0)
-    district, year = generator.integers([12, 11], size=(20_000, 2)).T
+    district, year = generator.integers([12, 11], size=(1000, 2)).T
     year, y = year + 2015, generator.poisson(0.4, len(year))
     frame = pd.DataFrame({"district": district, "zone": district % 4, "year": year, "y": y})
     terms = "C(district, credibility=2500) * year + C(zone) * year"

@@ -105,12 +105,13 @@ class Decomposition:
         # At least the condition number; equal to it above MAXIMUM_CONDITION, and infinite unless
         # the matrix is positive definite.
         self.condition_bound = float(bound)
+        self.condition_limit = MAXIMUM_CONDITION
         # R such that R Rᵀ is the inverse; eigenvalues at rounding level are raised.
         self.inverse_root: FloatArray = root / self._scales[:, None]
 
     @property
     def is_well_conditioned(self) -> bool:
-        return self.condition_bound <= MAXIMUM_CONDITION
+        return self.condition_bound <= self.condition_limit
 
     def compute_condition_number(self) -> float:
         return _divide_extremes(np.linalg.eigvalsh(self._matrix))

@@ -16,7 +16,6 @@ from fewround.model.design.predictor_bounds import IndexArray
 from fewround.model.families.families import get_family
 from fewround.model.matrices import (
     ALIASING_CONDITION,
-    MAXIMUM_CONDITION,
     Decomposition,
     unpack_triangle,
 )
@@ -103,11 +102,14 @@ def _is_ordered(factor: Factor) -> bool:
 
 
 def create_conditioning_refusal(
-    design: Design, decomposition: Decomposition, limit: float = MAXIMUM_CONDITION
+    design: Design, decomposition: Decomposition, limit: float | None = None
 ) -> RefusalError:
+    limit = limit or decomposition.condition_limit
     names = _name_parameters(design, decomposition.find_dependent_columns(limit))
     condition = min(decomposition.condition_bound, 1e16)
     hint = "Remove one of the terms, cap outlying values with clip(), or use poly() for powers."
+    if any(x.credibility is not None and x.variable_index is not None for x in design.terms):
+        hint += " Centre the number of a slope with credibility, as in I(year - 2020)."
     if design.specification.alpha and design.specification.l1_ratio == 1:
         hint = "A lasso has no unique minimum on such columns: set l1_ratio below 1, such as 0.99."
     return RefusalError(

@@ -12,7 +12,6 @@ import numpy as np
 
 from fewround.model.design.penalty import Mask, Penalty
 from fewround.model.matrices import (
-    MAXIMUM_CONDITION,
     Decomposition,
     compute_column_norms,
     multiply_nearly_diagonal,
@@ -39,21 +38,16 @@ class SubspaceDecomposition(Decomposition):
         super().__init__(matrix if len(matrix) else np.ones((1, 1)))
         self.coordinate_root = np.zeros((len(is_included), len(self.indices)))
         self.coordinate_root[self.indices] = self.inverse_root[: len(self.indices)]
-        self._condition_limit = MAXIMUM_CONDITION
         needs_roots = penalty.groups and not self.condition_bound < SUM_INFLATION_LIMIT
         if needs_roots and (inverse := model.invert_information(penalty, is_included)):
             # Errors of the sums matter only as far as a direction changes the predictors.
             root = multiply_nearly_diagonal(model.basis, inverse[0])
             root *= compute_column_norms(model.hessian)[:, None]
             condition = math.prod(np.linalg.eigvalsh(x)[-1] for x in (self._matrix, root.T @ root))
-            self._condition_limit = _MAXIMUM_CREDIBILITY_CONDITION
-            if (condition := min(condition, self.condition_bound)) <= self._condition_limit:
+            self.condition_limit = _MAXIMUM_CREDIBILITY_CONDITION
+            if (condition := min(condition, self.condition_bound)) <= self.condition_limit:
                 self.coordinate_root, self.condition_bound = inverse[0], max(float(condition), 1.0)
         self.inverse_root = multiply_nearly_diagonal(penalty.to_parameters, self.coordinate_root)
-
-    @property
-    def is_well_conditioned(self) -> bool:
-        return self.condition_bound <= self._condition_limit
 
     def compute_condition_number(self) -> float:
         return min(super().compute_condition_number(), self.condition_bound)
