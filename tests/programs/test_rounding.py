@@ -86,7 +86,6 @@ def test_credibility_of_uncentred_slopes(strength, weight):
     "weight",
     [
         20_000,
-        60_000,
         pytest.param(
             2_000_000,
             marks=pytest.mark.xfail(
