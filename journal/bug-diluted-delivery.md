@@ -11,12 +11,12 @@
 - **Rejected:** Added against rewritten files, since Spark restates under new names. A fixed expectation for each file,
   since files that are sorted by claims would break the limit every night; their factor becomes usual after two accepted
   nights.
-- **Cost:** With a limit, one more exchange over the new files. See [the night's cost](correctness-costs.md).
+- **Cost:** With a limit, one more exchange over the new files. Not measured.
 - **Tests:** `programs/test_delivery_parts.py`.
 
 An independent tester (a model) of the fix found three faults, each now with a test. A month in the directory of each
 branch was missed (`part_ratio_misses_month_in_many_files`): the files are now also ordered by name, in a second
 exchange. One large claim broke its part (`part_ratio_breaks_on_one_large_claim`): an excess must also exceed the noise
 that its own residuals show. The factor of a claim-free part grew with the delivery
-(`usual_part_ratio_depends_on_delivery_size`): it is capped at 10, which is now the first script's value. The figures of
-the benchmark precede these changes.
+(`usual_part_ratio_depends_on_delivery_size`): it is capped at 10, which is now the first script's value. The benchmark gives
+the same counts after these changes.
