@@ -1,6 +1,8 @@
 """Damaged records, heads and backups are detected before they are used."""
 
+import asyncio
 import shutil
+import zipfile
 
 import msgspec
 import pytest
@@ -136,3 +138,38 @@ async def test_moved_store_acknowledges_nothing(tmp_path, name):
             await writer.finish_job(create_status("job"), b"{}")
         with pytest.raises(LeadershipLostError, match="moved"):
             await reader.confirm_leadership()
+
+
+@run_in_event_loop
+async def test_log_of_a_moved_database_is_kept_until_the_database_returns(tmp_path):
+    store, path = SqliteStore(tmp_path), tmp_path / "store.sqlite"
+    await store.acquire_leadership("coordinator")
+    await store.write(store.leadership_number, {"key": b"value"})
+    moved_path = path.rename(tmp_path / "moved")
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(store.acquire_leadership("coordinator"), 0.5)
+    await store.close()
+    with pytest.raises(StoreFormatError, match="Put the store back"):
+        await (restarted := SqliteStore(tmp_path)).acquire_leadership("coordinator")
+    await restarted.close()
+    moved_path.rename(path)
+    await store.acquire_leadership("coordinator")
+    assert await read_entries(store) == {"key": b"value"}
+    await store.close()
+
+
+@run_in_event_loop
+async def test_damaged_result_in_a_backup_of_format_3_fails_only_that_job(tmp_path):
+    store, entries = SqliteStore(tmp_path), read_backup(FORMAT_3 / "backup.zip")
+    key = min(select_entries(entries, "results/"))
+    with zipfile.ZipFile(path := tmp_path / "backup.zip", "w") as archive:
+        for name, value in (entries | {key: entries[key][::-1]}).items():
+            archive.writestr(f"{name}.entry", value)
+    await store.acquire_leadership("restore")
+    await restore_backup(store, read_backup(path), overwrite=False)
+    async with open_repository(store) as repository:
+        assert "claims" in repository.datasets
+        with pytest.raises(StoreCorruptionError):
+            await repository.load_result(key.split("/")[1])
+        with pytest.raises(StoreFormatError, match="delete that job"):
+            await write_backup(store, tmp_path / "next.zip")

@@ -86,7 +86,9 @@ def read_backup(path: Path) -> dict[str, bytes]:
     """Return the entries of a backup, after verifying it as a whole."""
     try:
         entries = _read_archive(path)
-        verify_entries(entries)
+        # Before format 4, a backup copied damaged results too. Each fails only its own reads.
+        is_unverified = HEAD_KEY in entries and decode_head(entries[HEAD_KEY]).format_version < 4
+        verify_entries(entries, allow_damaged_results=is_unverified)
     except (zipfile.BadZipFile, StoreCorruptionError) as error:
         cause = error.description if isinstance(error, StoreCorruptionError) else error
         raise StoreFormatError(

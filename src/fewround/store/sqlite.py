@@ -73,6 +73,7 @@ class SqliteStore:
             except BlockingIOError:
                 await asyncio.sleep(_LOCK_POLL_SECONDS)
         while self._connection is None:
+            await self._wait_for_moved_database()
             try:
                 self._connection = await asyncio.to_thread(
                     self._reserve.run_operation, self._open_connection
@@ -175,9 +176,29 @@ class SqliteStore:
                 raise LeadershipLostError(f"A write to {self._path} failed: {error}.") from error
             self._check_files()
 
+    async def _wait_for_moved_database(self) -> None:
+        """Keep SQLite from creating a database beside the log of another, which it would delete.
+
+        A process that has not led this store raises `StoreFormatError` instead of waiting.
+        """
+        while self._log_path.exists() and not self._path.exists():
+            message = (
+                f"The store {self._path} is missing, and its log {self._log_path} may have its "
+                "latest writes. Put the store back. If it is lost, move the log away, then run "
+                "`fewround store restore` with a backup."
+            )
+            if not self.leadership_number:
+                raise StoreFormatError(message)
+            _logger.warning("store_unavailable", path=str(self._path), error=message)
+            await asyncio.sleep(1)
+
+    @property
+    def _log_path(self) -> Path:
+        return Path(f"{self._path.resolve()}-wal")
+
     def _read_file_ids(self) -> list[tuple[int, int]] | None:
         """Return the device and inode of the database, its log and the lock, if all exist."""
-        paths = (self._path, Path(f"{self._path.resolve()}-wal"), self._lock_path)
+        paths = (self._path, self._log_path, self._lock_path)
         try:
             return [(status.st_dev, status.st_ino) for status in map(Path.stat, paths)]
         except OSError:

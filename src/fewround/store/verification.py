@@ -25,7 +25,7 @@ from fewround.store.records import (
 )
 
 
-def verify_entries(entries: Mapping[str, bytes]) -> None:
+def verify_entries(entries: Mapping[str, bytes], *, allow_damaged_results: bool = False) -> None:
     """Raise `StoreFormatError` unless `entries`, in key order, are a complete and intact store."""
     if HEAD_KEY not in entries:
         raise StoreCorruptionError(HEAD_KEY, "it is missing")
@@ -41,8 +41,10 @@ def verify_entries(entries: Mapping[str, bytes]) -> None:
     datasets = {dataset.name: dataset for dataset in records[DATASET_PREFIX].values()}
     snapshots = records[SNAPSHOT_PREFIX].items()
     attach_snapshots(datasets, {key.removeprefix(SNAPSHOT_PREFIX): x for key, x in snapshots})
-    chunks = select_entries(entries, *BLOB_PREFIXES).items()
+    unverified = select_entries(entries, RESULT_PREFIX) if allow_damaged_results else {}
+    chunks = [x for x in select_entries(entries, *BLOB_PREFIXES).items() if x[0] not in unverified]
     found = {prefix for prefix, _ in decompress_blobs(chunks)}
+    found |= {key[: key.rindex("/") + 1] for key in unverified}
     expected = {x for dataset in datasets.values() for x in _list_dataset_blobs(dataset)}
     expected |= {x for job in records[JOB_PREFIX].values() for x in _list_job_blobs(job)}
     if missing := expected - found:
