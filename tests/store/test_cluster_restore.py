@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 import urllib.error
 import urllib.request
 
@@ -10,6 +11,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from fewround.cli.main import main
+from fewround.cluster.local import stop_cluster
+from fewround.worker.session import _RECENT_CONTACT_SECONDS
 from tests.support.cluster import run_cluster, run_command, wait_until
 
 FIT = ("fit", "claims", "--formula", "claims ~ age", "--output")
@@ -77,12 +80,38 @@ def test_lost_store_is_detected_and_restored(cluster, tmp_path):
 def test_cold_start_waits_for_a_majority_of_the_workers(cluster):
     cluster.kill("coordinator-1")
     cluster.kill("w1")
-    cluster.restart("coordinator-1")
+    cluster.restart("w0", "coordinator-1")
     wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
     assert "fewround store confirm" in cluster.run_command("status").stdout
     assert read_status_error(cluster) == "starting"
     cluster.restart("w1")
     wait_until(lambda: read_status_error(cluster) is None)
+
+
+def test_restart_needs_only_one_worker_that_kept_running(cluster):
+    cluster.kill("w1")
+    cluster.restart("coordinator-1")
+    wait_until(lambda: read_status_error(cluster) is None)
+
+
+def test_worker_that_was_paused_for_long_does_not_confirm_the_store(cluster):
+    cluster.kill("w1")
+    cluster.pause("w0")
+    time.sleep(_RECENT_CONTACT_SECONDS)
+    cluster.restart("coordinator-1")
+    cluster.resume("w0")
+    wait_until(lambda: read_status_error(cluster) != "unreachable")
+    wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
+    assert "fewround store confirm" in cluster.run_command("status").stdout
+
+
+def test_cluster_up_confirms_the_store_without_deleted_workers(cluster):
+    stop_cluster(cluster.state_directory)
+    shutil.move(cluster.data_root / "w1/claims/part-1.parquet", cluster.data_root / "w0/claims")
+    shutil.rmtree(cluster.data_root / "w1")
+    cluster.recover()
+    assert read_status_error(cluster) is None
+    assert cluster.run_json(*FIT[:-1])["row_count"] == 300
 
 
 @pytest.mark.parametrize("cluster", [3], indirect=True)

@@ -69,9 +69,18 @@ def start_cluster(
             write_etcd_certificate(cluster.etcd_tls_files)
         cluster.save_layout()
         started = start_stopped_nodes(cluster, on_notice)
+        confirm_store(cluster)
         commits = commit_new_datasets(cluster, replica_count, worker_local_paths, on_notice)
     paused = [node.name for node in cluster.list_nodes() if is_paused(node)]
     return StartReport(cluster.configuration_path, [node.name for node in started], paused, commits)
+
+
+def confirm_store(cluster: LocalCluster) -> None:
+    """Waive the majority of members once every worker that still exists has reported."""
+    if not any(map(is_paused, cluster.list_nodes("worker"))):
+        client = Client(cluster.configuration_path, on_notice=lambda _: None)
+        if not client.get_status()["is_store_confirmed"]:
+            client.confirm_store()
 
 
 def stop_cluster(state_directory: str | Path) -> list[str]:

@@ -107,7 +107,7 @@ class Leader:
         self._has_later_revision = False  # either the store is old or this leadership has ended
         self._access = Access.NONE
         self._live_terms = live_terms or {}
-        self._is_failover = False  # one of `live_terms` has served, and this store continues it
+        self._is_failover = False  # this store continues a leadership that a node saw serving
         self._is_ended = False
         self._leader_state: LeaderState | None = None
         self._outdated_workers: set[str] = set()  # the admitted workers that lack `_leader_state`
@@ -256,6 +256,8 @@ class Leader:
             seen = registration.store_revision
             if seen and (followed := self._live_terms.get(seen.term_id)):
                 self._is_failover |= self.repository.has_revision(followed)
+            elif seen and registration.has_recent_leader:
+                self._is_failover |= self.repository.has_revision(seen)
             self._outdated_workers.add(connection.name)
             self.driver.handle_event(
                 WorkerConnected(

@@ -104,6 +104,7 @@ class Registration(_Message, frozen=True):
     store_revision: StoreRevision | None
     cached_block_ids: tuple[str, ...]  # without those of `OwnRanges`
     cache_row_count: int | None = None  # the rows of a typical model that fit in its cache
+    has_recent_leader: bool = False  # this process was just connected to a leader that served
 
 
 class OwnRanges(_Message, frozen=True):

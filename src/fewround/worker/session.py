@@ -1,6 +1,7 @@
 """A worker's side of one connection to a coordinator."""
 
 import asyncio
+import math
 import time
 from collections.abc import Coroutine, Mapping
 from dataclasses import dataclass
@@ -49,6 +50,9 @@ from fewround.worker.inventories import InventoryService
 from fewround.worker.preparation import Preparation
 from fewround.worker.tasks import TaskService
 
+# It covers a coordinator's restart. A worker without a leader for longer may have missed writes.
+_RECENT_CONTACT_SECONDS = 30.0
+
 logger = structlog.get_logger()
 
 
@@ -73,6 +77,7 @@ class Session:
         self._group = asyncio.TaskGroup()
         self._requests: dict[object, asyncio.Task[None]] = {}  # the scans and tasks in progress
         self._sent_at = 0.0
+        self._contact_at = -math.inf  # the last heartbeat of an unbroken series since registration
         self._deltas = InventoryDeltas()
         self._unpacker = RangeUnpacker(Inventory())
         self._reported_ranges: Mapping[str, list[RowRange]] = {}  # by dataset
@@ -87,6 +92,10 @@ class Session:
                     break
                 await self._handle_message(decode_coordinator_message(frame.data))
             raise ConnectionError(self._socket.exception() or "closed by the coordinator")
+
+    @property
+    def has_recent_contact(self) -> bool:
+        return time.monotonic() - self._contact_at < _RECENT_CONTACT_SECONDS
 
     def cancel_requests(self) -> None:
         for request in self._requests.values():
@@ -120,8 +129,10 @@ class Session:
                         worker.revision_file.latest,
                         tuple(block_ids.difference(reported)),
                         worker.tasks.warm_up.cache_row_count,
+                        bool(worker.leader_session and worker.leader_session.has_recent_contact),
                     )
                 )
+                self._contact_at = time.monotonic()
                 await self._send_heartbeat()
                 self._group.create_task(self._send_heartbeats())
 
@@ -191,6 +202,8 @@ class Session:
     async def _send_heartbeats(self) -> None:
         while True:
             await asyncio.sleep(self._sent_at + IDLE_HEARTBEAT_SECONDS - time.monotonic())
+            if self.has_recent_contact:  # after a longer pause, the socket may be closed unnoticed
+                self._contact_at = time.monotonic()
             if time.monotonic() - self._sent_at > IDLE_HEARTBEAT_SECONDS / 2:
                 await self._send_heartbeat()
 
