@@ -122,23 +122,14 @@ if [[ -e $design ]]; then
     design=$(copy_input design "$design")
     design_id=$(compute_digest <"$design")
 fi
-inputs=$(echo "$dataset $design_id" | cat - "$model" | compute_digest)
+compute_inputs_digest() { echo "$dataset $1" | cat - "$model" | compute_digest; }
+inputs=$(compute_inputs_digest "$design_id")
 [[ ! $file_list ]] || file_list=$(copy_input list "$file_list")
 request=$(printf '%s\n' "$dataset" "${commit_options[@]}" | LC_ALL=C sort - ${file_list:+"$file_list"} | compute_digest)
 commit_options+=(${file_list:+"--files=$file_list"})
 
-# The reviewed file needs no cluster, whose job may have expired.
-if [[ ${ACCEPT_JOB:-} ]]; then
-    reviewed=$(query_json "$pending" 'document["status"] == "complete" and
-        document["job_id"] == sys.argv[2] and document["manifest"]["snapshot"]' "$ACCEPT_JOB")
-    if [[ $reviewed && (! -e $records.attempts || $reviewed == "$(read_night_snapshot "$night")") ]]; then
-        echo "ACCEPT_JOB accepts the broken limits of job $ACCEPT_JOB" >&2
-        [[ -e $records.inputs ]] || write_record "$records.inputs" "$inputs"
-        publish_result
-    fi
-fi
-
-# Print the names of all nights. If no published night has records, every saved fit counts as one.
+# Print the names of all nights. If no published night has records, a saved fit counts as one if its
+# manifest is compact, or if its name differs from NIGHT only in digits.
 list_nights() {
     local path name has_published=false
     for path in "$output_directory"/.*.{inputs,attempts,commit}; do
@@ -147,7 +138,9 @@ list_nights() {
         echo "$name"
     done
     $has_published || for path in "$output_directory"/*.json; do
-        [[ ! $(query_json "$path" 'len(document["coefficients"])') ]] || basename "$path" .json
+        name=${path##*/} name=${name%.json}
+        [[ ! $(query_json "$path" 'document["coefficients"] and (sys.argv[2] == sys.argv[3] or
+            document["manifest"]["snapshot_digest"])' "${name//[0-9]/}" "${night//[0-9]/}") ]] || echo "$name"
     done
     echo "$night"
 }
@@ -169,11 +162,20 @@ while IFS= read -r name; do
     fi
 done <<<"$nights"
 
+# Succeed if the record $1 has this call's inputs. Releases before 0.5.0 recorded the name of the
+# DESIGN_FROM file, which identifies it only if neither it nor its link has changed since.
+has_same_inputs() {
+    grep -qsFx "$inputs" "$1" || {
+        grep -qsFx "$(compute_inputs_digest "${DESIGN_FROM:-}")" "$1" &&
+            [[ ! $(find -P "$DESIGN_FROM" -cnewer "$1" 2>&1 && find -H "$DESIGN_FROM" -cnewer "$1" 2>&1) ]]
+    }
+}
+
 command=(fit "$dataset" --model "$model" ${design:+--design-from "$design"})
 origin=$inputs
 if previous=${previous:-$later_published} && [[ $previous ]]; then
     published=$output_directory/$previous.json
-    if [[ ${NEW_FIT:-} != 1 ]] && grep -qsFx "$inputs" "$output_directory/.$previous.inputs"; then
+    if [[ ${NEW_FIT:-} != 1 ]] && has_same_inputs "$output_directory/.$previous.inputs"; then
         command=(refit "$published") origin=refit
     else
         command+=(--previous "$published")
@@ -208,6 +210,17 @@ new_key_remedy="To commit corrected files, repeat the call with a new --idempote
 conflict="reused_key: $night is committed with other options or another --files list. $new_key_remedy"
 [[ ! $snapshot || $request == "$committed_request" ]] || exit_with 3 "$conflict"
 
+# The reviewed file needs no cluster, whose job may have expired. Only its own call publishes it.
+if [[ ${ACCEPT_JOB:-} ]]; then
+    reviewed=$(query_json "$pending" 'document["status"] == "complete" and
+        document["job_id"] == sys.argv[2] and document["manifest"]["snapshot"]' "$ACCEPT_JOB")
+    if [[ $reviewed && ($reviewed == "$snapshot" || (! -e $records.attempts && ($is_retry || ! $explicit_key))) ]]; then
+        echo "ACCEPT_JOB accepts the broken limits of job $ACCEPT_JOB" >&2
+        [[ -e $records.inputs ]] || write_record "$records.inputs" "$inputs"
+        publish_result
+    fi
+fi
+
 record_attempt() {
     write_record "$records.attempts" "${superseded_attempts[@]}" "$attempt $commit_key ${snapshot:+$snapshot $request}"
 }
@@ -220,13 +233,26 @@ refuse_commit() {
 
 record_attempt
 
+# Write the ids of the dataset's snapshots, newest first, to $snapshot_ids.
+snapshot_ids=$temporary_directory/snapshots
+fetch_snapshot_ids() {
+    fewround dataset show "$dataset" --json >"$snapshot_ids.json" || exit 1
+    query_json "$snapshot_ids.json" '"\n".join(x["id"] for x in document["snapshots"])' >"$snapshot_ids"
+}
+
 # The default parent is the latest snapshot. A list of changes needs its own base instead, and a
 # delayed call must not undo a later commit.
-parent_notice=''
+parent_notice='' base='' is_list_relative=false
 if [[ ! $snapshot && ! $parent ]]; then
-    base=$(awk '$3 != "" { snapshot = $3 } END { print snapshot }' "$records.attempts") # for a correction
+    # A correction follows the night's last snapshot that no restore has discarded.
+    candidates=$(query_json "$pending" 'document["status"] == "complete" and document["manifest"]["snapshot"]')
+    candidates+=$(awk '$3 != "" { printf " %s", $3 }' <"$records.attempts")
+    [[ ! $candidates ]] || fetch_snapshot_ids
+    for candidate in $candidates; do
+        ! grep -qFx "$candidate" "$snapshot_ids" || base=$candidate
+    done
     if $is_incremental && ! $has_row_count && ((${#earlier_nights[@]})); then
-        parent=${base:-$(read_night_snapshot "${earlier_nights[0]}")}
+        parent=${base:-$(read_night_snapshot "${earlier_nights[0]}")} is_list_relative=true
         parent_notice="--incremental requires that ${earlier_nights[0]} has the latest snapshot."
         parent_notice+=" If it has not, run that night first, or pass --expect-rows or a whole list."
         [[ $parent ]] || refuse_commit 3
@@ -247,6 +273,13 @@ record_snapshot() {
             refuse_commit 3
         fi
     done
+    if $is_list_relative && [[ $snapshot != "$parent" ]]; then
+        fetch_snapshot_ids
+        if [[ $(grep -A 1 -Fx "$snapshot" "$snapshot_ids") != *"$parent" ]]; then
+            echo "Snapshot $snapshot does not directly follow $parent, so it may have a later night's rows." >&2
+            refuse_commit 3
+        fi
+    fi
     record_attempt
 }
 
@@ -314,7 +347,7 @@ exit_code=0
 fewround "${command[@]}" "${format_options[@]}" --manifest compact --output "$output" || exit_code=$?
 if [[ ! -e $output ]]; then
     [[ $snapshot ]] || ((exit_code != 2)) || refuse_commit 2
-    if [[ $snapshot ]] && fewround dataset show "$dataset" --json >"$outcome" && ! grep -qF "$snapshot" "$outcome"; then
+    if [[ $snapshot ]] && fetch_snapshot_ids && ! grep -qFx "$snapshot" "$snapshot_ids"; then
         exit_with 3 "The store lacks snapshot $snapshot of $night, as after a restore. $new_key_remedy"
     fi
     exit $((exit_code ? exit_code : 1))

@@ -1,6 +1,8 @@
 """deploy/nightly.sh publishes only a night's own rows, within the limits, also when repeated."""
 
+import hashlib
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -46,8 +48,9 @@ class Nights:
         statement = "--files=/dev/stdin" if listed else f"--expect-rows={night * ROW_COUNT}"
         environment = create_environment(self.cluster.configuration_path)
         environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
+        arguments = [self.dataset, "model.toml", self.output_directory.name, str(night)]
         process = subprocess.run(
-            [NIGHTLY_SCRIPT, self.dataset, "model.toml", "fits", str(night), statement, *options],
+            [NIGHTLY_SCRIPT, *arguments, statement, *options],
             env=environment | {"MAX_RATE_CHANGE": "0.9"} | variables,
             input="".join(f"day-{number}.parquet\n" for number in listed),
             cwd=self.root,
@@ -156,3 +159,63 @@ def test_call_that_no_repetition_can_publish_is_a_usage_error(nights):
     (nights.root / "model.toml").unlink()
     nights.run_night(2, exit_code=2)
     assert nights.count_committed_rows() == ROW_COUNT
+
+
+def test_accepted_job_does_not_replace_a_correction(nights):
+    nights.deliver_file(2)
+    nights.run_night(2, exit_code=3, **STRICT_LIMIT)
+    reviewed = nights.read_pending_result(2)
+    nights.deliver_file(2, seed=20)
+    result = nights.run_night(2, "--idempotency-key=corrected", ACCEPT_JOB=reviewed["job_id"])
+    assert result["manifest"]["snapshot"] != reviewed["manifest"]["snapshot"]
+
+
+def test_incremental_night_shares_only_its_own_commit_with_another_directory(nights):
+    first = nights.output_directory
+    second, third = (shutil.copytree(first, nights.root / x) for x in ("second", "third"))
+    for night, directory in [(2, first), (2, second), (3, first)]:
+        nights.output_directory = directory
+        nights.deliver_file(night)
+        key = f"--idempotency-key={directory.name}"  # as another model's key differs
+        result = nights.run_night(night, "--incremental", key, listed=[night])
+        assert result["row_count"] == night * ROW_COUNT
+    nights.output_directory = third
+    for _ in range(2):
+        assert "later night's rows" in nights.run_night(2, "--incremental", listed=[2], exit_code=3)
+    assert nights.run_night(3)["row_count"] == 3 * ROW_COUNT
+
+
+def test_correction_does_not_follow_a_snapshot_that_a_restore_discarded(nights):
+    nights.deliver_file(2)
+    (nights.output_directory / ".2.attempts").write_text(f"digest key {'0' * 16} request\n")
+    result = nights.run_night(2, "--incremental", "--idempotency-key=new", listed=[2])
+    assert result["row_count"] == 2 * ROW_COUNT
+
+
+def test_records_are_read_from_a_directory_with_an_equals_sign(nights):
+    nights.output_directory = nights.output_directory.rename(nights.root / "model=frequency")
+    nights.deliver_file(2)
+    nights.run_night(2, "--incremental", listed=[2], exit_code=3, **STRICT_LIMIT)
+    (nights.output_directory / ".2.json").unlink()
+    nights.deliver_file(2, seed=20)
+    nights.run_night(2, "--incremental", "--idempotency-key=corrected", listed=[2])
+
+
+def test_unrelated_fit_is_not_a_night(nights):
+    (directory := nights.root / "other").mkdir()
+    options = ("--formula", "age ~ 1", "--family", "gamma", "--output", directory / "age.json")
+    nights.cluster.run_command("fit", nights.dataset, *options)
+    nights.output_directory = directory
+    nights.deliver_file(2)
+    assert "changes" not in nights.run_night(2, **STRICT_LIMIT)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_design_file_that_an_earlier_release_recorded_by_name(nights, is_replaced):
+    design_path = shutil.copy(nights.output_directory / "1.json", nights.root / "design.json")
+    digest = hashlib.sha256(f"{nights.dataset} design.json\n{MODEL}".encode()).hexdigest()
+    (record_path := nights.output_directory / ".1.inputs").write_text(f"{digest[:32]}\n")
+    recorded_at = design_path.stat().st_ctime + (-1 if is_replaced else 1)
+    os.utime(record_path, (recorded_at, recorded_at))
+    nights.deliver_file(2)
+    assert ("refit" in nights.run_night(2, DESIGN_FROM="design.json")["manifest"]) != is_replaced
