@@ -102,3 +102,11 @@ def test_unit_restarts_without_a_limit_and_waits_for_its_volume(root, role):
     directory = tomllib.loads((root / "worker/worker.toml").read_text())["data_directory"]
     assert "\nStartLimitIntervalSec=0\n" in section
     assert (f"\nRequiresMountsFor={directory}\n" in section) == (role == "worker")
+
+
+def test_revocation_removes_a_token_whose_name_was_edited(root):
+    assert run_init(root, "--issue-token=bob", "--role=read") == 0
+    path = root / "coordinator-1/coordinator.toml"
+    path.write_text(path.read_text().replace('"bob"', '"robert"'))
+    assert run_init(root, "--revoke-token=bob") == 0
+    assert read_tokens(root) == []

@@ -150,7 +150,8 @@ def _merge_named_tokens(
     for name, role in roles.items():
         lists = ([x.token for x in y if x.name == name] for y in (accepted, previous, recorded))
         merged += [NamedToken(name, role, token) for token in _merge_tokens(*lists)]
-    return merged + issued
+    revoked = {x.token for x in previous} - {x.token for x in recorded}  # under any name
+    return [named for named in merged if named.token not in revoked] + issued
 
 
 def replace_value(path: Path, text: str, key: str, value: object) -> str:
