@@ -103,6 +103,13 @@ def test_new_condition_does_not_inherit_the_reading_of_a_saved_holdout():
     assert bound.selected_row_count == read_fixture("decimal holdout")["fit"]["row_count"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a column has one reading in a fit")
+def test_new_condition_follows_the_order_of_a_column_that_a_saved_term_compares():
+    saved, _ = load_model(read_fixture("comparison")["fit"])
+    bound = bind_tables(MODELS["comparison"]["formula"], TABLE, frozen=saved, where="risk >= 'low'")
+    assert bound.selected_row_count == len(TABLE)
+
+
 def create_legacy_fit(table, formula, **options):
     """Return the fit as 0.4.0 saved it, for a `table` that both releases read alike."""
     document = fewround.fit(table, formula, **options).document

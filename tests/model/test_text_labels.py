@@ -143,3 +143,10 @@ def test_saved_periods_take_an_order_once_code_points_do_not_sort_them():
     first = fewround.fit(create_risks(labels[:-1]), "y ~ 1", where=where)
     second = fewround.fit(create_risks(labels), "y ~ 1", where=where, design_from=first)
     assert second.result.row_count == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sorted periods save no order")
+def test_predict_orders_a_tenth_period_after_the_saved_ones():
+    frame = create_risks([f"2024M{month}" for month in range(1, 10)])
+    ninth, tenth = fewround.fit(frame, "y ~ I(x >= '2024M3')").predict({"x": ["2024M9", "2024M10"]})
+    assert tenth == ninth
