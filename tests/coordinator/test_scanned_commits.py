@@ -8,7 +8,7 @@ from decimal import Decimal
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from deltalake import DeltaTable, write_deltalake
+from deltalake import DeltaTable, convert_to_deltalake, write_deltalake
 from deltalake.transaction import AddAction
 
 from fewround.coordinator.core.block_locations import BlockLocations
@@ -127,6 +127,117 @@ def test_copies_of_an_empty_table_may_diverge(workers):
     for month, name in enumerate("aabbab", 1):
         workers.write_month(month, name=name)
         assert workers.commit_files("ab") == month
+
+
+def expire_versions(workers):
+    workers.open_table().create_checkpoint()
+    for path in sorted(workers.data["a"].directory.glob("_delta_log/*.json"))[:-1]:
+        path.unlink()
+
+
+def vacuum_table(workers):
+    workers.open_table().vacuum(0, dry_run=False, enforce_retention_duration=False)
+
+
+@pytest.mark.parametrize("is_vacuumed", [False, True])
+@pytest.mark.parametrize("options", [{}, {"expect_rows": 2}])
+def test_commit_before_a_replica_has_a_delete_does_not_hide_it(workers, is_vacuumed, options):
+    for month in (1, 2):
+        workers.write_month(month)
+    workers.copy_directory("a", "b")
+    assert workers.commit_files("ab") == 2
+    workers.open_table().delete("month = 1")
+    if is_vacuumed:
+        vacuum_table(workers)
+    for _ in range(2):
+        assert workers.commit_files("ab", **options) == 2
+        assert workers.has_uncommitted_changes("ab")
+    workers.copy_directory("a", "b")
+    assert all(map(workers.has_uncommitted_changes, ["a", "b", "ab"]))
+    assert workers.commit_files("ab", expect_rows=1) == 1
+    assert not workers.has_uncommitted_changes("ab")
+
+
+def test_overwritten_copy_does_not_hide_its_original(workers):
+    workers.write_month(1)
+    assert workers.commit_files() == 1
+    workers.copy_directory("a", "b")
+    workers.write_month(2, mode="overwrite", name="b")
+    assert workers.commit_files("ab", expect_rows=2) == 2
+    for month, name in enumerate("bba", 3):
+        workers.write_month(month, name=name)
+        assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (month, False)
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_new_copy_of_an_empty_table_adds_its_rows(workers, is_expired):
+    workers.write_month(0)
+    workers.open_table().delete()
+    workers.copy_directory("a", "b")
+    for month in (1, 2, 3):
+        workers.write_month(month)
+    if is_expired:
+        expire_versions(workers)
+    assert workers.commit_files() == 3
+    workers.write_month(4, name="b")
+    assert workers.has_uncommitted_changes("ab")
+    assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (4, False)
+
+
+def test_copy_that_may_be_an_expired_version_needs_reinstate(workers):
+    workers.write_month(0)
+    workers.open_table().delete()
+    workers.copy_directory("a", "b")
+    for month, name in enumerate("baa", 1):
+        workers.write_month(month, name=name)
+    expire_versions(workers)
+    assert workers.commit_files() == 2
+    assert workers.commit_files("ab") == {"outdated_table"}
+    assert workers.commit_files("ab", reinstate=("*",)) == workers.commit_files("ab") == 3
+
+
+def test_replica_at_an_expired_version_is_left_out(workers):
+    commit_version_2(workers, "a")
+    vacuum_table(workers)
+    expire_versions(workers)
+    assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (2, False)
+
+
+def test_replica_of_a_replaced_table_is_no_uncommitted_change(workers):
+    for month in (1, 2):
+        workers.write_month(month)
+    workers.copy_directory("a", "b")
+    assert workers.commit_files("ab") == 2
+    shutil.rmtree(workers.data["a"].directory)
+    workers.write_month(3)
+    files = {x.path: x.block_id for x in workers.scan_workers("a")["a"].files}
+    assert workers.commit_files(files=files, remove=("*",)) == 1
+    assert not workers.has_uncommitted_changes("ab")
+
+
+def test_replica_that_missed_a_rollback_is_left_out(workers):
+    for month in (1, 2):
+        workers.write_month(month)
+    workers.copy_directory("a", "b")
+    assert workers.commit_files("ab") == 2
+    shutil.rmtree(workers.data["a"].directory / "month=2")
+    (workers.data["a"].directory / f"_delta_log/{1:020}.json").unlink()
+    files = {x.path: x.block_id for x in workers.scan_workers("a")["a"].files}
+    assert workers.commit_files(files=files, remove=("*",), reinstate=("*",)) == 1
+    assert (workers.has_uncommitted_changes("ab"), workers.commit_files("ab")) == (False, 1)
+    workers.write_month(3)
+    assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (2, False)
+    workers.open_table().delete("month = 1")
+    workers.copy_directory("a", "b")
+    assert workers.commit_files("ab", expect_rows=1) == 1
+
+
+def test_new_table_may_reuse_a_path(workers):
+    for row_count in (1, 2):
+        shutil.rmtree(workers.data["a"].directory)
+        workers.data["a"].write_file("part-0.parquet", {"x": list(range(row_count))})
+        convert_to_deltalake(workers.data["a"].directory)
+        assert workers.commit_files(expect_rows=row_count) == row_count
 
 
 @pytest.mark.parametrize("name", "ab")

@@ -370,3 +370,28 @@ def test_unsupported_table_is_named_in_each_refusal(cluster):
         fit_dataset(cluster, "unsupported")
     fit = fit_dataset(cluster, "unsupported", snapshot=snapshot)
     assert_matches_pooled_fit(fit.document, table.rows)
+
+
+def commit_dropped_column(cluster, dataset):
+    """Return the rows of the batch whose file keeps `age`, and the snapshot before the drop."""
+    directory = cluster.data_root / WORKERS[0] / dataset
+    first, second = (create_policies(x).append_column("batch", pa.repeat(x, 1000)) for x in (1, 2))
+    write_deltalake(directory, first, partition_by=["batch"])
+    cluster.client.create_dataset(dataset, worker_count=1)
+    snapshot = cluster.run_json("dataset", "commit", dataset)["snapshot"]
+    options = {"mode": "overwrite", "schema_mode": "overwrite", "partition_by": ["batch"]}
+    write_deltalake(directory, second.drop_columns("age"), predicate="batch = 2", **options)
+    cluster.client.commit_dataset(dataset, expect_rows=2000)
+    return first, snapshot
+
+
+def test_dropped_column_stays_in_an_earlier_snapshot(cluster):
+    rows, snapshot = commit_dropped_column(cluster, "dropped")
+    assert_matches_pooled_fit(fit_dataset(cluster, "dropped", snapshot=snapshot).document, rows)
+
+
+def test_dropped_column_hides_no_repeated_rows(cluster):
+    rows, _ = commit_dropped_column(cluster, "dropped-repeat")
+    directory = cluster.data_root / WORKERS[0] / "dropped-repeat"
+    write_deltalake(directory, rows.drop_columns("age"), mode="append")
+    assert list_refusal_codes(cluster, "dropped-repeat") == {"repeated_rows"}

@@ -8,7 +8,7 @@ import uuid
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from deltalake import DeltaTable
+from deltalake import DeltaTable, write_deltalake
 
 from fewround.protocol.schema import decode_schema
 from tests.storage.test_delta_tables import (
@@ -112,6 +112,35 @@ def test_data_file_is_temporary_only_while_it_is_newer_than_the_log(data):
     assert data.scanner.scan_dataset(DATASET).temporary_paths == (f"month=2/{orphan.name}",)
     append_months(data, 2)
     assert data.scanner.scan_dataset(DATASET).temporary_paths == ()
+
+
+def test_file_that_only_a_checkpoint_removes_is_not_temporary(data):
+    append_months(data, 1)
+    DeltaTable(data.directory).delete()
+    append_months(data, 2)
+    DeltaTable(data.directory).create_checkpoint()
+    for version in range(2):
+        get_log_path(data, version).unlink()
+    for path in data.directory.glob("_delta_log/*"):
+        os.utime(path, (1, 1))
+    assert data.scanner.scan_dataset(DATASET).temporary_paths == ()
+
+
+@pytest.mark.parametrize("lost", ["state", "versions"])
+@pytest.mark.parametrize(("month", "columns"), [("01", ["month"]), (1, ["month", "region"])])
+def test_removed_file_keeps_its_identity_after_repartitioning(data, lost, month, columns):
+    rows = {"x": [1], "month": ["01"], "region": ["north"]}
+    write_deltalake(data.directory, pa.table(rows), partition_by=["month", "region"])
+    (file,) = data.scan_files().values()
+    options = {"mode": "overwrite", "schema_mode": "overwrite", "partition_by": columns}
+    write_deltalake(data.directory, pa.table(rows | {"x": [2], "month": [month]}), **options)
+    if lost == "state":
+        shutil.rmtree(data.scanner._records_directory)
+    else:
+        DeltaTable(data.directory).create_checkpoint()
+        get_log_path(data, 0).unlink()
+    for _ in range(2):
+        assert DataDirectory(data.root).scan_files()[file.path].block_id == file.block_id
 
 
 def test_file_has_only_the_columns_of_its_table(data):

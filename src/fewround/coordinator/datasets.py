@@ -74,7 +74,7 @@ class ReplicaCache:
         """The index takes memory only for the blocks that differ from `latest`."""
 
         def update_index() -> ReplicaIndex:
-            current = DeltaTables(dataset, inventories).hide_lagging_files()
+            current = DeltaTables(dataset.table_versions, inventories).hide_lagging_files()
             copies = HeldCopies(dataset, current, self._copies.get(dataset.name), latest.entries)
             self._copies[dataset.name] = copies
             if changed := hide_removed_pieces(current, copies, latest):

@@ -29,13 +29,20 @@ def compute_table_versions(difference: Difference) -> dict[str, TableVersion]:
     """Return `DatasetRecord.table_versions` for an accepted commit."""
     if difference.has_stale_parent:
         return difference.dataset.table_versions
-    tables = DeltaTables(difference.dataset, difference.replicas.inventories)
-    return tables.list_next_versions({worker for _, _, worker, _ in _list_rollbacks(difference)})
+    tables = DeltaTables(difference.dataset.table_versions, difference.replicas.inventories)
+    reset_workers = {worker for _, _, worker, _ in _list_rollbacks(difference)}
+    request, is_changed = difference.request, bool(difference.added or difference.dropped)
+    is_stated = (
+        bool(request.reinstate)
+        or (request.files is not None and not request.incremental)
+        or (difference.is_count_stated and is_changed)  # a lagging replica has the parent's count
+    )
+    return tables.list_next_versions(reset_workers, difference.blocks, is_stated)
 
 
 def _list_rollbacks(difference: Difference) -> Iterator[tuple[str, HeldBlock, str, str]]:
     """Yield the identity, block, worker and cause of each change that only outdated logs show."""
-    tables = DeltaTables(difference.dataset, difference.replicas.inventories)
+    tables = DeltaTables(difference.dataset.table_versions, difference.replicas.inventories)
     if not (tables.tables or tables.committed):
         return
     blocks = difference.replicas.blocks
@@ -65,18 +72,25 @@ def _describe_rollback(difference: Difference, tables: DeltaTables, worker: str)
         if missed.table_id != table.table_id:
             return "its table was created before the committed one"
         return f"its version {table.version} does not follow the committed version {missed.version}"
-    later = tables.find_later_table(table)
-    return f"it has version {table.version}, and another copy {later.version}" if later else ""
+    if later := tables.find_later_copy(table):
+        return f"it has version {table.version}, and another copy {tables.tables[later].version}"
+    return ""
 
 
 def _list_changed_files(difference: Difference) -> Iterator[HeldBlock]:
     """Before 0.5.0 no version was saved, so an equal time in the log identifies a table's file."""
     replicas, committed = difference.replicas, difference.dataset.table_versions
+    recreated = {
+        worker
+        for worker, x in replicas.inventories.items()
+        if x.table and x.table.table_id != committed.get(worker, x.table).table_id
+    }
     for key, old_key in difference.predecessors.items():
         block, old = replicas.blocks[key], difference.previous[old_key]
         if not (difference.is_hash_listed(key) or key in difference.reinstated) and any(
             file.is_live and (worker in committed or file.modified_at == old.modified_at)
             for worker, file in replicas.iterate_files(key)
+            if worker not in recreated
         ):
             yield block
 

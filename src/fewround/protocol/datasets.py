@@ -77,6 +77,10 @@ class TableVersion(Struct, frozen=True, array_like=True):
     # Of the log's last files, ending with that of `version`. Earlier ones may have expired.
     checksums: tuple[int, ...] = ()
     paths_digest: int = 0  # of the live files
+    dropped_columns: tuple[str, ...] = ()  # those of live files that the table's schema lacks
+    # Only a commit sets these two.
+    is_partial: bool = False  # the snapshot has a file that it removes, from a lagging replica
+    is_rolled_back: bool = False  # a commit has undone it while its worker was silent
 
 
 class IncompleteJob(Struct, frozen=True, order=True, array_like=True):

@@ -4,13 +4,15 @@ A file of JSON lines that is truncated after a line is still valid, and no log f
 """
 
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import pyarrow as pa
+import pyarrow.parquet as pq
 import xxhash
 from msgspec import Struct
 
@@ -32,11 +34,17 @@ class FileAction(Struct, rename="camel", gc=False):
     stats: str | None = None
 
 
+class TableMetadata(Struct, rename="camel", frozen=True):
+    schema_string: str = ""
+    partition_columns: tuple[str, ...] = ()
+
+
 class _Action(Struct, rename="camel", gc=False):
     add: FileAction | None = None
     remove: FileAction | None = None
     cdc: FileAction | None = None
     commit_info: dict[str, Any] | None = None
+    meta_data: TableMetadata | None = None
     sidecar: dict[str, Any] | None = None
 
 
@@ -58,6 +66,9 @@ class History:
 
     is_live: dict[str, bool] = field(default_factory=dict)  # the latest action first
     partition_values: dict[str, dict[str, str | None]] = field(default_factory=dict)
+    # That of the last version in which a removed file was live, if one of the versions states it.
+    metadata: dict[str, TableMetadata] = field(default_factory=dict)
+    checkpoint_removals: list[str] = field(default_factory=list)  # unless `is_complete`
     checksums: tuple[int, ...] = ()  # as in `TableVersion`
     is_complete: bool = False  # whether it begins with version 0
 
@@ -72,6 +83,7 @@ def read_history(
     matches = (_CHECKPOINT_NAME.fullmatch(name) for name, size in sizes.items() if size)
     checkpoint_version = max((int(match[1]) for match in matches if match), default=-1)
     history, later_actions = History(), list[_Action]()
+    removed_uris: list[str] = []  # those without an entry in `history.metadata`
     for version in range(latest_version, -1, -1):
         if (name := f"{version:020}.json") not in sizes:
             break
@@ -85,17 +97,45 @@ def read_history(
             break
         if version >= checkpoint_version and _lacks_last_line(later_actions, actions):
             raise ValueError(f"{version + 1:020}.json is truncated: it has no commitInfo")
+        if metadata := next((x.meta_data for x in actions if x.meta_data), None):
+            history.metadata |= dict.fromkeys(removed_uris, metadata)
+            removed_uris.clear()
         for file, is_live in [
             *((action.add, True) for action in actions if action.add),
             *((action.remove, False) for action in actions if action.remove),
         ]:
+            if not is_live and file.path not in history.is_live:
+                removed_uris.append(file.path)
             history.is_live.setdefault(file.path, is_live)
             if file.partition_values:
                 history.partition_values.setdefault(file.path, file.partition_values)
         if len(history.checksums) < _CHECKSUM_COUNT:
             history.checksums = (xxhash.xxh32_intdigest(content), *history.checksums)
         history.is_complete, later_actions = version == 0, actions
+    for name in () if history.is_complete else sizes:
+        if name.startswith(f"{checkpoint_version:020}.checkpoint."):
+            on_progress()
+            # `deltalake` has loaded the table, so it does not need a checkpoint that is unreadable.
+            with suppress(ValueError, OSError, pa.ArrowException):
+                history.checkpoint_removals += _iterate_removals(directory / name)
     return history
+
+
+def _iterate_removals(checkpoint: Path) -> Iterator[str]:
+    """Yield the URI of each file that `checkpoint` or one of its sidecars lists as removed."""
+    actions = _read_checkpoint_actions(checkpoint)
+    for uri in [str(x.sidecar.get("path")) for x in actions if x.sidecar]:
+        actions += _read_checkpoint_actions(checkpoint.with_name("_sidecars") / Path(uri).name)
+    yield from (x.remove.path for x in actions if x.remove)
+
+
+def _read_checkpoint_actions(path: Path) -> list[_Action]:
+    """Of a Parquet file, return only the paths of its `remove` and `sidecar` actions."""
+    if path.suffix == ".json":
+        return _decode_actions(path.read_bytes())
+    with pq.ParquetFile(path) as file:
+        rows = file.read(["remove.path", "sidecar.path"]).to_pylist()
+    return msgspec.convert(rows, list[_Action])
 
 
 def check_file_counts(

@@ -21,7 +21,7 @@ from fewround.columns.definitions import describe_field
 from fewround.protocol.datasets import TableVersion
 from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema, encode_schema
 from fewround.storage.checksums import Signature, get_signature
-from fewround.storage.delta_history import History, check_file_counts, read_history
+from fewround.storage.delta_history import History, TableMetadata, check_file_counts, read_history
 from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.records import is_timestamp_recent
 
@@ -33,6 +33,7 @@ _SUPPORTED_FEATURES = {
     *("columnMapping", "deletionVectors"),  # refused only if the table uses them
 }
 _EXTERNAL_PATH = re.compile(r"/|\.\.(/|$)|[A-Za-z][A-Za-z0-9+.-]*:/")
+_WRITER_COLUMN = re.compile(r"_row-(id|commit-version)-col-|_change_type$|__is_cdc$")
 _VERSION_NAME = re.compile(r"\d{20}\.json")
 
 
@@ -56,14 +57,18 @@ class DeltaLog:
     column_names: frozenset[str] = frozenset()  # in lowercase, since Delta ignores their case
     decimal_partitions: tuple[tuple[str, str], ...] = ()  # as in `Inventory`
     utc_columns: frozenset[str] = frozenset()
-    # The files that a remaining version has removed, with their values if the log still has them.
+    # The files that the log lists as removed, with their values if a version still has them.
     removed_files: Mapping[str, Partitions | None] = field(default_factory=dict)
 
     def has_path(self, path: str) -> bool:
         return path in self.live_files or path in self.removed_files
 
     def list_hidden_names(self, names: Iterable[str]) -> tuple[str, ...]:
-        """Return the `names` that the table's schema lacks, such as materialized row ids."""
+        """Return the `names` that a writer has stored for itself, such as materialized row ids."""
+        return tuple(filter(_WRITER_COLUMN.match, self.list_dropped_names(names)))
+
+    def list_dropped_names(self, names: Iterable[str]) -> tuple[str, ...]:
+        """Return the `names` that the table's schema lacks. An earlier snapshot may use them."""
         return tuple(name for name in names if name.lower() not in self.column_names)
 
     def list_unmarked_instants(self, schemas: Iterable[bytes]) -> tuple[str, ...]:
@@ -234,7 +239,9 @@ def _apply_history(log: DeltaLog, history: History) -> DeltaLog:
         path = posixpath.normpath(unquote(uri))
         if path in removed or path in added:  # a later action has escaped it in another way
             continue
-        values = _parse_values(history.partition_values.get(uri, {}).items(), types)
+        texts, metadata = history.partition_values.get(uri, {}), history.metadata.get(uri)
+        file_types = _parse_partition_types(metadata) if metadata else types
+        values = _parse_values(texts.items(), file_types)
         if is_live != (path in log.live_files) or (
             is_live and not set(values) <= set(log.live_files[path].partitions)
         ):
@@ -242,7 +249,10 @@ def _apply_history(log: DeltaLog, history: History) -> DeltaLog:
         if is_live:
             added.add(path)
         else:
-            removed[path] = values if len(values) == len(types) else None
+            removed[path] = values if len(values) == len(file_types) == len(texts) else None
+    for uri in history.checkpoint_removals:
+        if (path := posixpath.normpath(unquote(uri))) not in log.live_files:
+            removed.setdefault(path, None)
     # A directory's name is arbitrary, but no writer puts another number or date into it.
     types = {
         name: x
@@ -256,6 +266,14 @@ def _apply_history(log: DeltaLog, history: History) -> DeltaLog:
         if not set(values) <= set(log.live_files[path].partitions):
             raise ValueError(f"its checkpoint has other partition values than the path {path}")
     return replace(log, removed_files=removed)
+
+
+@lru_cache(64)
+def _parse_partition_types(metadata: TableMetadata) -> Mapping[str, pa.DataType]:
+    from deltalake import Schema
+
+    schema = pa.schema(Schema.from_json(metadata.schema_string).to_arrow())
+    return {item.name: item.type for item in schema if item.name in metadata.partition_columns}
 
 
 def _parse_values(

@@ -27,7 +27,7 @@ from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recen
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
 _TIMESTAMP_RESOLUTION = 0.01  # seconds by which the times of files can lag behind the clock
-_RECORD_FORMAT = "records 8"  # must change with `_Record` and `BlockFile`
+_RECORD_FORMAT = "records 9"  # must change with `_Record` and `BlockFile`
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
@@ -39,7 +39,12 @@ class _Record(Struct, frozen=True, array_like=True, gc=False):
     changed_at: float = 0.0
     modified_at: float = 0.0
     is_live: bool | None = None  # as in `FileEntry`
-    hidden_names: tuple[str, ...] = ()  # the stored columns that its Delta table lacks
+    hidden_names: tuple[str, ...] = ()  # see `DeltaLog.list_hidden_names`
+
+    @property
+    def was_live(self) -> bool:
+        """Whether a scan has found it live. The log may have lost its partition types since."""
+        return bool(self.is_live) or (self.is_live is False and self.changed_at > 0)
 
 
 @dataclass(slots=True)
@@ -210,7 +215,11 @@ def _is_record_valid(path: str, record: _Record, log: DeltaLog | None) -> bool:
         return record.is_live is None
     live_file, file = log.live_files.get(path), record.file
     if live_file is None:
-        return file is None or log.removed_files.get(path) in (None, file.partitions)
+        return (
+            file is None
+            or record.was_live
+            or log.removed_files.get(path) in (None, file.partitions)
+        )
     return (
         file is not None
         and (file.partitions, file.size) == (live_file.partitions, live_file.size)
@@ -220,8 +229,9 @@ def _is_record_valid(path: str, record: _Record, log: DeltaLog | None) -> bool:
 
 def _get_partitions(log: DeltaLog, previous: dict[str, _Record], path: str) -> Partitions:
     """A removed file keeps the values that it had, which its directories may not show."""
-    is_logged = path in log.live_files or log.removed_files.get(path)
-    if not is_logged and (record := previous.get(path)) and record.file:
+    record = previous.get(path, _Record(None))
+    is_logged = path in log.live_files or (log.removed_files.get(path) and not record.was_live)
+    if not is_logged and record.file:
         return record.file.partitions
     return log.get_partitions(path)
 
@@ -349,12 +359,17 @@ def _create_inventory(
     piece_paths = {entry.path for entry in entries if entry.piece}
     temporary_paths = tuple(sorted(set(listing.temporary_paths) - piece_paths))
     removed_paths = log.removed_files.keys() - records.keys() if log else listing.removed_paths
+    table = None
+    if log and log.table:
+        name_lists = {x.file.column_names for x in records.values() if x.is_live and x.file}
+        names = sorted({name for name_list in name_lists for name in name_list})
+        table = replace(log.table, dropped_columns=log.list_dropped_names(names))
     return Inventory(
         tuple(entries),
         tuple(problems),
         temporary_paths=temporary_paths,
         schemas=schemas,
-        table=log.table if log else None,
+        table=table,
         linked_paths=() if log else _find_linked_paths(records),
         incomplete_jobs=tuple(sorted(listing.incomplete_jobs)),
         decimal_partitions=log.decimal_partitions if log else (),

@@ -7,7 +7,7 @@ from itertools import islice
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.work_budget import FILES_PER_BLOCK, Work, WorkBudget
-from fewround.datasets.delta_tables import follows_version
+from fewround.datasets.delta_tables import DeltaTables, follows_version, was_created_before
 from fewround.datasets.tombstone_paths import is_rewritten
 from fewround.protocol.datasets import FileEntry, Inventory, Snapshot, TableVersion
 from fewround.store.records import HeldBlock
@@ -16,6 +16,14 @@ from fewround.store.records import HeldBlock
 _MAXIMUM_PATH_SEARCH_COUNT = 32
 _SEARCH_SPEEDUP = 50
 _BATCH_SIZE = 4096
+
+
+def _has_uncommitted_version(table: TableVersion, committed: TableVersion) -> bool:
+    if table.paths_digest == committed.paths_digest:
+        return committed.is_partial
+    if table.table_id == committed.table_id:
+        return table.version > committed.version
+    return not was_created_before(table, committed)
 
 
 class FileCheck:
@@ -70,11 +78,15 @@ class FileCheck:
         the snapshot's files that a Delta table has removed since its committed version.
         """
         table, committed = inventory.table, self._table_versions.get(worker)
-        if table and not committed:  # a new copy of another worker's table
-            others = (x for x in self._table_versions.values() if x.table_id == table.table_id)
-            committed = next(others, None)
-        if table and committed and self._is_lagging_replica(table, committed):
-            return
+        if committed and committed.is_rolled_back:
+            committed = None
+        if table and not (committed and follows_version(table, committed)):
+            inventories = {**self._locations.inventories, worker: inventory}
+            tables = DeltaTables(self._table_versions, inventories)
+            if tables.find_current_copy(worker):
+                return
+            others = (x for x in tables.committed.values() if x.table_id == table.table_id)
+            committed = committed or next(others, None)  # a new copy of another worker's table
         if inventory is self._locations.inventories[worker]:
             files, examined_count = self._locations.list_other_files(worker, self._snapshot)
         else:
@@ -85,7 +97,9 @@ class FileCheck:
         paths.update(file.path for file in files if is_rewritten(file, committed_ids))
         suspects = {file.path for file in files if file.changed_at > committed_time}
         suspects.update(x.path for x in inventory.problems if x.changed_at <= cutoff)
-        if table and not (committed and committed.paths_digest == table.paths_digest):
+        if table and (
+            not committed or committed.is_partial or committed.paths_digest != table.paths_digest
+        ):
             examined_count += len(inventory.files)
             paths.update(
                 x.path for x in inventory.files if x.changed_at <= cutoff and self._is_removed(x)
@@ -100,18 +114,11 @@ class FileCheck:
             and table
             and committed
             and cutoff == math.inf
-            and table.version > committed.version
-            and table.paths_digest != committed.paths_digest
+            and _has_uncommitted_version(table, committed)
         ):
             paths.add("_delta_log")
         if paths:
             self.uncommitted_paths[worker] = sorted(paths)
-
-    def _is_lagging_replica(self, table: TableVersion, committed: TableVersion) -> bool:
-        return not follows_version(table, committed) and any(
-            x.table and follows_version(x.table, committed) and follows_version(x.table, table)
-            for x in self._locations.inventories.values()
-        )
 
     def _is_removed(self, file: FileEntry) -> bool:
         block = self._snapshot.get_block(file.block_id) if file.is_live is False else None

@@ -29,6 +29,7 @@ from fewround.coordinator.hashing.exchanges import (
 )
 from fewround.coordinator.hashing.index_cache import HashIndexCache, SnapshotIndex
 from fewround.coordinator.queries import WorkerQueries
+from fewround.datasets.delta_rule import compute_table_versions
 from fewround.datasets.difference import Difference
 from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
 from fewround.datasets.hash_runs import Entries, HashRun, mark_members, merge_entries
@@ -72,7 +73,9 @@ def create_hash_settings(store_id: str, dataset: DatasetRecord, schema: Schema) 
     """Derive the salt from `store_id`, which is random and never sent to a client."""
     salt = xxhash.xxh3_64_intdigest(f"{store_id}/{dataset.name}".encode()) % HASH_LIMIT
     column_types = {name: definition.type for name, definition in schema.items()}
-    return HashSettings(salt, dataset.key_columns, column_types)
+    tables = () if dataset.key_columns else dataset.table_versions.values()
+    ignored_columns = sorted({name for table in tables for name in table.dropped_columns})
+    return HashSettings(salt, dataset.key_columns, column_types, tuple(ignored_columns))
 
 
 class _BlockHashSamples:
@@ -155,7 +158,9 @@ class HashSampleCollector:
         name, blocks = difference.dataset.name, difference.blocks
         if (idle_task := self._idle_tasks.get(name)) and idle_task.cancel():
             await asyncio.wait([idle_task])
-        settings = create_hash_settings(store_id, difference.dataset, change.schema)
+        versions = await asyncio.to_thread(compute_table_versions, difference)
+        next_dataset = replace(difference.dataset, table_versions=versions)
+        settings = create_hash_settings(store_id, next_dataset, change.schema)
         state = await self._cache.load_index(name, settings, difference.latest, blocks.row_count)
         request = _create_request(settings, state, blocks.row_count)
         # Without new blocks or types, the samples only prepare the index of a later commit.
