@@ -132,6 +132,17 @@ async def test_duplicate_submission_does_not_restart_a_cancelled_job(tmp_path):
         assert repeated.job_id != cancelled.job_id
 
 
+@pytest.mark.xfail(strict=True, reason="a job records only its first request's request_id")
+@run_in_event_loop
+async def test_duplicate_of_a_second_submission_does_not_restart_a_cancelled_job(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        job_id = (await leader.jobs.submit_job(replace(REFIT, request_id=REQUEST_ID))).job_id
+        second = replace(REFIT, request_id=OTHER_REQUEST_ID)
+        assert (await leader.jobs.submit_job(second)).job_id == job_id
+        cancelled = await leader.jobs.cancel_job(job_id)
+        assert await leader.jobs.submit_job(second) == cancelled
+
+
 @pytest.mark.parametrize("is_cancelled_first", [True, False])
 @run_in_event_loop
 async def test_cancelled_job_names_exactly_the_commit_that_it_made(tmp_path, is_cancelled_first):
