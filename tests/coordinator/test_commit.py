@@ -80,7 +80,11 @@ def test_retired_worker_is_not_awaited_and_its_return_doubles_nothing(dataset):
 
 @pytest.mark.parametrize(
     "options",
-    [{"remove": ("[y]*",)}, {"remove": ("y",), "expect_rows": 1}, {"files": ["x"]}],
+    [
+        {"remove": ("[y]*",)},
+        {"remove": ("y",), "expect_rows": 1},
+        {"remove": ("y",), "files": ["x"]},
+    ],
     ids=str,
 )
 def test_empty_disk_needs_a_confirmation(dataset, options):
@@ -89,6 +93,7 @@ def test_empty_disk_needs_a_confirmation(dataset, options):
     assert (obstacle.paths, obstacle.workers) == (("y",), ("b",))
     assert "--expect-rows" not in obstacle.message
     dataset.expect_refusal("missing_blocks", {"a": [X], "b": []}, expect_rows=1)
+    dataset.expect_refusal("unlisted_files", {"a": [X], "b": []}, files=["x"])
     assert list_changes(dataset.commit({"a": [X], "b": []}, **options)) == [("removed", "y")]
 
 
@@ -503,7 +508,8 @@ def test_worker_local_file_list_proves_completeness_only_with_worker_names(datas
     disks = {"a": [PART_A], "b": []}
     dataset.expect_refusal("missing_blocks", disks, files=["part-0"])
     dataset.commit(disks, "refused", files=["a:part-0", "b:part-0"])
-    dataset.commit(disks, files=["a:part-0"])
+    dataset.expect_refusal("unlisted_files", disks, files=["a:part-0"])
+    dataset.commit({"a": [PART_A], "b": [PART_A]}, files=["a:part-0"])
     dataset.expect_blocks(PART_A)
 
 

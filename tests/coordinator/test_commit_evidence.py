@@ -159,7 +159,18 @@ def test_hash_confirms_only_its_own_file(dataset):
     dataset.create_and_commit({"a": [NEXT], "b": [CURRENT]}, worker_local_paths=True)
     corrected, shorter = create_version(NEXT, 1.0), create_file("current", "failed", 1)
     options = {"files": {"current": corrected.block_id}, "incremental": True}
-    dataset.expect_refusal("fewer_rows", {"a": [corrected], "b": [shorter]}, **options)
+    codes = list_codes(dataset, {"a": [corrected], "b": [shorter]}, **options)
+    assert codes == {"fewer_rows", "conflicting_versions"}
+
+
+@pytest.mark.parametrize("block_id", [None, NEXT.block_id])
+def test_bare_path_does_not_select_a_correction_and_its_lagging_replica(dataset, block_id):
+    settings = {"worker_local_paths": True, "replica_count": 2}
+    dataset.create_and_commit({"a": [CURRENT], "b": [CURRENT]}, **settings)
+    files = {"current": block_id}
+    dataset.expect_refusal("conflicting_versions", {"a": [NEXT], "b": [CURRENT]}, files=files)
+    dataset.commit({"a": [NEXT], "b": [NEXT]}, files=files)
+    dataset.expect_blocks(NEXT)
 
 
 def test_store_without_change_times_has_seen_only_the_files_before_its_last_commit(dataset):
@@ -230,6 +241,90 @@ def test_tombstone_that_arrived_before_its_removal_is_left_out(dataset):
     dataset.commit({"a": [M1], "b": [M1, replace(M2, changed_at=20.0)]}, "unchanged")
     delivered_again = replace(M2, changed_at=time.time() + 1)
     dataset.expect_refusal("omitted_files", {"a": [M1], "b": [M1, delivered_again]})
+
+
+@pytest.mark.parametrize("disk", [[], [FileProblem(M2.path, "No footer."), M3]], ids=str)
+def test_list_drops_no_file_of_a_failed_holder(dataset, disk):
+    dataset.create_and_commit({"a": [M1], "b": [M2]})
+    disks, files = {"a": [M1, M3], "b": disk}, {x.path: x.block_id for x in (M1, M3)}
+    dataset.expect_refusal("unlisted_files", disks, files=files)
+    dataset.commit(disks | {"b": [M3]}, "dry_run", dry_run=True, files=files)
+    dataset.commit(disks, files=files, remove=("m2/*",))
+
+
+@pytest.mark.parametrize("disk", [{}, {"c": []}], ids=["silent", "empty"])
+def test_failed_member_may_have_the_files_of_a_retired_holder(dataset, disk):
+    dataset.create_and_commit({"a": [M1], "b": [M2], "c": [M1]})
+    dataset.retire("b")
+    files = {x.path: x.block_id for x in (M1, M3)}
+    dataset.expect_refusal("unlisted_files", {"a": [M1, M3]} | disk, files=files)
+    dataset.commit({"a": [M1, M3], "c": [M1]}, files=files)
+
+
+def test_silent_new_member_may_have_a_moved_file(dataset):
+    dataset.create_and_commit({"a": [M1, M2]})
+    dataset.run(dataset.open_repository().add_members("claims", {"b"}, is_new=True))
+    dataset.expect_refusal("missing_blocks", {"a": [M1]}, expect_rows=100)
+    dataset.commit({"a": [M1], "b": [M1]}, expect_rows=100)
+
+
+@pytest.mark.parametrize(
+    "problem",
+    [FileProblem(M2.path, "No footer.", 20.0, True), FileProblem("m2", "Permission denied.")],
+    ids=["truncated", "directory"],
+)
+def test_incremental_list_skips_no_unreadable_delivery(dataset, problem):
+    dataset.create_and_commit({"a": [M1], "b": [M1]})
+    files, options = [M1, replace(M3, changed_at=30.0)], {"files": [M3.path], "incremental": True}
+    disks = {"a": files, "b": [M1, problem]}
+    assert dataset.expect_refusal("skipped_files", disks, **options).paths == (problem.path,)
+    later_file, damaged_copy = replace(problem, changed_at=40.0), replace(problem, path=M1.path)
+    for disk in ([M1, later_file], [damaged_copy]):
+        dataset.commit({"a": files, "b": disk}, "dry_run", dry_run=True, **options)
+    dataset.commit(disks, expect_rows=200, **options)
+
+
+def test_backlog_that_is_copied_worker_by_worker_commits_in_order(dataset):
+    dataset.create_and_commit({"a": [CURRENT], "b": [NEXT]})
+    first, third, second, fourth = (
+        replace(file, changed_at=100.0 + index) for index, file in enumerate((M1, M3, M2, M4))
+    )
+    disks = {"a": [CURRENT, first, third], "b": [NEXT, second, fourth]}
+    dataset.expect_refusal("skipped_files", disks, files=[M3.path, M4.path], incremental=True)
+    for paths in ([M1.path, M2.path], [M3.path, M4.path]):
+        dataset.commit(disks, files=paths, incremental=True)
+
+
+def test_older_export_in_a_sibling_directory_needs_a_confirmation(dataset):
+    dataset.create_and_commit({"a": [create_version(M2, 20.0, "m2/run-2/part")]})
+    restored = {"a": [create_version(M2, 15.0, "m2/run-1/part")]}
+    dataset.expect_refusal("older_versions", restored, expect_rows=100)
+    dataset.commit({"a": [create_version(M2, 25.0, "m2/run-3/part")]}, expect_rows=100)
+
+
+def test_deletion_and_rename_commit_while_a_replica_is_silent(dataset):
+    dataset.create_and_commit({"a": [M1, M2], "b": [M1, M2]}, replica_count=2)
+    removal = {"remove": ("m1/*",), "expect_rows": 100}
+    dataset.expect_refusal("silent_members", {"a": [M1, M2]}, **removal)
+    dataset.commit({"a": [M2]}, **removal)
+    dataset.commit({"a": [replace(M2, path="renamed")]}, files=["renamed"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An archived file looks the same.")
+def test_remove_keeps_a_rewritten_part_with_unchanged_bytes(dataset):
+    dataset.create_and_commit({"a": [M1, M2]})
+    rewritten = [replace(M1, path="run-2/part-1"), create_version(M2, 30.0, "run-2/part-2")]
+    dataset.commit({"a": rewritten}, remove=("m*",), expect_rows=200)
+
+
+def test_refusal_names_the_renamed_files_that_remove_matches(dataset):
+    dataset.create_and_commit({"a": [M1, M2]})
+    disks = {"a": [replace(M1, path="run-2/part-1"), create_version(M2, 30.0, "run-2/part-2")]}
+    obstacle = dataset.expect_refusal(
+        "unexpected_row_count", disks, remove=("m*",), expect_rows=200
+    )
+    assert "m1/part (now run-2/part-1)" in obstacle.message
+    dataset.commit(disks, expect_rows=200)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A backfill leaves the same files.")

@@ -39,7 +39,11 @@ def test_listed_files_are_added_or_replaced_and_the_others_stay(dataset, prefix)
 
 def test_list_states_the_result_while_a_member_is_silent(dataset, prefix):
     dataset.expect_refusal("silent_members", {"a": [X, Y, Z]})
-    dataset.commit({"a": [X, Y, Z]}, files=[f"{prefix}z"], incremental=True)
+    options = {"files": {f"{prefix}z": Z.block_id}, "incremental": True}
+    # With one replica, the silent member may have the only copy of an earlier delivery.
+    obstacle = dataset.expect_refusal("silent_members", {"a": [X, Y, Z]}, **options)
+    assert "--expect-rows" in obstacle.message
+    dataset.commit({"a": [X, Y, Z]}, files=[f"{prefix}z"], incremental=True, expect_rows=111)
     dataset.expect_blocks(X, Y, Z)
 
 

@@ -14,10 +14,11 @@ from tests.support.stores import create_file
 DATASET = DatasetRecord(name="claims", worker_count=1, replica_count=1, worker_local_paths=False)
 
 
-def list_refused_paths(committed, new, is_declared=False, **options):
+def list_refused_paths(committed, new, is_declared=False, row_count=100, **options):
+    files = [create_file(f"m={x}/p", row_count=row_count) for x in committed + new]
     parent, replicas = (
-        ReplicaIndex(DATASET, create_inventories({"a": [create_file(f"m={x}/p") for x in values]}))
-        for values in (committed, committed + new)
+        ReplicaIndex(DATASET, create_inventories({"a": disk}))
+        for disk in (files[: len(committed)], files)
     )
     request = CommitRequest(**options)
     difference = compute_difference(DATASET, parent.blocks, set(parent.blocks), request, replicas)
@@ -35,6 +36,7 @@ def list_refused_paths(committed, new, is_declared=False, **options):
         ("a b", "a+b"),
         ("__HIVE_DEFAULT_PARTITION__", "NULL"),
         ("2030-02", "2030-02.bak"),
+        ("2030-02", "2030-02_old"),
         ("north", "north - Copy"),
     ],
 )
@@ -42,8 +44,15 @@ def test_second_spelling_needs_a_confirmation(first, second):
     assert list_refused_paths([first], [second]) == [f"m={second}/p"]
     assert len(list_refused_paths([], [first, second])) == 2
     assert not list_refused_paths([first], [second], allow_repeats=(f"m={second}/*",))
-    assert not list_refused_paths([first], [second], is_declared=True)
+    is_backup = second.endswith((".bak", "Copy", "_old"))
+    assert bool(list_refused_paths([first], [second], is_declared=True)) == is_backup
     assert not list_refused_paths([first, second], [f"{second}/later", "other"])
+
+
+@pytest.mark.parametrize("suffix", ["_old", ".old.1", ".new", "_tmp", ".20300301", ".bak2"])
+def test_label_with_a_suffix_and_the_same_row_count_is_a_backup(suffix):
+    values = [f"north{suffix}", "north_east", f"south{suffix}"]
+    assert list_refused_paths(["north"], values, row_count=5000) == [f"m=north{suffix}/p"]
 
 
 def test_distinct_values_are_accepted():

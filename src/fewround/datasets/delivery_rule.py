@@ -10,7 +10,7 @@ from fewround.datasets.difference import (
     Difference,
     find_conflicts,
 )
-from fewround.datasets.evidence import is_change_stated
+from fewround.datasets.evidence import is_change_stated, may_skip_silent_delivery
 from fewround.datasets.key_sets import subtract_keys
 from fewround.datasets.obstacles import (
     create_block_obstacle,
@@ -36,7 +36,9 @@ def check_finished_delivery(difference: Difference) -> Iterator[Obstacle]:
         temporary_files := [(*file, "") for file in _list_temporary_files(difference)]
     ):
         yield create_file_obstacle("temporary_files", temporary_files)
-    if (replicas.silent_workers or replicas.stalled) and not is_change_stated(difference):
+    if (replicas.silent_workers or replicas.stalled) and (
+        may_skip_silent_delivery(difference) or not is_change_stated(difference)
+    ):
         yield from _check_silent_workers(difference)
     if difference.is_result_stated:
         yield from _check_empty_members(difference)

@@ -418,7 +418,7 @@ def find_conflicts(difference: Difference) -> dict[str, list[HeldBlock]]:
     """Return the versions of each selected location that has more than one."""
     replicas = difference.replicas
     if replicas.has_local_paths:  # a location has one file
-        return {}
+        return _find_entry_conflicts(difference)
     candidates = replicas.copies.duplicated | replicas.copies.contested
     for key in replicas.copies.duplicated:
         candidates.update(*map(replicas.copies.find_identities, difference.get_locations(key)))
@@ -428,3 +428,26 @@ def find_conflicts(difference: Difference) -> dict[str, list[HeldBlock]]:
             if difference.files is None or location in difference.files:
                 versions[location].append(replicas.blocks[key])
     return {location: blocks for location, blocks in versions.items() if len(blocks) > 1}
+
+
+def _find_entry_conflicts(difference: Difference) -> dict[str, list[HeldBlock]]:
+    """Return the blocks of each path in --files that selects an unstated version on a worker."""
+    files, blocks = difference.request.files or {}, difference.replicas.blocks
+
+    def is_unstated(name: str, key: str) -> bool:
+        if not files.keys().isdisjoint(difference.replicas.list_names(key) - {name}):
+            return False
+        if block_id := files.get(name):
+            is_changed = key in difference.added or key in difference.superseded
+            return is_changed and blocks[key].id != block_id.lower()
+        return (
+            key in difference.superseded
+            and difference.find_successor(key) in difference.listed[name]
+            and not difference.is_count_stated
+        )
+
+    return {
+        name: [blocks[key] for key in sorted(keys)]
+        for name, keys in difference.listed.items()
+        if len(keys) > 1 and any(is_unstated(name, key) for key in keys)
+    }

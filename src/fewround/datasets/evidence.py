@@ -16,9 +16,15 @@ def is_unlisted(difference: Difference, key: str) -> bool:
 
 
 def has_silent_copy(difference: Difference, key: str) -> bool:
-    """Return whether a last holder of the block is silent, and no other's Delta log removes it."""
-    block, replicas = difference.previous[key], difference.replicas
-    return not set(block.holders).isdisjoint(replicas.silent_workers) and not any(
+    """Return whether a possible holder of the block is silent, and no Delta log removes it.
+
+    Without a commit, a new member may have received any block, and any member a retired holder's.
+    """
+    block, replicas, dataset = difference.previous[key], difference.replicas, difference.dataset
+    holders = {*block.holders, *dataset.new_members}
+    if not holders.issubset(dataset.members):
+        holders.update(dataset.members)
+    return not holders.isdisjoint(replicas.silent_workers) and not any(
         (file := find_file(replicas.copies.files.get(worker, ()), block.path))
         and file.is_live is False
         for worker in block.holders
@@ -29,16 +35,26 @@ def has_deletion_evidence(difference: Difference, key: str) -> bool:
     """A silent holder, an empty disk and an unreadable path do not show a deletion."""
     block, replicas = difference.previous[key], difference.replicas
     holders = replicas.workers.intersection(block.holders)  # the others are silent or retired
-    return not has_silent_copy(difference, key) and (
-        not holders
-        or any(
-            (inventory.files or inventory.table)
-            and not any(
-                x.path == "." or f"{block.path}/".startswith(f"{x.path}/")
-                for x in inventory.problems
-            )
-            for inventory in map(replicas.inventories.__getitem__, holders)
+
+    def has_scanned_path(worker: str) -> bool:
+        inventory = replicas.inventories[worker]
+        return bool(inventory.files or inventory.table) and not any(
+            x.path == "." or f"{block.path}/".startswith(f"{x.path}/") for x in inventory.problems
         )
+
+    if has_silent_copy(difference, key):
+        return False
+    if holders:
+        return any(map(has_scanned_path, holders))
+    return all(map(has_scanned_path, replicas.workers.intersection(difference.dataset.members)))
+
+
+def may_skip_silent_delivery(difference: Difference) -> bool:
+    """Return whether all replicas of a file that an incremental list omits may be silent."""
+    return (
+        difference.request.incremental
+        and not difference.is_count_stated
+        and len(difference.replicas.silent_workers) >= difference.dataset.replica_count
     )
 
 
@@ -72,11 +88,23 @@ def is_change_stated(difference: Difference) -> bool:
         )
     return difference.is_list_exact and (
         max(len(difference.added), len(difference.dropped)) > len(difference.predecessors)
+        or not {block.path for block in difference.previous.values()}.issuperset(
+            difference.blocks[key].path for key in difference.renamed
+        )
     )
 
 
 def _has_new_row_count(difference: Difference) -> bool:
-    """Return whether the row count differs from the parent's, less the rows of --remove."""
-    removed = filter(difference.matches_remove, difference.dropped)
+    """Return whether the row count differs from the parent's, less the rows of --remove.
+
+    A removal alone is enough if the answering holders have deleted its files, and so do not lag.
+    """
+    removed = list(filter(difference.matches_remove, difference.dropped))
+    if difference.row_count != difference.latest.row_count and all(
+        key not in difference.held
+        and any(difference.replicas.inventories[x].files for x in difference.list_lost_holders(key))
+        for key in removed
+    ):
+        return True
     removed_count = sum(difference.previous[key].row_count for key in removed)
     return difference.row_count != difference.latest.row_count - removed_count

@@ -2,7 +2,8 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
-from posixpath import dirname
+from itertools import accumulate
+from posixpath import dirname, join
 
 from fewround.datasets.difference import Difference, find_conflicts
 from fewround.datasets.evidence import has_deletion_evidence, has_replacement_evidence, is_unlisted
@@ -15,6 +16,7 @@ from fewround.datasets.obstacles import (
     describe_versions,
     report_blocks,
 )
+from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle
 from fewround.store.records import HeldBlock
 
@@ -79,11 +81,12 @@ def _list_older_rewrites(difference: Difference) -> Iterator[HeldBlock]:
     dropped: defaultdict[str, list[HeldBlock]] = defaultdict(list)
     for key in difference.dropped:
         if not (difference.is_replaced(key) or difference.matches_remove(key)):
-            dropped[dirname(difference.previous[key].path)].append(difference.previous[key])
+            for directory in _list_directories(difference.previous[key].path):
+                dropped[directory].append(difference.previous[key])
     added: defaultdict[str, list[HeldBlock]] = defaultdict(list)
     for key in difference.added if dropped else ():
         block = difference.replicas.blocks[key]
-        if dirname(block.path) in dropped and not (
+        if (directories := dropped.keys() & _list_directories(block.path)) and not (
             key in difference.predecessors
             or _matches_reinstate(difference, key)
             # `delta_rule.py` orders a table's files by version, whatever the writer's clock.
@@ -92,12 +95,18 @@ def _list_older_rewrites(difference: Difference) -> Iterator[HeldBlock]:
                 for worker, file in difference.replicas.iterate_files(key)
             )
         ):
-            added[dirname(block.path)].append(block)
+            for directory in directories:
+                added[directory].append(block)
     for directory, blocks in added.items():
         latest_time = max(block.modified_at for block in dropped[directory])
         older = [block for block in blocks if 0 < block.modified_at < latest_time]
         if _count_rows(dropped[directory]) in (_count_rows(blocks), _count_rows(older)):
             yield from older
+
+
+def _list_directories(path: str) -> list[str]:
+    """Return the ancestors of `path`. The dataset's directory counts only for its own files."""
+    return list(accumulate(dirname(path).split("/"), join))
 
 
 def _count_rows(blocks: list[HeldBlock]) -> int:
@@ -110,7 +119,7 @@ def _matches_reinstate(difference: Difference, key: str) -> bool:
 
 def _check_replacements(difference: Difference) -> Iterator[Obstacle]:
     """A list of paths does not state which version of a file is meant."""
-    smaller, damaged, older = [], [], list(_list_older_rewrites(difference))
+    smaller, damaged, older = [], [], list(set(_list_older_rewrites(difference)))
     conflicts = find_conflicts(difference).keys()  # no option overcomes their obstacle
     for successor, key in difference.predecessors.items():
         if not conflicts.isdisjoint(difference.get_locations(successor)):
@@ -175,6 +184,15 @@ def _describe_entry(difference: Difference, name: str) -> str:
     return name + hint * (name in difference.tombstoned_names)
 
 
+def _list_renamed_removals(difference: Difference) -> list[str]:
+    return sorted(
+        f"{difference.previous[key].path} (now {block.path})"
+        for key in filter(difference.matches_remove, difference.dropped)
+        if (block := difference.replicas.whole.get(key))
+        and difference.previous[key].path not in difference.replicas.list_paths(block)
+    )
+
+
 def _create_row_count_obstacle(difference: Difference) -> Obstacle:
     """Name the partly deleted files if there are too many rows, since they are the likely cause."""
     found, expected = difference.row_count, difference.request.expect_rows or 0
@@ -185,6 +203,12 @@ def _create_row_count_obstacle(difference: Difference) -> Obstacle:
         if difference.list_lost_holders(key) and not difference.matches_remove(key)
     ]
     obstacle = create_obstacle("unexpected_row_count", found=found, expected=expected)
+    if found < expected and (paths := _list_renamed_removals(difference)):
+        hint = (
+            "--remove matches the committed paths of these renamed files: "
+            f"{abbreviate_names(paths)}. To keep them, omit --remove or narrow its glob."
+        )
+        return Obstacle(obstacle.code, f"{obstacle.message} {hint}")
     if not keys:
         return obstacle
     cause = create_deletion_obstacle(difference, "incomplete_rewrite", keys)

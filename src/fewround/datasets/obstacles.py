@@ -42,7 +42,8 @@ _MESSAGES: dict[ObstacleCode, str] = {
     "conflicting_versions": (
         "These paths have different bytes on different workers: {examples}. Finish the delivery. "
         "If each worker names its files independently, the dataset must be created with "
-        "--worker-local-paths before its first snapshot."
+        "--worker-local-paths before its first snapshot, and --files must name each version as "
+        "WORKER:PATH."
     ),
     "duplicate_files": (
         "These new files have the same bytes under different paths: {examples}. Delete all copies "
@@ -83,7 +84,8 @@ _MESSAGES: dict[ObstacleCode, str] = {
     "ambiguous_partitions": (
         "These directories may name one value, as after a second export or a backup copy: "
         "{examples}. Delete or rename one of each. If the values are distinct, add --allow-repeats "
-        "GLOB for the new files, or declare the column with --column-type NAME=text."
+        "GLOB for the new files. Unless one has a backup suffix, --column-type NAME=text also "
+        "accepts them."
     ),
     "ambiguous_replicas": (
         "These small new files have equal bytes on more workers than --replicas, and would count "

@@ -5,7 +5,7 @@ Text has no conversion that would merge two spellings, so even a key would not s
 
 import re
 import unicodedata
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from posixpath import dirname
 
@@ -14,20 +14,24 @@ from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.obstacles import create_obstacle
 from fewround.protocol.commit import Obstacle
-from fewround.protocol.schema import ColumnType, Schema
+from fewround.protocol.schema import Schema
 from fewround.storage.partitions import parse_partitions
 from fewround.store.records import HeldBlock
 
 _BACKUP_SUFFIX = re.compile(
-    r"(~|\.(old|orig|save)\d*|[ ._-]+(bak|bkp|backup|copy)[ ._\d-]*| \((\d+|copy)\))$"
+    r"(~|\.(old|orig|save)\d*|[ ._-]+(bak|bkp|backup|copy)[ ._\d-]*| \((\d+|copy)\))$", re.I
 )
+# A label such as `very_old` can end likewise, so this suffix needs further evidence.
+_AMBIGUOUS_SUFFIX = re.compile(r"[ ._-]*(old|orig(inal)?|saved?|prev(ious)?|te?mp)[ ._\d-]*$", re.I)
+_VERSION_SUFFIX = re.compile(r"[ ._-](new|v\d+|\d{8})$", re.I)
+_MINIMUM_COPY_ROW_COUNT = 1000  # smaller partitions often have equal row counts by chance
 _PADDING = re.compile(r"(?<![\d.])0+(?=\d)")
 _DECIMAL = re.compile(r"-?\d+\.\d+")
 
 
 def check_partition_spellings(difference: Difference, schema: Schema) -> list[Obstacle]:
     """All committed blocks are visited only if a text column has a new directory name."""
-    names = {name for name, item in schema.items() if item.type == ColumnType("text")}
+    names = {name for name, item in schema.items() if item.type.kind == "text"}
     globs, entries = difference.request.allow_repeats, difference.blocks.entries
 
     def iterate_new_blocks() -> Iterator[HeldBlock]:
@@ -39,17 +43,30 @@ def check_partition_spellings(difference: Difference, schema: Schema) -> list[Ob
         items = difference.latest.entries.iterate_items(f"{directory}/")
         return any(f"/{directory}/" in f"/{block.path}" for _, block in items)
 
-    delivered = _list_values(iterate_new_blocks(), names) if names else {}
+    delivered = _list_values(iterate_new_blocks(), names)[0] if names else {}
     if all(map(is_committed, delivered)):
         return []
     spellings: defaultdict[tuple[str, str], dict[str, str]] = defaultdict(dict)
     blocks = (block for block in difference.blocks.iterate_blocks() if block.row_count)
-    for directory, (name, value) in _list_values(blocks, names).items():
-        spellings[name, _normalize_value(value)][value] = directory
+    values, row_counts = _list_values(blocks, names)
+
+    def compute_group_key(name: str, value: str) -> tuple[str, str]:
+        stem = _AMBIGUOUS_SUFFIX.sub("", value)
+        original = _VERSION_SUFFIX.sub("", value) if stem == value else stem
+        if original != value and (
+            row_counts[name, original] == row_counts[name, value] >= _MINIMUM_COPY_ROW_COUNT
+        ):
+            stem = original
+        elif stem == value or not stem[-1:].isdigit():
+            stem = _BACKUP_SUFFIX.sub("", value if schema[name].type.is_declared else value.strip())
+        return name, stem if schema[name].type.is_declared else _normalize_value(stem)
+
+    for directory, (name, value) in values.items():
+        spellings[compute_group_key(name, value)][value] = directory
     conflicts = {
         directory: " and ".join(sorted(others.values()))
         for directory, (name, value) in delivered.items()
-        if len(others := spellings[name, _normalize_value(value)]) > 1
+        if len(others := spellings[compute_group_key(name, value)]) > 1
         and not is_committed(directory)
     }
     if not conflicts:
@@ -58,20 +75,26 @@ def check_partition_spellings(difference: Difference, schema: Schema) -> list[Ob
     return [create_obstacle("ambiguous_partitions", paths=paths, examples=set(conflicts.values()))]
 
 
-def _list_values(blocks: Iterable[HeldBlock], names: set[str]) -> dict[str, tuple[str, str]]:
-    """Return the column and the value of each directory name that has a column of `names`."""
-    directories = {x for path in {dirname(block.path) for block in blocks} for x in path.split("/")}
-    return {
-        directory: (name, unicodedata.normalize("NFC", value or ""))
-        for directory in directories
-        for name, value in parse_partitions(f"{directory}/file")
-        if name in names
-    }
+def _list_values(
+    blocks: Iterable[HeldBlock], names: set[str]
+) -> tuple[dict[str, tuple[str, str]], Counter[tuple[str, str]]]:
+    """Return the column of `names` and the value of each directory name, and their row counts."""
+    path_row_counts = Counter[str]()
+    for block in blocks:
+        path_row_counts[dirname(block.path)] += block.row_count
+    values, row_counts = {}, Counter[tuple[str, str]]()
+    for path, row_count in path_row_counts.items():
+        for directory in path.split("/"):
+            for name, value in parse_partitions(f"{directory}/file"):
+                if name in names:
+                    values[directory] = name, unicodedata.normalize("NFC", value or "")
+                    row_counts[values[directory]] += row_count
+    return values, row_counts
 
 
 def _normalize_value(value: str) -> str:
     if value in PARTITION_NULLS:
         return ""
-    text = _PADDING.sub("", _BACKUP_SUFFIX.sub("", value.casefold().strip()))
+    text = _PADDING.sub("", value.casefold().strip())
     text = re.sub(r"(?<=\w)\+(?=\w)", " ", text)  # as in a URL's query
     return text.rstrip("0").rstrip(".") if _DECIMAL.fullmatch(text) else text

@@ -5,7 +5,7 @@ from enum import Enum
 from msgspec.structs import replace
 
 from fewround.datasets.difference import Difference
-from fewround.datasets.evidence import has_deletion_evidence
+from fewround.datasets.evidence import has_deletion_evidence, may_skip_silent_delivery
 from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle, ObstacleCode
 
@@ -14,6 +14,7 @@ class Option(Enum):
     ROW_COUNT = "the producer's --expect-rows N"
     FILES = "--files LIST"
     HASHES = "--files with the output of `fewround block list`"
+    HASHES_AND_COUNT = "--files with hashes, and the producer's --expect-rows N"
     REMOVE = "--remove GLOB"
     REINSTATE = "--reinstate GLOB"
 
@@ -53,6 +54,10 @@ def add_options(obstacle: Obstacle, difference: Difference) -> Obstacle:
     """Append to the message the options with which the same files can be committed."""
     intent, options = _REMEDIES.get(obstacle.code, ("", ()))
     request = difference.request
+    if obstacle.code in ("silent_members", "stalled_scans") and may_skip_silent_delivery(
+        difference
+    ):
+        options = (Option.ROW_COUNT if difference.has_all_hashes else Option.HASHES_AND_COUNT,)
     # Suggest no other statement if --expect-rows or --files does not match the files.
     if (
         request.expect_rows not in (None, difference.row_count)

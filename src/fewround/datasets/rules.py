@@ -5,23 +5,22 @@ Each is a function of the difference, and yields its obstacles.
 of files. journal/commit-rules.md has the alternatives.
 """
 
-import math
 from collections.abc import Iterator, Sequence, Set
 from itertools import islice
-from operator import le
 
 from msgspec.structs import replace
 
 from fewround.datasets.delivery_rule import check_finished_delivery
 from fewround.datasets.delta_rule import check_delta_tables
 from fewround.datasets.difference import Difference, find_conflicts
-from fewround.datasets.evidence import has_silent_copy, is_unlisted
+from fewround.datasets.evidence import has_deletion_evidence, is_unlisted
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.loss_rule import check_stated_loss
 from fewround.datasets.obstacles import create_block_obstacle, create_obstacle, report_blocks
 from fewround.datasets.path_rule import check_paths
 from fewround.datasets.remedies import add_options
 from fewround.datasets.replicas import ReplicaIndex
+from fewround.datasets.skipped_files import check_skipped_files
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import MAXIMUM_LISTED_FILE_COUNT, Obstacle
@@ -61,11 +60,13 @@ def check_order(difference: Difference) -> Iterator[Obstacle]:
             continue
         if replicas.count_replicas(key):
             unlisted.append(replicas.blocks[key])
-        elif is_unlisted(difference, key) and has_silent_copy(difference, key):
+        elif is_unlisted(difference, key) and not (
+            has_deletion_evidence(difference, key) or replicas.has_empty_file(block)
+        ):
             unlisted.append(block)
     yield from report_blocks("unlisted_files", unlisted)
-    if difference.request.incremental:
-        yield from report_blocks("skipped_files", _list_skipped_blocks(difference))
+    if difference.request.incremental and not difference.unmatched_entries:
+        yield from check_skipped_files(difference)
 
 
 def check_declaration_order(difference: Difference, changed_columns: Set[str]) -> list[Obstacle]:
@@ -159,25 +160,6 @@ def _is_kept_by_list(difference: Difference, key: str) -> bool:
             difference.replicas.list_names(key) - {difference.previous[key].path}
         )
     )
-
-
-def _list_skipped_blocks(difference: Difference) -> list[HeldBlock]:
-    """Return the unlisted new blocks that are not known to be later than all listed files."""
-    replicas = difference.replicas
-    unlisted = [key for key in difference.left_out if not difference.was_committed(key)]
-    if not unlisted or difference.unmatched_entries:
-        return []
-
-    def find_first_times(key: str) -> tuple[float, float]:
-        files = [file for _, file in replicas.iterate_files(key)]
-        return min(file.modified_at for file in files), min(file.changed_at for file in files)
-
-    listed = [key for name in difference.request.files or () for key in difference.listed[name]]
-    # A rename or a restore changes the times of a committed file.
-    listed = [key for key in listed if key in difference.added] or listed
-    times = list(map(find_first_times, listed)) or [(math.inf, math.inf)]
-    latest_times = list(map(max, zip(*times, strict=True)))
-    return [replicas.blocks[x] for x in unlisted if any(map(le, find_first_times(x), latest_times))]
 
 
 def _create_parent_obstacle(
