@@ -285,11 +285,11 @@ def test_incremental_list_skips_no_unreadable_delivery(dataset, problem):
 
 
 def test_backlog_that_is_copied_worker_by_worker_commits_in_order(dataset):
-    dataset.create_and_commit({"a": [CURRENT], "b": [NEXT]})
+    dataset.create_and_commit({"a": [CURRENT], "b": [CURRENT]})
     first, third, second, fourth = (
         replace(file, changed_at=100.0 + index) for index, file in enumerate((M1, M3, M2, M4))
     )
-    disks = {"a": [CURRENT, first, third], "b": [NEXT, second, fourth]}
+    disks = {"a": [CURRENT, first, third], "b": [CURRENT, second, fourth]}
     dataset.expect_refusal("skipped_files", disks, files=[M3.path, M4.path], incremental=True)
     for paths in ([M1.path, M2.path], [M3.path, M4.path]):
         dataset.commit(disks, files=paths, incremental=True)
