@@ -337,3 +337,10 @@ def test_file_of_an_old_disk_that_no_commit_has_seen_is_refused(dataset):
 def test_half_of_a_correction_does_not_pass_its_row_count(dataset):
     dataset.create_and_commit({"a": [M1], "b": [M2]})
     dataset.commit({"a": [create_version(M1, 30.0)], "b": [M2]}, "refused", expect_rows=200)
+
+
+@pytest.mark.xfail(strict=True, reason="A window that moves by one part leaves the same files.")
+def test_half_of_a_moved_window_does_not_pass_its_row_count(dataset):
+    second_part = create_file("m1/other")
+    dataset.create_and_commit({"a": [M1, M2], "b": [second_part, M3]})
+    dataset.commit({"a": [M2, M4], "b": [second_part, M3]}, "refused", expect_rows=400)
