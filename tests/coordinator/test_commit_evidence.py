@@ -317,6 +317,15 @@ def test_remove_keeps_a_rewritten_part_with_unchanged_bytes(dataset):
     dataset.commit({"a": rewritten}, remove=("m*",), expect_rows=200)
 
 
+def test_repeated_key_does_not_apply_remove_to_its_own_snapshot(dataset):
+    dataset.create_and_commit({"a": [M1, M2]})
+    disks = {"a": [M1, create_version(M2, 30.0, "m2/final")]}
+    night = {"remove": ("m2/*",), "expect_rows": 200, "idempotency_key": "night"}
+    snapshot = dataset.commit(disks, **night).snapshot
+    assert dataset.commit(disks, "unchanged", parent=snapshot, **night).snapshot == snapshot
+    dataset.expect_refusal("reused_key", {"a": [M1]}, parent=snapshot, **night)
+
+
 def test_refusal_names_the_renamed_files_that_remove_matches(dataset):
     dataset.create_and_commit({"a": [M1, M2]})
     disks = {"a": [replace(M1, path="run-2/part-1"), create_version(M2, 30.0, "run-2/part-2")]}

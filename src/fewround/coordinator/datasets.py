@@ -130,6 +130,7 @@ async def commit_dataset(
             if has_hashes or request.request_id not in repository.jobs:
                 return _create_repeated_outcome(name, earlier)
             request = CommitRequest()  # its options describe a change to an earlier snapshot
+        request = replace(request, remove=())  # its globs may also match the files that it added
     latest = await repository.load_blocks(dataset)
     committed_ids = await repository.load_committed_ids(name)
     cache = cache or ReplicaCache()
