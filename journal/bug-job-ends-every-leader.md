@@ -7,6 +7,5 @@
 - **Fix:** An escaped quote begins no string. `coordinator/attempts.py` counts ends in one record, runs suspects singly,
   and fails one after three ends alone. A delayed suspect gives up its turn. A CPU timer ends a node whose event loop
   has stopped; unlike a kill by the lease guard, it also covers SQLite and workers.
-- **Cost:** One new record. Jobs run singly while a suspect can run. A leader that is paused or cut off, and replaced by
-  another process, counts as ended, so five such faults during one running job fail it.
+- **Cost:** One new record. Jobs run singly while a suspect can run. See also `bug-pauses-fail-job.md`.
 - **Test:** `tests/coordinator/test_job_isolation.py`, `tests/test_node.py`, `tests/worker/test_memory_limits.py`.

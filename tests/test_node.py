@@ -30,6 +30,19 @@ async def log_messages():
 
 node.run_node("node", log_messages(), ["secret"])
 """
+STARTING_NODE = """
+import structlog
+from fewround import node
+
+node.configure_logging("node")
+structlog.get_logger().error("scan_failed", detail="x" * 2**21)
+"""
+
+
+def test_stalled_log_does_not_block_a_starting_node():
+    reader, writer = os.pipe()
+    with os.fdopen(reader), os.fdopen(writer, "w") as pipe:
+        subprocess.run([sys.executable, "-c", STARTING_NODE], stderr=pipe, timeout=60, check=True)
 
 
 def test_messages_of_libraries_are_json_lines_without_tokens():

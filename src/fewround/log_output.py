@@ -3,6 +3,7 @@
 import io
 import json
 import queue
+import select
 import threading
 from contextlib import suppress
 from typing import Any
@@ -18,6 +19,19 @@ class LogFile(io.FileIO):
         with suppress(OSError):
             super().write(data)
         return len(data)
+
+
+class PollingLogFile(LogFile):
+    """Discards what is not writable within the timeout. It has no thread, so a fork may follow."""
+
+    def write(self, data: Any, /) -> int:
+        content, poller = bytes(data), select.poll()
+        poller.register(self, select.POLLOUT)
+        for start in range(0, len(content), select.PIPE_BUF):  # a larger write could block
+            if not poller.poll(1000 * _WRITE_TIMEOUT_SECONDS):
+                break
+            super().write(content[start : start + select.PIPE_BUF])
+        return len(content)
 
 
 class ThreadedLogFile(LogFile):

@@ -17,7 +17,7 @@ import uvloop
 from structlog.typing import EventDict
 from threadpoolctl import threadpool_limits
 
-from fewround.log_output import LogFile, ThreadedLogFile
+from fewround.log_output import LogFile, PollingLogFile, ThreadedLogFile
 
 # Decoded messages create many short-lived containers and few cycles.
 _ALLOCATIONS_PER_COLLECTION = 100_000
@@ -56,7 +56,7 @@ def run_node(name: str, main: Coroutine[Any, Any, None], tokens: Iterable[str] =
 
 def configure_logging(name: str, log_file: LogFile | None = None) -> None:
     """Log JSON lines on standard error, whose writes then never raise, those of libraries too."""
-    log_file = log_file or LogFile(2, "w", closefd=False)  # no thread may precede a fork
+    log_file = log_file or PollingLogFile(2, "w", closefd=False)  # no thread may precede a fork
     sys.stderr = io.TextIOWrapper(log_file, errors="backslashreplace", line_buffering=True)
     structlog.configure(
         processors=[

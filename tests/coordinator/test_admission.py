@@ -7,7 +7,8 @@ import pytest
 
 from fewround.coordinator.core import events
 from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
-from tests.coordinator.test_core import Scenario
+from fewround.protocol.datasets import Block, Snapshot
+from tests.coordinator.test_core import ROW_COUNT, Scenario
 
 REFIT_SHARE = 0.02
 
@@ -206,3 +207,23 @@ def test_few_jobs_start_while_their_rows_have_no_holder():
         assert cluster.count_started_jobs() <= MAXIMUM_RUNNING_JOB_COUNT
         cluster.run_task()
     assert len(cluster.finished) == 40
+
+
+def test_snapshots_with_the_same_unreachable_block_share_one_limit():
+    def submit_job(snapshot_id, block_ids, **fields):
+        blocks = tuple(Block(name, f"{name}.pq", ROW_COUNT) for name in block_ids)
+        snapshot = Snapshot("claims", snapshot_id, blocks)
+        job_id = cluster.submit_job("client", step_count=0, snapshot=snapshot, **fields)
+        scenario.advance_time(0.2)
+        return scenario.core.jobs[job_id]
+
+    cluster = BusyCluster()
+    scenario = cluster.scenario = Scenario(only="abc", absent="d")
+    scenario.paused.add("absent")
+    scenario.handle_event(events.WorkerDisconnected("absent"))
+    runs = [submit_job(str(index), "abcd") for index in range(20)]
+    assert cluster.count_started_jobs() == MAXIMUM_RUNNING_JOB_COUNT
+    assert {run.delay_reason.code for run in runs} == {"unreachable_blocks"}
+    assert "Snapshot 19 " in runs[-1].delay_reason.message
+    assert submit_job("reachable", "abc").is_started
+    assert submit_job("candidate", "abcd", is_commit=True).is_started

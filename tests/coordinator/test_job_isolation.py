@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from contextlib import asynccontextmanager
+from functools import partialmethod
 from unittest.mock import Mock
 
 import pytest
@@ -11,7 +12,11 @@ from structlog.testing import capture_logs
 from fewround.coordinator import attempts, jobs
 from fewround.coordinator.access.quotas import JobUsage, check_quotas, check_submission_size
 from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER, Submitter
+from fewround.coordinator.core.inventory_scan import InventoryScan
+from fewround.coordinator.core.worker_registry import WorkerRegistry
+from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
+from fewround.protocol.api import CommitRequest
 from fewround.store import audit_lines
 from fewround.store.sqlite import SqliteStore
 from tests.coordinator.test_jobs import run_leader
@@ -19,9 +24,9 @@ from tests.support.stores import SUBMISSION, run_in_event_loop
 
 
 @asynccontextmanager
-async def run_new_process(directory, monkeypatch):
+async def run_new_process(directory, monkeypatch, process_key=None):
     """Yield a leader whose jobs wait for their scans. It ends as a killed process does."""
-    monkeypatch.setattr(attempts, "_IMPORT_KEY", secrets.token_hex(8))
+    monkeypatch.setattr(attempts, "_IMPORT_KEY", process_key or secrets.token_hex(8))
     async with asyncio.timeout(60), run_leader(SqliteStore(directory)) as (leader, _):
         yield leader
 
@@ -65,6 +70,35 @@ async def test_delayed_suspect_blocks_no_job_and_is_not_charged(tmp_path, monkey
             assert set(await wait_for_open_jobs(leader, 2)) == set(job_ids)
             while leader.repository.attempts.isolated_job_id:
                 await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("process_count", [2, 3, 4])
+@run_in_event_loop
+async def test_leaders_that_lead_again_fail_no_job(tmp_path, monkeypatch, process_count):
+    async with run_new_process(tmp_path, monkeypatch, "0") as leader:
+        job = await leader.jobs.submit_job(SUBMISSION)
+    for index in range(1, 10):
+        async with run_new_process(tmp_path, monkeypatch, str(index % process_count)) as leader:
+            await leader.jobs.attempts.wait_for_turn(job)
+            assert await wait_for_open_jobs(leader, 1) == [job.job_id]
+
+
+@run_in_event_loop
+async def test_commit_that_awaits_a_member_is_not_charged(tmp_path, monkeypatch):
+    await create_suspects(tmp_path, monkeypatch)
+    scan_dataset = partialmethod(Driver.scan_dataset, awaited_workers=frozenset({"absent"}))
+    monkeypatch.setattr(Driver, "scan_dataset", scan_dataset)
+    monkeypatch.setattr(jobs, "_get_commit", lambda _: CommitRequest())
+    monkeypatch.setattr(InventoryScan, "request_all_scans", lambda _: [])  # no reply is pending
+    monkeypatch.setattr(WorkerRegistry, "is_recently_heard", lambda *_: True)
+    for _ in range(5):
+        async with run_new_process(tmp_path, monkeypatch) as leader:
+            active = leader.jobs.active.values()
+            while leader.repository.attempts.isolated_job_id or not all(
+                job.is_committing for job in active
+            ):
+                await asyncio.sleep(0.01)
+            assert len(active) == 2
 
 
 @run_in_event_loop
@@ -111,3 +145,16 @@ async def test_next_leader_logs_the_line_of_the_last_write_once(tmp_path, monkey
                 pass
     [line] = [line for line in lines if line["event"] == "job_deleted"]
     assert (line["job_id"], line["submitter"], line["audit"]) == (job_id, "operator", True)
+
+
+@run_in_event_loop
+async def test_write_of_a_cancelled_caller_logs_its_line_once(tmp_path, monkeypatch):
+    async with run_new_process(tmp_path, monkeypatch) as leader:
+        job_ids = [(await leader.jobs.submit_job(SUBMISSION)).job_id for _ in range(2)]
+        monkeypatch.setattr(audit_lines, "audit_logger", logger := Mock())
+        call = asyncio.create_task(leader.jobs.cancel_job(job_ids[0]))
+        await asyncio.sleep(0)
+        call.cancel()
+        await leader.jobs.cancel_job(job_ids[1])
+        assert {leader.repository.jobs[x].status for x in job_ids} == {"cancelled"}
+    assert [line.kwargs["job_id"] for line in logger.info.call_args_list] == job_ids

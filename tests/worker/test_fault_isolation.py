@@ -79,6 +79,22 @@ async def test_only_the_task_that_ran_alone_fails(tmp_path):
     assert await attempts.run_job_task(OTHER_TASK, run_task) is REPLY
 
 
+@pytest.mark.parametrize("tasks", [(TASK, OTHER_TASK), (OTHER_TASK, TASK)])
+@run_in_event_loop
+async def test_last_attempt_overlaps_no_new_task(tmp_path, tasks):
+    for _ in range(2):
+        await interrupt_tasks(tmp_path / "file", "run_job_task", [TASK])
+    attempts, events = TaskAttempts(tmp_path / "file"), []
+
+    async def run_task(_):
+        events.append("start")
+        await asyncio.sleep(0.05)
+        events.append("end")
+
+    await asyncio.gather(*(attempts.run_job_task(task, run_task) for task in tasks))
+    assert events == ["start", "end"] * 2
+
+
 @run_in_event_loop
 async def test_idle_task_that_ended_children_does_not_run_again(tmp_path):
     attempts = TaskAttempts(tmp_path / "file")

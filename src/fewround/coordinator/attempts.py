@@ -2,6 +2,9 @@
 
 A job is a *suspect* once two leaders' processes have ended while it was unfinished. Suspects run
 one at a time, and the store names that one. Only it is charged if the process ends again.
+
+A successor cannot tell a crash from a pause or a partition. A former leader's process therefore
+counts as ended only until it leads again, and so at most once.
 """
 
 import asyncio
@@ -21,6 +24,7 @@ from fewround.store.repository import Repository
 
 _SUSPECT_END_COUNT = 2
 _MAXIMUM_ISOLATED_END_COUNT = 3
+_MAXIMUM_END_COUNT = _SUSPECT_END_COUNT + _MAXIMUM_ISOLATED_END_COUNT
 _POLL_SECONDS = 0.02
 _SHUTDOWN_TIMEOUT_SECONDS = 1.0
 _IMPORT_KEY = secrets.token_hex(8)  # forked coordinators share it, but not their process ids
@@ -44,14 +48,19 @@ class JobAttempts:
     def resume_jobs(self, job_ids: Collection[str]) -> Coroutine[Any, Any, None]:
         """Count the previous leader's end. Return the scheduler, which ends with the suspects."""
         previous, process_key = self._repository.attempts, f"{_IMPORT_KEY}/{os.getpid()}"
-        increment = int(not previous.has_ended_cleanly and previous.process_key != process_key)
-        isolated_counts = {
-            x: previous.isolated_end_counts.get(x, 0) + increment * (x == previous.isolated_job_id)
+
+        def update_keys(keys: tuple[str, ...], is_charged: bool = True) -> tuple[str, ...]:
+            if is_charged and not previous.has_ended_cleanly:
+                keys += (previous.process_key,)
+            return tuple(x for x in dict.fromkeys(keys) if x != process_key)[-_MAXIMUM_END_COUNT:]
+
+        isolated_keys = {
+            x: update_keys(previous.isolated_keys.get(x, ()), x == previous.isolated_job_id)
             for x in job_ids
         }
         self._record = AttemptRecord(
-            end_counts={x: previous.end_counts.get(x, 0) + increment for x in job_ids},
-            isolated_end_counts={x: count for x, count in isolated_counts.items() if count},
+            ended_keys={x: update_keys(previous.ended_keys.get(x, ())) for x in job_ids},
+            isolated_keys={x: keys for x, keys in isolated_keys.items() if keys},
             process_key=process_key if job_ids else "",
         )
         self._is_gated = bool(job_ids)
@@ -60,7 +69,10 @@ class JobAttempts:
     async def wait_for_turn(self, job: JobStatus) -> None:
         """Return when `job` may take its next step, or raise `JobFailedError`."""
         self._has_jobs = True
-        if self._record.isolated_end_counts.get(job.job_id, 0) >= _MAXIMUM_ISOLATED_END_COUNT:
+        if (
+            len(self._record.isolated_keys.get(job.job_id, ())) >= _MAXIMUM_ISOLATED_END_COUNT
+            and len(self._record.ended_keys[job.job_id]) >= _MAXIMUM_END_COUNT
+        ):
             raise JobFailedError(
                 f"The leader's process ended {_MAXIMUM_ISOLATED_END_COUNT} times while only this "
                 "job ran. Check the coordinators' memory and logs, or use a smaller model."
@@ -77,8 +89,8 @@ class JobAttempts:
                     await self._save_record(has_ended_cleanly=True)
 
     async def _schedule_jobs(self) -> None:
-        counts, isolated_id = self._record.end_counts, ""
-        suspect_ids = {x for x, count in counts.items() if count >= _SUSPECT_END_COUNT}
+        ended_keys, isolated_id = self._record.ended_keys, ""
+        suspect_ids = {x for x, keys in ended_keys.items() if len(keys) >= _SUSPECT_END_COUNT}
         while True:
             self._has_new_waiter.clear()
             suspect_ids = {x for x in suspect_ids if x in self._active_ids}

@@ -342,6 +342,9 @@ class JobService:
 
     def _is_waiting(self, job_id: str) -> bool:
         job, run = self.active[job_id], self._driver.core.jobs.get(job_id)
+        status = self._repository.jobs.get(job_id)
+        if job.is_committing and status and self._driver.core.is_awaiting_members(status.dataset):
+            return True
         is_paused = run and (run.delay_reason or not run.is_admitted)
         return bool(is_paused or job.store_problem or job.commit_delay)
 

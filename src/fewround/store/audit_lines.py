@@ -18,10 +18,23 @@ PENDING_LINE = ContextVar[AuditLine | None]("PENDING_LINE", default=None)
 
 @contextmanager
 def audit_write(event: str, **fields: object) -> Iterator[None]:
-    """Attach the line to the write in this context, and log it unless that raises."""
+    """Attach the line to the write in this context, which logs it even after a cancellation.
+
+    A context that ends without a write or an error logs the line too.
+    """
     token = PENDING_LINE.set({"event": event, **fields})
     try:
         yield
+        log_pending_line()
     finally:
         PENDING_LINE.reset(token)
-    audit_logger.info(event, **fields)
+
+
+def copy_pending_line() -> AuditLine | None:
+    return dict(line) if (line := PENDING_LINE.get()) else None
+
+
+def log_pending_line() -> None:
+    if line := PENDING_LINE.get():
+        audit_logger.info(**line)
+        line.clear()  # the write's task and its caller share this object

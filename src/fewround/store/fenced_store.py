@@ -12,7 +12,7 @@ import zstandard
 from msgspec.structs import replace
 
 from fewround.protocol.datasets import StoreRevision
-from fewround.store.audit_lines import PENDING_LINE, AuditLine, audit_logger
+from fewround.store.audit_lines import AuditLine, audit_logger, copy_pending_line, log_pending_line
 from fewround.store.entries import (
     decode_head,
     decode_records,
@@ -168,11 +168,12 @@ class FencedStore:
                 last | values,
                 [*deleted_prefixes, *replaced.values()],
                 use_reserve=use_reserve,
-                audit_line=PENDING_LINE.get(),
+                audit_line=copy_pending_line(),
             )
         except StoreFullError:
             await self._delete_staged_blobs()
             raise
+        log_pending_line()  # before the next write replaces it in the head
         for key in replaced:
             del self._overflow_prefixes[key]
         self._overflow_prefixes |= index_overflow_prefixes(overflow)

@@ -61,8 +61,8 @@ class Head(Struct, frozen=True, kw_only=True):
 class AttemptRecord(Struct, frozen=True, kw_only=True):
     """How often unfinished jobs have seen a leader's process end; see `coordinator.attempts`."""
 
-    end_counts: dict[str, int] = {}  # by job id
-    isolated_end_counts: dict[str, int] = {}  # of those, the ends while the job ran alone
+    ended_keys: dict[str, tuple[str, ...]] = {}  # by job id, its former leaders' `process_key`
+    isolated_keys: dict[str, tuple[str, ...]] = {}  # those that ended while the job ran alone
     isolated_job_id: str = ""  # the job that runs alone now
     process_key: str = ""  # of the leader that wrote the record
     has_ended_cleanly: bool = False

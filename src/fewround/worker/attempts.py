@@ -8,7 +8,6 @@ import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import nullcontext
 from pathlib import Path
 
 import xxhash
@@ -33,16 +32,25 @@ class TaskAttempts:
         self._path = path
         self._end_counts = Counter(dict(list((saved or {}).items())[-_MAXIMUM_KEY_COUNT:]))
         self._running_keys: list[str] = []
-        self._last_attempt_lock = asyncio.Lock()
+        self._start_lock = asyncio.Lock()  # a last attempt holds it until its end
+        self._concurrent_attempts: set[asyncio.Future[None]] = set()
         self._writer = ThreadPoolExecutor(1)  # keeps the order of the writes
         self._write: Future[object] = Future()
 
     async def run_job_task(self, task: Task, run_task: RunTask) -> Contribution | TaskFailure:
-        """Last attempts run one at a time, so that no task fails for the ends of another."""
+        """A last attempt excludes all other job tasks, so that none fails for another's ends."""
         key = f"{task.token.job_id}/{task.token.exchange_index}"
-        is_last = self._end_counts[key] == ATTEMPT_COUNT - 1
-        async with self._last_attempt_lock if is_last else nullcontext():
+        async with self._start_lock:
+            if self._end_counts[key] == ATTEMPT_COUNT - 1:
+                if self._concurrent_attempts:
+                    await asyncio.wait(self._concurrent_attempts)
+                return await self._run_attempt(key, ATTEMPT_COUNT, task, run_task)
+            self._concurrent_attempts.add(attempt := asyncio.Future[None]())
+        try:
             return await self._run_attempt(key, ATTEMPT_COUNT, task, run_task)
+        finally:
+            self._concurrent_attempts.remove(attempt)
+            attempt.set_result(None)
 
     async def run_idle_task(self, task: Task, run_task: RunTask) -> Contribution | TaskFailure:
         key = f"{task.dataset}/{xxhash.xxh3_64_hexdigest(bytes(task.request))}"

@@ -7,7 +7,6 @@ involved, and a new leader derives the order again from the stored jobs.
 """
 
 from bisect import bisect, insort
-from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -90,7 +89,7 @@ class Admission:
         shared_reasons = self._find_shared_delays()
         for entry in sorted(self._entries.values(), key=_get_order):
             run = entry.run
-            may_share = shared_reasons and not run.is_started
+            may_share = shared_reasons and not (run.is_started or run.job.is_commit)
             run.shared_delay_reason = (
                 shared_reasons.get(_get_snapshot_key(run)) if may_share else None
             )
@@ -101,15 +100,18 @@ class Admission:
 
     def _find_shared_delays(self) -> dict[tuple[str, str], Reason | None]:
         """Return the reason of delay of each snapshot on which no more jobs may start."""
-        delayed: defaultdict[tuple[str, str], list[JobRun]] = defaultdict(list)
-        for entry in self._entries.values():
-            if entry.run.delay_reason and entry.run.lacks_holders():
-                delayed[_get_snapshot_key(entry.run)].append(entry.run)
-        return {
-            key: runs[0].delay_reason
-            for key, runs in delayed.items()
-            if len(runs) >= MAXIMUM_RUNNING_JOB_COUNT
-        }
+        runs = [entry.run for entry in self._entries.values()]
+        delayed = [run for run in runs if run.delay_reason and run.lacks_holders()]
+        if len(delayed) < MAXIMUM_RUNNING_JOB_COUNT:
+            return {}
+        waiting = {_get_snapshot_key(run): run for run in runs if not run.is_started}
+        reasons = {}
+        for key, run in waiting.items():
+            blocked = [x for x in delayed if x.lacks_rows_of(run.job.snapshot)]
+            if len(blocked) >= MAXIMUM_RUNNING_JOB_COUNT:
+                nearest = next((x for x in blocked if _get_snapshot_key(x) == key), blocked[0])
+                reasons[key] = nearest.describe_shared_delay(run.job.snapshot)
+        return reasons
 
     def _advance_time(self, work: float) -> None:
         self._virtual_time += work / len({x.run.job.client for x in self._entries.values()})

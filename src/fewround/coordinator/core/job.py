@@ -4,6 +4,8 @@ import math
 from collections import Counter
 from collections.abc import Set
 
+from msgspec.structs import replace
+
 from fewround.coordinator.core.assignments import TaskState
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
@@ -37,9 +39,11 @@ from fewround.coordinator.core.worker_registry import (
     WorkerRegistry,
 )
 from fewround.errors import Reason
+from fewround.protocol.datasets import Snapshot
 from fewround.protocol.messages import Contribution, ScanReply, TaskFailure, Token
 
 _RESCAN_SECONDS = 1.0
+_SAMPLED_RANGE_COUNT = 8  # of the unreachable ones; it bounds the cost of each event
 # Files changed this soon after submission count as present at submission.
 _SUBMISSION_MARGIN_SECONDS = 1.0
 
@@ -59,7 +63,7 @@ class JobRun:
         self.is_started = False
         self.is_admitted = True
         self.delay_reason: Reason | None = None
-        # Of other jobs on its snapshot. It keeps the job from starting, and so from taking memory.
+        # Of other jobs that lack its rows. It keeps the job from starting and taking memory.
         self.shared_delay_reason: Reason | None = None
         self._registry = registry
         self._locations = locations
@@ -205,6 +209,22 @@ class JobRun:
         """Return whether it is delayed for a cause that every job on its snapshot would meet."""
         exchange = self.exchange if self.delay_reason else None
         return bool(exchange and exchange.unreachable and not exchange.has_failed_tasks)
+
+    def lacks_rows_of(self, snapshot: Snapshot) -> bool:
+        """Return whether `snapshot` has a block in a sample of this job's unreachable ranges."""
+        if not self.exchange or snapshot.dataset != self.job.snapshot.dataset:
+            return False
+        ranges = self.exchange.unreachable
+        sample = ranges[:: len(ranges) // _SAMPLED_RANGE_COUNT + 1]
+        return any(snapshot.has_block(block_id) for block_id, _, _ in sample)
+
+    def describe_shared_delay(self, snapshot: Snapshot) -> Reason | None:
+        """Return `delay_reason` for a job on `snapshot`, for which `lacks_rows_of` is True."""
+        reason, own_id = self.delay_reason, self.job.snapshot.id
+        if reason is None or snapshot.id == own_id:
+            return reason
+        prefix = f"Snapshot {snapshot.id} shares unreachable files with snapshot {own_id}."
+        return replace(reason, message=f"{prefix} Jobs on the latter report: {reason.message}")
 
     def cancel_tasks(self) -> list[Send]:
         return self.exchange.cancel_tasks(self.exchange.outstanding) if self.exchange else []

@@ -136,6 +136,11 @@ class Core:
                 self._prepare_plans()
         return instructions + self._update_jobs() + self._report_complete_scans()
 
+    def is_awaiting_members(self, dataset: str) -> bool:
+        """Return whether a requested scan of `dataset` waits only for unresponsive workers."""
+        scans = (scan for scan in self._scans.values() if scan.dataset == dataset)
+        return any(not scan.is_waiting_for(Liveness.READY) for scan in scans)
+
     def get_prepared_plan(self, dataset: str) -> tuple[Snapshot, AssignmentPlan] | None:
         """Return the latest plan that a `SnapshotCommitted` has led to."""
         return self.planner.prepared_plans.get(dataset)
