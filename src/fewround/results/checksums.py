@@ -1,6 +1,7 @@
 """The checksum of a result, which is the same for its full and its compact form."""
 
 import hashlib
+from decimal import Decimal
 from typing import Any
 
 import msgspec
@@ -27,7 +28,9 @@ def has_wrong_checksum(result: Result) -> bool:
 def _compute_checksum(result: Result) -> str:
     """Blocks count by the digest of their ids and row counts, which both forms determine."""
     fields, manifest = msgspec.structs.asdict(result), result.manifest
-    covariance = fields.pop("covariance", None)  # typed as floats, and too large to normalize
+    # `covariance` is too large for `_normalize_value`. Its floats can only lose the sign of zero.
+    text = encode_json(fields.pop("covariance", None))
+    covariance = msgspec.Raw(text.replace(b"-0.0,", b"0.0,").replace(b"-0.0]", b"0.0]"))
     fields["checksum"] = None
     fields["manifest"] = replace(
         manifest,
@@ -55,4 +58,6 @@ def _normalize_value(value: Any) -> Any:
         return {key: _normalize_value(x) for key, x in sorted(value.items()) if x is not None}
     if isinstance(value, list | tuple):
         return list(map(_normalize_value, value))
-    return int(value) if isinstance(value, float) and value.is_integer() else value
+    if isinstance(value, float) and value.is_integer():
+        return int(Decimal(repr(value)))  # the value of its JSON text, unlike `int(1e23)`
+    return value

@@ -1,0 +1,37 @@
+"""A checksum depends on the numbers of a result, and not on their notation."""
+
+import pytest
+from msgspec.structs import replace
+
+import fewround
+from fewround.results.checksums import add_checksum, has_wrong_checksum
+from tests.support.fits import create_policies
+
+
+@pytest.fixture(scope="module")
+def result():
+    return fewround.fit(create_policies(500), "claims ~ age").result
+
+
+@pytest.mark.parametrize(
+    ("original", "rewritten", "is_edited"),
+    [
+        (7.977897015230749e19, 79778970152307490000, False),
+        (-1e23, -(10**23), False),
+        (-0.0, 0, False),
+        (7.977897015230749e19, 79778970152307590000, True),
+        (2**53 + 1, 2**53, True),  # an integer level that a formatter rounded
+        (2**60, 1152921504606847000, True),
+    ],
+)
+def test_checksum_covers_the_decimal_value(result, original, rewritten, is_edited):
+    saved = add_checksum(replace(result, design=result.design | {"value": original}))
+    assert (
+        has_wrong_checksum(replace(saved, design=result.design | {"value": rewritten})) == is_edited
+    )
+
+
+def test_checksum_ignores_the_sign_of_a_zero_covariance(result):
+    saved = add_checksum(replace(result, covariance=[[1.0, -0.0], [-0.0, 1.0]]))
+    assert not has_wrong_checksum(replace(saved, covariance=[[1.0, 0.0], [0.0, 1.0]]))
+    assert has_wrong_checksum(replace(saved, covariance=[[1.0, -0.01], [-0.01, 1.0]]))
