@@ -85,6 +85,32 @@ def test_tables_page_and_predict_give_one_price(seed):
     check_relativities(fit, ROWS.sample(200, random_state=seed), evaluation)
 
 
+@pytest.mark.parametrize("has_evaluation", [False, True])
+@pytest.mark.parametrize(
+    "terms",
+    [
+        "value + density + I(value > 100 * density)",
+        "age + value + I((age >= 25) & (age < 30) & (value > 20000))",
+        "age + value + I((age >= 25) & (age < 30)):I(value > 20000)",
+        "floor(log10(density + 1))",
+        "floor(log2(density + 1))",
+        "bs(clip(age, 20, 70), df=4) + I((age >= 25) & (age < 30) & (value > 20000))",
+    ],
+)
+def test_tables_reproduce_each_step(terms, has_evaluation):
+    variables = {
+        "I(value > 100 * density)": ROWS.value > 100 * ROWS.density,
+        "I((age >= 25) & (age < 30) & (value > 20000))": ROWS.eval(
+            "25 <= age < 30 & value > 20000"
+        ),
+    }
+    fit = fit_terms(terms)
+    evaluation = fewround.evaluate(fit, ROWS) if has_evaluation else None
+    tables = fit.get_rating_tables(evaluation, per_value=True)
+    predictor = interpolate_predictor(tables, ROWS, variables)
+    np.testing.assert_allclose(predictor, np.log(fit.predict(ROWS)), atol=2e-3, rtol=0)
+
+
 def test_column_of_unknown_range_stays_a_variable():
     variables = {
         "clip(age, upper=25)": ROWS.age.clip(upper=25),

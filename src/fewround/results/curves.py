@@ -67,32 +67,55 @@ def _find_outer_end(design: Design, name: str, end: float, span: float) -> float
     """
     step = 1.0 if end % 1 == 0 and abs(span) >= 5 else choose_step(abs(span) / 100 or 1.0)
     powers = {x.expression for item in design.variables for x in item.powers}
-    powers = {x for x in powers if name in list_columns(x)}
-    for candidate in (end, float(f"{end + math.copysign(step, span):.15g}")):
-        points = candidate + span * np.geomspace(1e-3, 10, 50)
-        for item in design.variables:
-            if list_columns(item.expression) == [name] and len(points):
-                with suppress(EvaluationError):
-                    values = evaluate_on_columns(item.expression, {name: points})
-                    margin = 1e-9 * (item.maximum - item.minimum)
-                    points = points[
-                        (item.minimum - margin <= values) & (values <= item.maximum + margin)
-                    ]
-        if not len(points) or all(
+    powers = {x for x in powers if list_columns(x) == [name]}  # see `is_separable`
+
+    def is_outer_end(candidate: float, points: FloatArray, tolerance: float) -> bool:
+        points = _select_fitted_points(design, name, points, tolerance)
+        return not len(points) or all(
             _is_constant(x, np.append(points, candidate), name) for x in powers
-        ):
-            return candidate
-    return None
+        )
+
+    def move_end(distance: float) -> float:
+        return float(f"{end + math.copysign(distance, span):.15g}")
+
+    offsets = span * np.geomspace(1e-3, 10, 50)
+    if is_outer_end(end, end + offsets, 1e-9):
+        # The outer step of floor(log(x)) can be narrower than the first of `offsets`.
+        probes = (move_end(min(step, abs(end) or step) / 10**power) for power in range(3))
+        return next((x for x in probes if not is_outer_end(end, np.array([x]), 0.0)), end)
+    candidate = move_end(step)
+    return candidate if is_outer_end(candidate, candidate + offsets, 1e-9) else None
+
+
+def _select_fitted_points(
+    design: Design, name: str, points: FloatArray, tolerance: float
+) -> FloatArray:
+    """Return the `points` at which each variable of the column `name` is in its fitted range."""
+    for item in design.variables:
+        if list_columns(item.expression) == [name] and len(points):
+            with suppress(EvaluationError):
+                values = evaluate_on_columns(item.expression, {name: points})
+                margin = tolerance * (item.maximum - item.minimum)
+                points = points[
+                    (item.minimum - margin <= values) & (values <= item.maximum + margin)
+                ]
+    return points
 
 
 def _is_constant(expression: Expression, points: FloatArray, name: str) -> bool:
-    if list_columns(expression) != [name]:
-        return False
     try:
         values = evaluate_on_columns(expression, {name: points})
     except EvaluationError:  # it has no curve
         return True
     return bool(np.all(values == values[0]))
+
+
+def is_separable(variable: Variable) -> bool:
+    """Return whether `variable` is a product of functions of one column each.
+
+    Only then do its steps follow a grid, so that a table can be interpolated.
+    """
+    return all(len(list_columns(power.expression)) <= 1 for power in variable.powers)
 
 
 def is_linear(design: Design, name: str) -> bool:

@@ -20,9 +20,11 @@ from fewround.results.checksums import CHECKSUM_PROBLEM, has_wrong_checksum
 from fewround.results.curves import (
     MAXIMUM_STEP_COUNT,
     choose_step,
+    evaluate_on_columns,
     evaluate_variable,
     find_column_range,
     is_linear,
+    is_separable,
     list_round_values,
 )
 from fewround.results.derived_columns import derive_columns, list_integer_columns
@@ -138,6 +140,13 @@ class FittedModel:
             return None
         return self.design.variables[term.variable_index]
 
+    def can_tabulate(self, term: Term) -> bool:
+        """Return whether interpolation between `table_values` reproduces `term`."""
+        index = term.variable_index
+        return index is None or (
+            index in self._curve_indices and is_separable(self.design.variables[index])
+        )
+
     def list_held_values(self, names: Sequence[str]) -> dict[str, Any]:
         """Return the base value of every other input that shares a term with `names`."""
         held: dict[str, Any] = {}
@@ -245,7 +254,9 @@ class FittedModel:
                 tabulate_term(design, x) @ self.coefficients,
             )
             for x in design.terms
-            if x.variable_index is not None and axis.name in self.list_axis_names(x)
+            if x.variable_index is not None
+            and axis.name in self.list_axis_names(x)
+            and self.can_tabulate(x)
         ]
         if axis.is_discrete or not terms:
             return list(axis.values)
@@ -253,6 +264,9 @@ class FittedModel:
         others = [self.axes[name] for name in list_columns(*expressions) if name != axis.name]
         base = {x.name: x.base for x in others}
         settings = [base, *(base | {x.name: x.values[end]} for x in others for end in (0, -1))]
+        for _, variable, _ in terms:  # it may be 0 at the base and at both ends
+            peak = {x.name: _find_peak(variable, x) for x in others}
+            settings += [] if peak in settings else [peak]
 
         def compute_curves(points: FloatArray) -> FloatArray:
             """Return a column for each of `settings` and each cell of the interacting factors."""
@@ -341,6 +355,19 @@ def has_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> bool:
         and evaluation.severity_job_id is None
         and evaluation.row_count == fit.row_count
     )
+
+
+def _find_peak(variable: Variable, axis: Axis) -> float:
+    """Return the value of `axis`, or `NULL`, at which a separable `variable` is farthest from 0."""
+    powers = [x for x in variable.powers if list_columns(x.expression) == [axis.name]]
+    breakpoints = (x for power in powers for x in list_breakpoints(power.expression))
+    grid = sorted({*axis.values, *(x for x in breakpoints if axis.values[0] < x < axis.values[-1])})
+    points: list[float] = [axis.base, *grid, *(sum(x) / 2 for x in itertools.pairwise(grid)), NULL]
+    values = np.ones(len(points))
+    with np.errstate(all="ignore"):
+        for power in powers:
+            values *= evaluate_on_columns(power.expression, {axis.name: points}) ** power.exponent
+    return points[int(np.argmax(np.where(np.isfinite(values), np.abs(values), 0)))]
 
 
 def _choose_base_value(variable: Variable) -> float:

@@ -153,7 +153,7 @@ def _tabulate_values(model: FittedModel, tables: Sequence[RatingTable]) -> list[
         sizes = [len(model.table_values.get(x, model.axes[x].values)) for x in names]
         is_product = len(model.table_values.keys() & names) > 1
         is_too_large = is_product and math.prod(sizes) > _MAXIMUM_PRODUCT_CELL_COUNT
-        if term and not is_too_large and not model.get_fixed_variable(term):
+        if term and not is_too_large and model.can_tabulate(term):
             terms.append(term)
         else:
             kept.append(table)
