@@ -353,3 +353,17 @@ def test_half_of_a_moved_window_does_not_pass_its_row_count(dataset):
     second_part = create_file("m1/other")
     dataset.create_and_commit({"a": [M1, M2], "b": [second_part, M3]})
     dataset.commit({"a": [M2, M4], "b": [second_part, M3]}, "refused", expect_rows=400)
+
+
+@pytest.mark.xfail(strict=True, reason="A deletion leaves the same files on the answering worker.")
+def test_file_that_moved_to_a_silent_earlier_member_is_not_dropped(dataset):
+    dataset.create_and_commit({"a": [M1, M2], "b": [M1]})
+    dataset.commit({"a": [M1]}, "refused", expect_rows=100)
+
+
+@pytest.mark.xfail(strict=True, reason="A restored old disk leaves the same files.")
+def test_incremental_list_skips_no_redelivered_tombstone(dataset):
+    dataset.create_and_commit({"a": [M1, M2]})
+    dataset.commit({"a": [M1]}, expect_rows=100)
+    disks = {"a": [M1, replace(M2, changed_at=20.0), replace(M3, changed_at=30.0)]}
+    dataset.commit(disks, "refused", files=[M3.path], incremental=True)

@@ -58,3 +58,8 @@ def test_label_with_a_suffix_and_the_same_row_count_is_a_backup(suffix):
 def test_distinct_values_are_accepted():
     values = ["1", "10", "0", "1.05", "1.5", "A", "A+", "A-", "old", "very_old", "very", "NA"]
     assert not list_refused_paths(["__HIVE_DEFAULT_PARTITION__"], values)
+
+
+@pytest.mark.xfail(strict=True, reason="Only known suffixes identify a backup.")
+def test_backup_with_an_arbitrary_suffix_is_refused():
+    assert list_refused_paths(["2030-02"], ["2030-02_before_fix"], row_count=5000)
