@@ -96,6 +96,56 @@ def test_severity_of_a_later_snapshot_must_exclude_the_evaluated_claims(deployme
     )
 
 
+@pytest.fixture(scope="module")
+def is_leak_refused(tmp_path_factory):
+    """Yield a function of the last month of the frequency, the severity and the evaluation."""
+    root = tmp_path_factory.mktemp("months")
+    (directory := root / "worker" / "policies").mkdir(parents=True)
+
+    def write_month(month):
+        frame = create_policies(500, seed=month)
+        frame = frame.assign(delivery=month, total=frame.claims * frame.density)
+        frame.to_parquet(directory / f"{month}.parquet")
+
+    def is_refused(frequency_month, severity_month, month):
+        try:
+            client.evaluate(
+                frequencies[frequency_month],
+                severity=severities[severity_month],
+                snapshot=frequencies[month].result.manifest.snapshot,
+                where=f"delivery == {month}",
+            )
+        except RefusalError as error:
+            assert "to one snapshot" in str(error)
+            return True
+        return False
+
+    write_month(0)
+    with run_cluster(root, tmp_path_factory.mktemp("state")) as cluster:
+        client, frequencies, severities = cluster.client, [], []
+        options = {"family": "gamma", "exposure": "claims", "where": "claims > 0"}
+        for month in range(5):
+            if month:
+                write_month(month)
+                client.commit_dataset("policies")
+            frequencies.append(client.fit("policies", "claims ~ 1", exposure="exposure"))
+            severities.append(client.fit("policies", "total ~ 1", **options))
+        yield is_refused
+
+
+@pytest.mark.parametrize("month", [1, 2, 3])
+def test_leak_check_follows_the_commit_order(is_leak_refused, month):
+    assert is_leak_refused(month, month + 1, month + 1)
+    assert is_leak_refused(month - 1, month + 1, month)
+    assert not is_leak_refused(month, month - 1, month + 1)
+    assert not is_leak_refused(month, month + 1, month - 1)
+
+
+@pytest.mark.xfail(strict=True, reason="The check does not locate the selected rows in blocks")
+def test_rows_after_both_snapshots_are_no_leak(is_leak_refused):
+    assert not is_leak_refused(0, 1, 2)
+
+
 def test_description_keeps_the_holdout_out_under_another_filter(deployment):
     model = {"formula": "claims ~ age", "holdout": "night == 1"}
     submission = {"kind": "describe", "dataset": "policies", "model": model, "where": "age > 0"}

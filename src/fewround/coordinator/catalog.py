@@ -1,6 +1,7 @@
 """Look-ups in the repository that answer an unknown name with an API error."""
 
 import asyncio
+from collections.abc import Mapping
 
 import msgspec
 
@@ -72,6 +73,28 @@ async def list_new_blocks(
         return list(sort_blocks(x for x in added if x.row_count and not known.has_block(x.id)))
 
     return await asyncio.to_thread(find_new_blocks)
+
+
+async def has_later_severity(
+    repository: Repository, fits: Mapping[str, SavedFit], snapshot: Snapshot
+) -> bool:
+    """Return whether rows of `snapshot` may be in the severity fit's snapshot alone."""
+    if (severity := fits.get("severity")) is None or severity.dataset != snapshot.dataset:
+        return False
+    frequency = fits["fit"]
+    if frequency.dataset != snapshot.dataset:
+        return True
+    if frequency.snapshot in (severity.snapshot, snapshot.id):
+        return False
+    records = repository.datasets[snapshot.dataset].snapshots
+    new_blocks = await list_new_blocks(repository, frequency, snapshot)
+    if new_blocks is None or severity.snapshot not in records:
+        return True  # a fit from another store has unknown blocks
+    later_sequence = min(records[x].sequence for x in (severity.snapshot, snapshot.id))
+    if records[frequency.snapshot].sequence < later_sequence:
+        return bool(new_blocks)  # a rewritten block has the same rows under another id
+    fitted = await repository.load_snapshot(severity.dataset, severity.snapshot)
+    return await asyncio.to_thread(any, (fitted.has_block(block.id) for block in new_blocks))
 
 
 async def _load_fit(repository: Repository, job_id: str) -> SavedFit:

@@ -28,7 +28,10 @@ _DENSE_PASS_SHARE = 16.0  # of a fit's work
 
 
 def create_program(
-    submission: AnySubmission, fits: Mapping[str, SavedFit], new_blocks: Sequence[Block] | None
+    submission: AnySubmission,
+    fits: Mapping[str, SavedFit],
+    new_blocks: Sequence[Block] | None,
+    has_later_severity: bool = False,
 ) -> Program:
     """`fits` has each fit of `list_fit_references`. `new_blocks` refer to the previous fit."""
     match submission:
@@ -41,8 +44,8 @@ def create_program(
         case RefitSubmission():
             return refit_model(fits["fit"], new_blocks, _get_bounds(submission))
         case EvaluationSubmission(where=where, by=by, holdout=holdout):
-            source = submission.dataset, submission.snapshot
-            return evaluate_fit(fits["fit"], where, by, holdout, fits.get("severity"), *source)
+            severity = fits.get("severity")
+            return evaluate_fit(fits["fit"], where, by, holdout, severity, has_later_severity)
         case RecomputationSubmission():
             return recompute_fit(submission.fit)
         case DescriptionSubmission():

@@ -55,13 +55,12 @@ def evaluate_fit(
     by: Sequence[str],
     holdout: str | None = None,
     severity: SavedFit | None = None,
-    dataset: str | None = None,
-    snapshot: str | None = None,
+    has_later_severity: bool = False,
 ) -> Program:
     """Evaluate `fit`, or its product with `severity`, on the rows of `where` and `holdout`.
 
     If `where` is None, `fit.model.where` applies, and `holdout` defaults to `fit.model.holdout`.
-    `dataset` and `snapshot` are those of the submission.
+    See `multiply_models` for `has_later_severity`.
     """
     check_by_count(by)
     design, estimate = _load_working_model(fit)
@@ -72,9 +71,8 @@ def evaluate_fit(
         parse_where(condition)
     where = join_conditions(where, holdout)
     if severity is not None:
-        is_later = _has_later_severity(fit, severity, dataset, snapshot)
         design, estimate = yield from multiply_models(
-            design, estimate, *_load_working_model(severity), where, is_later
+            design, estimate, *_load_working_model(severity), where, has_later_severity
         )
     bandings, extra_factors = yield from choose_groupings(design, where, by)
     result = yield from _evaluate_rows(
@@ -99,18 +97,6 @@ def check_by_count(by: Sequence[str]) -> None:
     if len(by) > MAXIMUM_BY_COUNT:
         message = f"`by` has {len(by)} entries, and the limit is {MAXIMUM_BY_COUNT}."
         raise RefusalError("limit_exceeded", message, ["by"])
-
-
-def _has_later_severity(
-    frequency: SavedFit, severity: SavedFit, dataset: str | None, snapshot: str | None
-) -> bool:
-    """Return whether the evaluated files may be in the snapshot of `severity` alone."""
-    if dataset != severity.dataset:
-        return False
-    if dataset != frequency.dataset:
-        return True
-    first, second = (x.snapshot.partition("-")[0].zfill(20) for x in (frequency, severity))
-    return snapshot != frequency.snapshot and first < second  # an id begins with its number
 
 
 def _load_working_model(fit: SavedFit) -> tuple[Design, FloatArray]:
