@@ -225,3 +225,25 @@ def test_intercept_has_no_shift_between_spline_bases():
 def test_extrapolation_inside_abs_is_counted(caplog):
     fit_terms("abs(age - 40)").predict({"age": [3, 40]})
     assert caplog.messages == ["age: 1 row outside the fitted range."]
+
+
+def test_indicator_has_no_shift_between_spline_bases():
+    first, second = (fit_terms(f"age + bs(value, df={count}) * is_rare") for count in (4, 6))
+    shifts = {entry["name"]: entry["shift"] for entry in first.compare(second)["coefficients"]}
+    assert shifts["is_rare"] is None and shifts["age"] is not None
+
+
+def test_null_indicator_of_text_is_an_axis():
+    rows = ROWS.assign(broker=ROWS.fuel.where(~ROWS.is_rare))
+    fit = fit_terms("isnull(broker) * age", rows)
+    assert fit.get_rating_tables(per_value=True).variable.isna().all()
+    check_relativities(fit, rows)
+
+
+def test_comparison_holds_a_column_at_one_value():
+    first, second = (fit_terms(f"{x} * fuel") for x in ("is_rare", "C(is_rare, Treatment(True))"))
+    (card,) = read_cards(first.render_comparison(second))
+    np.testing.assert_allclose(*np.array([row[1:] for row in card[3]], float).T, rtol=2e-3)
+    first, second = (fit_terms(f"{x} * fuel") for x in ("age", "cut(age, [0, 25, inf])"))
+    page = first.render_comparison(second)
+    assert read_cards(page) == []

@@ -147,12 +147,12 @@ def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
         names.setdefault(contrast, name)
     is_same_link = first.model.link == second.model.link
     old_model, new_model = msgspec.to_builtins((first.model, second.model))
-    coefficients, rebased = [], list(_list_rebased_factors(before, after.design))
+    coefficients, rebased = [], list(_list_rebased_terms(before, after.design))
     for contrast, name in names.items():
         old, new = (side.evaluate_contrast(contrast, factors) for side in (before, after))
         difference = shift = None
         keys = {key for key, _, _ in contrast.cell}
-        has_other_origin = not contrast.variable[1] and any(keys <= x for x in rebased)
+        has_other_origin = any(keys <= x and contrast.variable[1] <= y for x, y in rebased)
         if old and new and is_same_link and not has_other_origin:
             difference = new.estimate - old.estimate
             shift = difference / old.standard_error if old.standard_error else None
@@ -307,22 +307,29 @@ def _find_common_factors(
     return factors, references
 
 
-def _list_rebased_factors(fit: _IndexedFit, other: Design) -> Iterator[set[Expression]]:
-    """Yield the factors of each term whose spline has another basis in `other`.
+def _list_rebased_terms(
+    fit: _IndexedFit, other: Design
+) -> Iterator[tuple[set[Expression], set[tuple[Expression, int]]]]:
+    """Yield the factors and other powers of each term whose spline has another basis in `other`.
 
-    The two bases are zero at different points, which the intercept and those factors absorb.
+    The two bases are zero at different points, which the intercept and those inputs absorb.
     """
     columns = {x for spline in other.splines.values() for x in spline.columns}
     arguments = {x.arguments for x in columns}
     for term in fit.design.terms:
         variable = fit.get_variable(term)
-        for column in (power.expression for power in (variable.powers if variable else ())):
+        powers = variable.powers if variable else ()
+        for column in (power.expression for power in powers):
             if (
                 column.operator == "spline"
                 and column.arguments in arguments
                 and column not in columns
             ):
-                yield {fit.design.factors[index].expression for index in term.factor_indices}
+                factors = {fit.design.factors[index].expression for index in term.factor_indices}
+                yield (
+                    factors,
+                    {(x.expression, x.exponent) for x in powers if x.expression != column},
+                )
 
 
 def _get_reference(factor: Factor) -> Label:

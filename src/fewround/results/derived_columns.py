@@ -13,7 +13,7 @@ from fewround.model.design.design import Design
 from fewround.results.curves import evaluate_on_columns
 
 _CONDITIONS = {"equal", "not_equal", "less", "less_equal", "greater", "greater_equal"}
-_CONDITIONS |= {"in", "not", "and", "or"}
+_CONDITIONS |= {"in", "not", "and", "or", "isnull"}
 
 
 def derive_columns(design: Design) -> tuple[Design, dict[str, Expression]]:
@@ -33,7 +33,15 @@ def derive_columns(design: Design) -> tuple[Design, dict[str, Expression]]:
             names[argument] = text
     taken = {*list_columns(*(x.expression for x in design.variables))}
     taken.update(factor.name for factor in design.factors)
-    names = {x: name for x, name in names.items() if name not in taken and not _reads_numbers(x)}
+    non_numeric = {
+        name for name, x in design.roles.column_types if x.kind in ("text", "date", "timestamp")
+    }
+    names = {
+        x: name
+        for x, name in names.items()
+        if name not in taken
+        and (non_numeric.intersection(list_columns(x)) or not _reads_numbers(x))
+    }
 
     def substitute_columns(expression: Expression) -> Expression:
         if expression in names:

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
 
+from fewround.expressions.nodes import list_columns
 from fewround.protocol.comparison import FitComparison
 from fewround.protocol.limits import list_broken_limits
 from fewround.protocol.results import FitResult
@@ -155,7 +156,9 @@ def _describe_effects(first: FittedModel, second: FittedModel) -> Section:
 
 def _compare_axes(first: FittedModel, second: FittedModel) -> Iterator[Card]:
     for old in first.axes.values():
-        if (new := _find_matching_axis(first, old, second)) is None:
+        if (
+            new := _find_matching_axis(first, old, second)
+        ) is None or new.is_numeric != old.is_numeric:
             continue
         shared = [x for x in (old.base, new.base, *old.values) if _has_value(x, old, new)]
         if not shared:
@@ -180,12 +183,10 @@ def _compare_axes(first: FittedModel, second: FittedModel) -> Iterator[Card]:
 
 
 def _find_matching_axis(model: FittedModel, axis: Axis, other: FittedModel) -> Axis | None:
-    """Return the axis of `other` that has the expression of `axis`, under any name."""
-    key = axis.is_numeric, model.get_expression(axis.name)
-    matches = (
-        x for x in other.axes.values() if (x.is_numeric, other.get_expression(x.name)) == key
-    )
-    return next(matches, None)
+    """Return the axis of `other` that has the expression of `axis`, and if possible its kind."""
+    expression = model.get_expression(axis.name)
+    matches = (x for x in other.axes.values() if other.get_expression(x.name) == expression)
+    return min(matches, key=lambda x: x.is_numeric != axis.is_numeric, default=None)
 
 
 def _choose_held_values(
@@ -203,6 +204,10 @@ def _choose_held_values(
                 if not shared:
                     return None
                 points[index][name] = points[1 - index][match.name] = shared[0]
+    held = [set(map(x.get_expression, y)) for x, y in zip((first, second), points, strict=True)]
+    for expressions, others in (held, held[::-1]):
+        if set(list_columns(*(expressions - others))) & set(list_columns(*others)):
+            return None  # such as `age` and `cut(age)`, whose bases may contradict each other
     return points
 
 
