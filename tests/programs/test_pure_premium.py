@@ -198,3 +198,36 @@ def test_rows_with_at_most_one_claim_need_no_count():
     rows = TEST_ROWS.query("claims <= 1")
     evaluation = evaluate_last_year(fit_frequency(), fit_severity("cost ~ 1", {}), rows)
     assert evaluation["actual"] == pytest.approx(rows.amount.sum())
+
+
+@pytest.mark.parametrize(
+    ("response", "role", "count"),
+    [
+        ("rate", "weights", "paid"),
+        ("rounded_rate", "weights", "claims"),
+        pytest.param(
+            "minimum(claims, 2)",
+            "exposure",
+            "claims",
+            marks=pytest.mark.xfail(strict=True, reason="Larger weights need not be a count"),
+        ),
+    ],
+)
+def test_claim_counts_of_the_models_may_differ(response, role, count):
+    rate = ROWS.claims / ROWS.exposure
+    rows = ROWS.assign(rate=rate, rounded_rate=rate.round(2), paid=ROWS.claims.clip(upper=2))
+    frequency = fewround.fit(rows, f"{response} ~ cover", **{role: "exposure"})
+    severity = fewround.fit(rows, "cost ~ cover", family="gamma", weights=count, where="claims > 0")
+    evaluation = fewround.evaluate(frequency, rows, severity=severity)
+    assert evaluation["actual"] == pytest.approx((rows.cost * rows[count]).sum())
+    premiums = frequency.predict(rows.assign(exposure=1.0)) * severity.predict(rows)
+    assert evaluation["expected"] == pytest.approx(rows.exposure @ premiums)
+
+
+@pytest.mark.parametrize("response", ["claims", "I(claims * index)"])
+def test_weights_of_an_unknown_role_are_refused(response):
+    rows = WEIGHTED_ROWS.assign(paid=ROWS.claims.clip(upper=2))
+    frequency = fewround.fit(rows, f"{response} ~ 1", weights="w")
+    severity = fewround.fit(rows, "cost ~ 1", family="gamma", weights="paid", where="claims > 0")
+    with pytest.raises(RefusalError, match="weights is unknown"):
+        fewround.evaluate(frequency, rows, severity=severity)

@@ -25,6 +25,7 @@ from fewround.protocol.exchange import Steps
 from fewround.protocol.specification import ModelSpecification
 
 _OFFSET_ROUNDING = 1e-3  # of |offset - log(claim count)|; a stored logarithm may be rounded
+_RATE_ROUNDING = 0.01  # of |rate * exposure - claim count|; a stored rate may have two decimals
 
 
 def multiply_models(
@@ -143,16 +144,31 @@ def _convert_frequency_roles(
         pairs = list(itertools.product(counts, (count, weighted)))
         conditions = (_create_equality(other, own.expression) for other, own in pairs)
         matches = yield from _test_claim_rows(selection, count, *conditions)
-        if not any(matches):
+        if any(matches):
+            is_rate = pairs[matches.index(True)][1] is weighted
+        elif is_rate := (yield from _is_claim_rate(selection, count, weighted)):
+            weighted = Input(weighted.name, _create_call("round", weighted.expression))
+        else:
             message = (
                 f"Neither {count.name} nor {weighted.name} equals the severity model's claim count,"
                 " so the role of the frequency model's weights is unknown. Give that model the"
                 " claim count as its response, and an exposure."
             )
             raise RefusalError("invalid_model", message, ["frequency"])
-        if pairs[matches.index(True)][1] is weighted:
+        if is_rate:
             roles, count = replace(roles, exposure=roles.weights, weights=None), weighted
     return replace(roles, multipliers=tuple(filter(None, (roles.weights, roles.exposure)))), count
+
+
+def _is_claim_rate(selection: Roles, response: Input, weighted: Input) -> Steps[bool]:
+    """Return whether `weighted` is an integer in each row with a claim, and `response` is not."""
+    conditions = []
+    for value in (response.expression, weighted.expression):
+        nearest = _create_call("maximum", _create_call("round", value), 1)
+        error = _create_call("abs", _create_call("subtract", value, nearest))
+        conditions.append(_create_call("less_equal", error, create_constant(_RATE_ROUNDING)))
+    is_count, is_weighted_count = yield from _test_claim_rows(selection, response, *conditions)
+    return is_weighted_count and not is_count
 
 
 def _find_amount(
