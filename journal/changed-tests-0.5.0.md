@@ -2,7 +2,8 @@
 
 This covers every existing test that changed between 2a96771 (0.4.0) and 9d1c1c2. No test file was deleted, and a file
 that only gained tests is not listed. The reviewer wrote none of these changes, apart from the rows marked *own* and the
-remedies after "Now". Those have had no second review. A verdict is by reading, unless its row gives a run.
+remedies after "Now". The second review, below, covers the rows marked *own*.
+A verdict is by reading, unless its row gives a run.
 
 No fault test has another limit or seed. The rows marked *fault* have another timing or workload.
 
@@ -38,3 +39,33 @@ No fault test has another limit or seed. The rows marked *fault* have another ti
 | `history/`, the producers (*own*, *fault*) | The Python client adds a refit's parent itself. The commit that adds `_batch` declares it. The exchange `new_parts` must cover the new rows | Yes. The manual asks for each |
 | `history/nightly/test_checks.py` (*own*) | The setup, which has no faults, has 180 s for each delivery, not for all | The assertions are unchanged. It took 102 s, since each fit of removed files now waits 15 s |
 | `coordinator/test_planner.py`, `worker/test_preparation.py` (*own*) | Briefly absent owners, and a refit with a next basis | Stricter. They fail if an absent owner stays for 0 s or 28.5 s, or if that refit prepares no replicas |
+
+## Second review
+
+Another reviewer, who wrote none of these changes, read the rows marked *own* and the tests that changed after 9d1c1c2.
+No test was deleted, and no fault test has another limit or seed. The remedies after "Now" are this reviewer's.
+
+| Test marked *own* | As strict? |
+|---|---|
+| `history/`, `check_finished_deliveries` | Stricter. It newly accepts `stale_parent` together with `comparison_failed`, but only where each has its own cause |
+| `history/`, `check_required_refusals` | Stricter |
+| `history/`, `check_read_blocks` | Stricter for blocks and bases, and **looser in time:** the 2 s now start when the server ends the job, not when a client sees that. Idle work starts then too, so the former rule could fail a correct run |
+| `history/`, the producers (*fault*) | Yes, but **the workload differs:** besides the options above, a producer polls its refit every 20 ms until the commit ends. The faults, their schedule and the random draws are unchanged |
+| `history/nightly/test_checks.py` | **Not in time:** the setup has no total limit. It has no faults, and a hung delivery still fails after 180 s. The former limit would fail now and then under load, so this stays |
+| `coordinator/test_planner.py` | Stricter. The former cases keep their seeds, draws and 30 s, and now also assert that no absent worker owns rows |
+| `worker/test_preparation.py`, `end_to_end/test_stored_sums.py` | Yes. The first only gained a test, and the second is as in 0.4.0 |
+
+| Test changed after 9d1c1c2 | Change | As strict? |
+|---|---|---|
+| `store/test_cluster_restore.py`, the cold start (*fault*) | The remaining worker restarts too | **No: the fault changed with the rule.** The former sequence now asserts that the store is served. Now an expected failure shows the cost, an old store that a running worker confirms. It passes if that worker's pause lasts 31 s longer |
+| `results/test_effects.py` | It skips the rows without an exposure. An axis has all of its series | **It was weaker:** a table without any exposure passed. Now their sum must be the total |
+| `end_to_end/test_worker_replacement.py`, the Delta table | It repeats a failed rsync for the linked directory | **It was weaker:** the first command could fail entirely. Now it must copy a file outside the link (run with rsync 3.4.4 and 3.5.0) |
+| `coordinator/test_incremental_lists.py` | With one replica, a list during a silence needs the row count | **It had lost a case:** a list alone that commits during a silence. Now a test with two replicas has it |
+| `end_to_end/test_command_imports.py` | `refit` may import `xxhash` and `packed_map` | **No.** That is the cost of the checksum. The other commands and modules are as before |
+| `coordinator/test_commit.py`, `test_commit_evidence.py`, `datasets/test_partition_spellings.py`, `end_to_end/test_refit_commands.py` | They assert a refusal or an error where they asserted a bug | Yes. Each still has its accepted case or its former assertion |
+| `programs/test_delivery_parts.py` | The fourth night has 9,000 rows, not 3,000 | Stricter. The third night still passes at the former size |
+| `programs/test_monotonic_curves.py`, `test_refit_changes.py`, `storage/test_writer_metadata.py`, `test_documentation.py` | An expected failure passes, more cases, or fewer exempt options | Stricter |
+| `results/test_page.py`, `test_row_overlap.py`, `notebook/test_frame_identity.py`, `end_to_end/test_review_commands.py`, `test_refit_commands.py` | They drop the checksum of a result that they edit | Yes. The checksum would hide the check under test |
+| `results/test_refit_section.py`, `programs/test_periods.py` | The comparison is of consecutive fits. The severity has weights | Yes. The assertions are unchanged |
+| `support/relativities.py` | It takes derived axes from the product's `derive_columns` | Yes. The tables must still give the prediction |
+| `coordinator/test_access.py`, `test_job_isolation.py`, `end_to_end/test_nightly_script.py` | A stub or a helper has another parameter | Yes |

@@ -47,6 +47,16 @@ def test_list_states_the_result_while_a_member_is_silent(dataset, prefix):
     dataset.expect_blocks(X, Y, Z)
 
 
+def test_list_alone_states_the_result_while_one_of_two_replicas_is_silent(tmp_path):
+    with asyncio.Runner() as runner:
+        dataset = Dataset(runner, SqliteStore(tmp_path))
+        dataset.create_and_commit({"a": [X, Y], "b": [X, Y]}, replica_count=2)
+        dataset.expect_refusal("silent_members", {"a": [X, Y, Z]})
+        dataset.commit({"a": [X, Y, Z]}, files=["z"], incremental=True)
+        dataset.expect_blocks(X, Y, Z)
+        runner.run(dataset.store.close())
+
+
 @pytest.mark.parametrize(
     ("files", "cause"),
     [([Y], "--remove does not match it"), ([RESTATED_X, Y], "the incremental list lacks it")],

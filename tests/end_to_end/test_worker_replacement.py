@@ -145,7 +145,10 @@ def test_command_for_a_delta_table_replaces_a_damaged_copy_behind_a_link(tmp_pat
     (tmp_path / "target/year=1").symlink_to(tmp_path / "volume")
     options = re.search(r"Delta table.*?`rsync ([^`]*)`", PAGE.read_text(), re.S)[1].split()
     command = [find_program("rsync"), *options]
-    if subprocess.run([*command, "source/", "target/"], cwd=tmp_path).returncode:
+    (tmp_path / "source/log").write_text("intact")
+    process = subprocess.run([*command, "source/", "target/"], cwd=tmp_path)
+    assert (tmp_path / "target/log").read_text() == "intact"
+    if process.returncode:
         subprocess.run([*command, "source/year=1/", "target/year=1/"], cwd=tmp_path, check=True)
     assert (tmp_path / "target/year=1").is_symlink()
     assert path.read_text() == "intact"

@@ -121,6 +121,7 @@ def test_tables_have_each_value_with_its_exposure(policies, deployment):
     edges = [*rows.level_1.astype(float), np.inf]
     expected, _ = np.histogram(policies.density, edges, weights=policies.exposure)
     np.testing.assert_allclose(rows.exposure, expected, atol=1e-8)
+    assert rows.exposure.sum() == pytest.approx(policies.exposure.sum())
 
 
 def test_product_of_per_value_tables_is_the_prediction(policies):

@@ -138,3 +138,25 @@ def test_old_image_is_detected_after_a_write_that_most_workers_missed(cluster, t
     cluster.restart("w0", "w1", "coordinator-1")
     wait_until(lambda: read_status_error(cluster) in (None, "store_behind"))
     assert read_status_error(cluster) == "store_behind"
+
+
+# Not strict: on a loaded machine, the pause may exceed `_RECENT_CONTACT_SECONDS`.
+@pytest.mark.xfail(strict=False, reason="A worker with a recent leader confirms the store alone.")
+def test_old_image_is_not_confirmed_by_a_running_worker_that_missed_a_write(cluster, tmp_path):
+    cluster.run_command(*FIT[:-1])
+    cluster.pause("w0")
+    cluster.kill("coordinator-1")
+    directory = cluster.get_node("coordinator-1").state_directory
+    shutil.copytree(directory, tmp_path / "image")
+    cluster.restart("coordinator-1")
+    wait_until(lambda: read_status_error(cluster) is None)
+    cluster.client.create_dataset("later", 1)
+    for name in ("coordinator-1", "w1"):
+        cluster.kill(name)
+    shutil.rmtree(directory)
+    (tmp_path / "image").rename(directory)
+    cluster.restart("coordinator-1")
+    cluster.resume("w0")
+    wait_until(lambda: read_status_error(cluster) != "unreachable")
+    wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
+    assert read_status_error(cluster) == "starting"
