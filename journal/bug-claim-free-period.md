@@ -15,3 +15,6 @@
 An independent tester (a model) of the fix found that weights in days turned one expected claim into 300
 (`claim_free_period_counts_weights_as_claims`). Pearson's dispersion now shows whether a row is one claim, in any unit.
 It does not set the size itself, since a poor fit of aggregated rows inflates it.
+
+That alone merged a month of overdispersed totals again, as a third tester found. It now applies only if most rows have
+no claim, and the share of such rows bounds the size of a claim in every case (`end_to_end/test_faulty_deliveries.py`).

@@ -20,3 +20,7 @@ exchange. One large claim broke its part (`part_ratio_breaks_on_one_large_claim`
 that its own residuals show. The factor of a claim-free part grew with the delivery
 (`usual_part_ratio_depends_on_delivery_size`): it is capped at 10, which is now the first script's value. The benchmark gives
 the same counts after these changes.
+
+A third tester found that a month in a middle directory was still missed, and that every second file of 600 can be one
+product. The last directory now gives a third order, and the 512 files are those with the smallest hashes
+(`end_to_end/test_faulty_deliveries.py`, `end_to_end/test_rescaled_columns.py`).

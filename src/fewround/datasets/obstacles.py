@@ -54,9 +54,9 @@ _MESSAGES: dict[ObstacleCode, str] = {
         "links, or begin their names with '.'. If each path must count, add --allow-repeats GLOB."
     ),
     "hidden_partitions": (
-        "These new files have a partition column that begins with '_', which the other files lack "
-        "or which looks temporary: {examples}. To hide a directory, begin its name with '.'. To "
-        "add the column, pass --column-type NAME=TYPE."
+        "These new files have a partition column that begins with '_', which the other files lack: "
+        "{examples}. To hide a directory, begin its name with '.'. To add the column, pass "
+        "--column-type NAME=TYPE."
     ),
     "missing_parts": (
         "A _committed_ID marker lists these parts, but no worker has them: {examples}. Finish the "

@@ -10,7 +10,6 @@ from fewround.datasets.difference import Difference
 from fewround.datasets.globs import match_globs
 from fewround.datasets.obstacles import create_file_obstacle, report_blocks
 from fewround.protocol.commit import Obstacle
-from fewround.protocol.datasets import STAGED_PARTITION
 from fewround.protocol.file_table import find_file
 
 _HIDDEN_PARTITION = re.compile(r"(?:^|/)(_[^/=]*)=(?=[^/]*/)")
@@ -48,10 +47,9 @@ def _find_hidden_partitions(difference: Difference) -> set[str]:
     hidden: set[str] = set()
     for name, keys in keys_by_column.items():
         committed = difference.latest.entries.iterate_items(f"{name}=")
-        is_in_all_files = not difference.latest and len(keys) == len(difference.added)
         if not (
             unquote(name) in difference.request.column_types
-            or (is_in_all_files and not STAGED_PARTITION.match(f"{name}="))
+            or (not difference.latest and len(keys) == len(difference.added))
             or any(name in _HIDDEN_PARTITION.findall(block.path) for _, block in committed)
         ):
             hidden.update(keys)

@@ -1,6 +1,5 @@
 """Files as workers report them, and the datasets and snapshots made from them."""
 
-import re
 from collections.abc import Sequence
 from functools import cached_property
 from typing import Annotated, NamedTuple
@@ -20,10 +19,6 @@ RowRange = tuple[str, int, int]  # block id, start, stop
 
 def hash_removed_path(path: str) -> int:
     return xxhash.xxh3_64_intdigest(path.encode())
-
-
-# A writer's temporary name for a partition of `column`, unless the prefix is part of the column.
-STAGED_PARTITION = re.compile(r"_te?mp_(?P<column>[^=]+)=")
 
 
 class Piece(Struct, frozen=True, array_like=True, gc=False):

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from itertools import chain
 from pathlib import Path
 
-from fewround.protocol.datasets import STAGED_PARTITION, FileProblem, IncompleteJob
+from fewround.protocol.datasets import FileProblem, IncompleteJob
 from fewround.storage.checksums import Signature, get_signature
 from fewround.storage.delta_log import LOG_DIRECTORY, DeltaLog
 from fewround.storage.job_markers import JobFiles, classify_job_files
@@ -200,22 +200,11 @@ def _list_directory(directory: str, prefix: str, is_table_root: bool) -> tuple[l
     jobs = classify_job_files(Path(directory), names, prefix)
     temporary = filter(_TEMPORARY_NAME.fullmatch, hidden)
     jobs.unfinished.update(
-        name
-        for name in temporary
-        if not name.lower().endswith(_CHECKSUM_SUFFIXES)
-        and not _may_be_partition(Path(directory, name), names)
+        name for name in temporary if not name.lower().endswith(_CHECKSUM_SUFFIXES)
     )
     hidden -= _find_partitions(Path(directory), hidden - jobs.unfinished, names)
     skipped = hidden | jobs.unfinished | jobs.removed
     return [name for name in names if name not in skipped], jobs
-
-
-def _may_be_partition(path: Path, names: list[str]) -> bool:
-    """`_temp_band=2` is temporary beside `band=1`, or if empty. Otherwise a commit decides."""
-    if not (match := STAGED_PARTITION.match(path.name)):
-        return False
-    prefixes = (f"{match['column']}=", f"_{match['column']}=")
-    return not any(name.startswith(prefixes) for name in names) and any(path.glob("*"))
 
 
 def _find_partitions(directory: Path, hidden: set[str], names: list[str]) -> set[str]:

@@ -1,5 +1,6 @@
 """The delivery ratio of parts of a delivery, which its total dilutes (docs/refit.md)."""
 
+import heapq
 import math
 import statistics
 from collections.abc import Sequence
@@ -36,10 +37,11 @@ def score_parts(
     totals: NewBlocks,
 ) -> Steps[NewBlocks]:
     """Add `part_ratio` and `rescaled_columns` to the `totals` of `blocks`."""
+    blocks = heapq.nsmallest(_MAXIMUM_FILE_COUNT, blocks, key=lambda x: x.id)  # ids are hashes
     variables = earlier.design.variables
     indices = tuple(i for i, x in enumerate(variables) if x.expression.operator == "column")
-    # A month is a directory, or a file name in the directory of each branch.
-    orders = (sorted(blocks, key=lambda x: x.path.split("/")[::step]) for step in (1, -1))
+    # A month may be the first directory, the last one, or the file name.
+    orders = (_sort_blocks(blocks, first_index) for first_index in (0, -2, -1))
     ratios, names = [], set[str]()
     for parts in dict.fromkeys(map(_split_blocks, orders)):
         request = DeliveryRequest(
@@ -64,9 +66,13 @@ def score_parts(
     )
 
 
+def _sort_blocks(blocks: Sequence[Block], first_index: int) -> list[Block]:
+    return sorted(blocks, key=lambda block: block.path.split("/")[first_index:])
+
+
 def _split_blocks(blocks: Sequence[Block]) -> tuple[tuple[str, ...], ...]:
-    """Return the ids of evenly spaced `blocks`, in consecutive parts."""
-    block_ids = [block.id for block in blocks[:: math.ceil(len(blocks) / _MAXIMUM_FILE_COUNT)]]
+    """Return the ids of `blocks` in consecutive parts."""
+    block_ids = [block.id for block in blocks]
     parts = np.array_split(block_ids, min(len(block_ids), _MAXIMUM_PART_COUNT))
     return tuple(tuple(part.tolist()) for part in parts)
 
@@ -92,7 +98,8 @@ def _has_other_unit(variable: Variable, extremes: Range) -> bool:
     """Return whether all of `extremes` is far below the fitted values, or part of it far above."""
     largest, fitted = (max(-x.minimum, x.maximum) for x in (extremes, variable))
     is_ordinary = extremes.minimum == extremes.maximum or largest in _COUNTER_VALUES
-    if is_ordinary and variable.minimum <= extremes.maximum <= variable.maximum:
+    is_counter = extremes.minimum >= 1 and largest in _COUNTER_VALUES
+    if is_counter or (is_ordinary and variable.minimum <= extremes.maximum <= variable.maximum):
         return False
     typical = min(math.hypot(variable.center, variable.scale), fitted)
     return largest * _UNIT_FACTOR <= typical or largest >= fitted * _UNIT_FACTOR

@@ -1,5 +1,6 @@
 """The program of a refit: a fit with a saved design, from the saved estimate."""
 
+import math
 from collections.abc import Sequence
 
 import msgspec
@@ -123,8 +124,8 @@ def _count_expected_claims(
     """Return the number of claims that `start` predicts for the `pending` levels of `factor`.
 
     The weighted response may have any unit. The size of a claim is the variance of the total over
-    its mean. If residuals show that to be near the mean of the `claim_row_count` rows with a claim,
-    each such row is one claim.
+    its mean, but at most that which the share of `claim_row_count` rows with a claim implies. The
+    latter alone counts if most rows have no claim, and the residuals agree with it.
     """
     design, coefficients = load_model(start)
     model = FittedModel(
@@ -137,8 +138,9 @@ def _count_expected_claims(
     if not (expected and claim_row_count):
         return 0.0
     unit_variance = sums.variance.sum() / sums.expected.sum() if start.model.power else 1.0
-    claim_size = sums.actual.sum() / claim_row_count
-    if 2 * (start.pearson_dispersion or 0.0) * unit_variance < claim_size:
+    claim_share = claim_row_count / (sums.row_count + 1)
+    claim_size = sums.actual.sum() / (-math.log1p(-claim_share) * sums.row_count)
+    if claim_share > 0.5 or 2 * (start.pearson_dispersion or 0.0) * unit_variance < claim_size:
         claim_size = min(claim_size, (start.dispersion or 1.0) * unit_variance)
     return expected / float(claim_size)
 
