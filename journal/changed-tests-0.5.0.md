@@ -42,7 +42,7 @@ No fault test has another limit or seed. The rows marked *fault* have another ti
 
 ## Second review
 
-Another reviewer, who wrote none of these changes, read the rows marked *own* and the tests that changed after 9d1c1c2.
+Another reviewer, who wrote none of these changes, read the rows marked *own* and the test changes from 9d1c1c2 to c0c65b7.
 No test was deleted, and no fault test has another limit or seed. The remedies after "Now" are this reviewer's.
 
 | Test marked *own* | As strict? |
@@ -69,3 +69,4 @@ No test was deleted, and no fault test has another limit or seed. The remedies a
 | `results/test_refit_section.py`, `programs/test_periods.py` | The comparison is of consecutive fits. The severity has weights | Yes. The assertions are unchanged |
 | `support/relativities.py` | It takes derived axes from the product's `derive_columns` | Yes. The tables must still give the prediction |
 | `coordinator/test_access.py`, `test_job_isolation.py`, `end_to_end/test_nightly_script.py` | A stub or a helper has another parameter | Yes |
+| `coordinator/test_scanned_commits.py`, `_temp_band` | It is a strict expected failure | **No:** [its fix was undone](bug-partition-with-temporary-prefix.md), and the README lists the bug. The assertions are unchanged |
