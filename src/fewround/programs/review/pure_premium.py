@@ -185,19 +185,22 @@ def _find_amount(
         is_count,
         is_weighted,
         is_subset,
+        is_whole,
         divides_by_count,
         divides_by_own,
     ) = yield from _test_claim_rows(
         selection,
         count,
         *(_create_equality(own, other) for other in (count.expression, weighted, whole_part)),
+        _create_equality(own, _create_call("round", own)),
         *(_create_equality(denominator, other) for other in (count.expression, own)),
     )
     is_weighted &= not is_count
-    if divisor and (divides_by_count or (divides_by_own and not is_weighted)):
+    counts_claims = (is_count or is_whole) and not is_weighted
+    if divisor and (divides_by_count or (divides_by_own and counts_claims)):
         return Input(response.name, response.expression.arguments[0])
     if severity.exposure:
-        return None if is_weighted else response
+        return response if counts_claims else None
     if own_count and (is_count or is_weighted or is_subset):
         return _multiply_inputs(response, count if is_weighted else own_count)
     (has_one_claim,) = yield from _test_claim_rows(

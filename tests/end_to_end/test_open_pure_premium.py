@@ -1,0 +1,69 @@
+"""Open bugs in a pure premium's checks of claim counts and leaks."""
+
+import pytest
+
+from fewround import RefusalError
+from tests.support.cluster import run_cluster
+from tests.support.fits import create_policies
+
+SEVERITY_OPTIONS = {"family": "gamma", "where": "claims > 0"}
+
+
+def write_delivery(root, delivery, compression="snappy"):
+    frame = create_policies(2000, seed=delivery)
+    frame = frame.assign(
+        delivery=delivery,
+        total=frame.claims * frame.density,
+        paid_claims=(frame.claims - (frame.policy % 10 == 0)).clip(lower=0),
+        month_exposure=1 / 12,
+        month_rate=12.0 * frame.claims,
+        cell_exposure=5 * frame.exposure,
+        cell_rate=(frame.claims / (5 * frame.exposure)).round(2),
+    )
+    path = root / "worker" / "policies" / f"{delivery}.parquet"
+    path.parent.mkdir(parents=True, exist_ok=True)
+    frame.to_parquet(path, compression=compression)
+    return path
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    write_delivery(root := tmp_path_factory.mktemp("data"), 0)
+    with run_cluster(root, tmp_path_factory.mktemp("state")) as cluster:
+        yield cluster.client
+
+
+@pytest.mark.parametrize(
+    ("response", "role"), [("total", "exposure"), ("I(total / exposure)", "weights")]
+)
+def test_severity_per_policy_year_is_refused(client, response, role):
+    frequency = client.fit("policies", "claims ~ 1", exposure="exposure")
+    severity = client.fit("policies", f"{response} ~ 1", **SEVERITY_OPTIONS, **{role: "exposure"})
+    with pytest.raises(RefusalError, match="claim count"):
+        client.evaluate(frequency, severity=severity)
+
+
+@pytest.mark.xfail(strict=False, reason="Integer rates and errors above 0.01 claims are refused")
+@pytest.mark.parametrize(("unit", "count"), [("month", "paid_claims"), ("cell", "claims")])
+def test_claim_rate_is_recognized(client, unit, count):
+    frequency = client.fit("policies", f"{unit}_rate ~ 1", weights=f"{unit}_exposure")
+    severity = client.fit(
+        "policies", "density ~ 1", family="gamma", weights=count, where=f"{count} > 0"
+    )
+    assert client.evaluate(frequency, severity=severity)["ratio"] == pytest.approx(1, abs=0.15)
+
+
+@pytest.mark.xfail(strict=False, reason="An earlier severity snapshot is compared by block id only")
+def test_severity_of_a_removed_and_rewritten_file_is_refused(tmp_path_factory):
+    write_delivery(root := tmp_path_factory.mktemp("data"), 0)
+    path = write_delivery(root, 1)
+    with run_cluster(root, tmp_path_factory.mktemp("state")) as cluster:
+        client = cluster.client
+        severity = client.fit("policies", "total ~ 1", exposure="claims", **SEVERITY_OPTIONS)
+        path.unlink()
+        client.commit_dataset("policies", remove=[path.name])
+        frequency = client.fit("policies", "claims ~ 1", exposure="exposure")
+        write_delivery(root, 1, compression="zstd")
+        client.commit_dataset("policies")
+        with pytest.raises(RefusalError, match="to one snapshot"):
+            client.evaluate(frequency, severity=severity, snapshot="latest", where="delivery == 1")
