@@ -235,7 +235,15 @@ def test_fit_of_release_0_4_0_reads_int96_in_utc(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("label", "has_unstored_order"), [("low", True), ("2024M1", True), ("2024-01", False)]
+    ("label", "has_unstored_order"),
+    [
+        ("low", True),
+        ("2024M1", True),
+        ("01", True),
+        ("012025", True),
+        ("202501", False),
+        ("2024-01", False),
+    ],
 )
 def test_ordered_partition_column_has_no_stored_order(tmp_path, label, has_unstored_order):
     frame = pd.DataFrame({"x": pd.Categorical([label], ordered=True), "y": 1})

@@ -237,12 +237,12 @@ def _translate_comparison(left: ast.expr, operator: ast.cmpop, right: ast.expr) 
     ):
         raise UnsupportedSyntaxError("hash() is an integer; write, for example, hash(id) % 10 < 2")
     else:
-        return _order_bands(_translate_operation(operator, [left, right]))
+        return order_bands(_translate_operation(operator, [left, right]))
     is_negated = isinstance(operator, ast.IsNot | ast.NotEq | ast.NotIn)
     return Expression("not", (test,)) if is_negated else test
 
 
-def _order_bands(comparison: Expression) -> Expression:
+def order_bands(comparison: Expression) -> Expression:
     """Translate `cut(...) < label` and its like to the list of the bands that it selects."""
     if comparison.operator not in ORDERING_OPERATORS:
         return comparison

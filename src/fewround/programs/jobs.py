@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import assert_never
 
+from fewround.model.design.legacy_bands import upgrade_condition, upgrade_conditions
 from fewround.programs.fit import fit_model
 from fewround.programs.inference.recomputation import recompute_fit
 from fewround.programs.refit.changes import Bounds
@@ -42,8 +43,11 @@ def create_program(
                 return program
             return compare_fit(program, fits["previous"], new_blocks, _get_bounds(submission))
         case RefitSubmission():
-            return refit_model(fits["fit"], new_blocks, _get_bounds(submission))
+            return refit_model(upgrade_conditions(fits["fit"]), new_blocks, _get_bounds(submission))
         case EvaluationSubmission(where=where, by=by, holdout=holdout):
+            if where == fits["fit"].model.fitted_condition:  # as a report requests
+                where = upgrade_condition(fits["fit"], where)
+            fits = {name: upgrade_conditions(fit) for name, fit in fits.items()}
             severity = fits.get("severity")
             return evaluate_fit(fits["fit"], where, by, holdout, severity, has_later_severity)
         case RecomputationSubmission():
@@ -51,7 +55,7 @@ def create_program(
         case DescriptionSubmission():
             return describe_dataset(submission)
         case TermsSubmission():
-            return compute_term_changes(fits["fit"], submission.add)
+            return compute_term_changes(upgrade_conditions(fits["fit"]), submission.add)
         case _:
             assert_never(submission)
 

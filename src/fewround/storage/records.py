@@ -46,8 +46,9 @@ MAXIMUM_SEGMENT_BYTES = 2**28  # of all the columns of a file, decoded
 MINIMUM_SEGMENT_ROWS = 2**15  # smaller row groups share a segment
 MAXIMUM_KEPT_ROW_BYTES = 64  # of all columns that a commit keeps before any model has used some
 
-# Padded numbers and periods, such as 01, 2024-01 and 2024Q1, which code points sort.
-_SORTABLE_LABEL = re.compile(r"\d+|\d{4}[-/ ]?([QH]\d|[WM]?\d\d)")
+# Periods that begin with the year, such as 2024-01 and 2024Q1, which code points sort. Other digits
+# may have any order, as the months of a fiscal year do.
+_SORTABLE_LABEL = re.compile(r"(19|20)\d\d(\d{4}|[-/ ]?([QH]\d|[WM]?\d\d))?")
 _PARQUET_MAGIC = b"PAR1"
 _ARROW_BUFFER_BYTES = 2**20
 _MEASURED_BATCH_ROWS = 2**10

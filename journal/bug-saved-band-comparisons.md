@@ -1,0 +1,10 @@
+# A refit changed the meaning of a saved comparison of bands
+
+- **Found by:** an independent tester (a model), on upgrades: `refit_changes_band_comparison`.
+- **Symptom:** With the holdout `cut(...) >= 'medium'`, the refit of a 0.4.0 fit had 6,283 rows, not 12,396.
+- **Cause:** `refit`, `evaluate` and `terms` parse the saved text again, and the parser now orders bands.
+- **Fix:** Where the meaning differs, a saved `where` or `holdout` is rewritten with `in [...]`.
+- **Remains:** A term's text is also the name of its coefficients, so it is not rewritten. `refit` and `terms --add`
+  refuse such a comparison outside those two conditions. The script's two terms therefore still fail.
+- **Cost:** Not measured.
+- **Test:** `tests/compatibility/test_legacy_bands.py`, `tests/end_to_end/test_band_refits.py`.

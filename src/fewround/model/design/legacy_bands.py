@@ -1,0 +1,129 @@
+"""`<` and `>` on the bands of `cut`, which release 0.4.0 and earlier compared by code point.
+
+A saved expression still has that meaning, but its text is now parsed with the order of the bands.
+"""
+
+import ast
+import operator
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression
+from fewround.expressions.orders import ORDER_PRESERVING_OPERATORS, ORDERING_OPERATORS
+from fewround.expressions.syntax import (
+    UnsupportedSyntaxError,
+    order_bands,
+    parse_syntax,
+    translate_node,
+)
+from fewround.model.design.saved import load_model
+from fewround.model.design.selection import list_role_inputs
+from fewround.protocol.aggregate import Label
+from fewround.protocol.saved_fits import SavedFit
+
+_OPERATOR_NAMES = dict(zip((ast.Lt, ast.LtE, ast.Gt, ast.GtE), ORDERING_OPERATORS, strict=True))
+_COMPARATORS = dict(
+    zip(ORDERING_OPERATORS, (operator.lt, operator.le, operator.gt, operator.ge), strict=True)
+)
+
+
+def upgrade_conditions(fit: SavedFit) -> SavedFit:
+    """Return `fit` with a `where` and a `holdout` whose texts still select its rows."""
+    texts = {x: upgrade_condition(fit, getattr(fit.model, x)) for x in ("where", "holdout")}
+    model, specification = replace(fit.model, **texts), fit.design.get("specification")
+    if model == fit.model or not isinstance(specification, dict):
+        return fit
+    return replace(fit, model=model, design=fit.design | {"specification": specification | texts})
+
+
+def upgrade_condition(fit: SavedFit, text: str | None) -> str | None:
+    """Return the condition `text` of `fit` with `in [...]` for each comparison that changed."""
+    roles = fit.design.get("roles")
+    if text is None or not isinstance(roles, dict) or "legacy_columns" in roles:
+        return text
+    rewriter = _ComparisonRewriter()
+    try:
+        root = rewriter.visit(parse_syntax(text))
+    except UnsupportedSyntaxError:  # the job refuses `text` if it uses it
+        return text
+    return ast.unparse(root) if rewriter.has_changes else text
+
+
+def check_band_comparisons(fit: SavedFit) -> None:
+    """Refuse a term or a role of `fit` that would change if its text were parsed again."""
+    design = load_model(fit)[0]
+    inputs = [(x.name, x.expression) for x in list_role_inputs(design.roles) if x]
+    inputs += [(x.name, x.expression) for x in design.factors]
+    inputs += [(x.name, x.expression) for x in design.variables]
+    for name, expression in inputs:
+        if _has_changed_comparison([expression]):
+            message = (
+                f"The saved fit compares the bands in {name} by code point, but < and > now follow"
+                " the order of the bands. List the labels with `in [...]`, and run `fit`."
+            )
+            raise RefusalError("invalid_model", message, [name])
+
+
+class _ComparisonRewriter(ast.NodeTransformer):
+    has_changes = False
+
+    def visit_Compare(self, node: ast.Compare) -> ast.expr:
+        self.generic_visit(node)
+        pairs = zip([node.left, *node.comparators], node.ops, node.comparators, strict=False)
+        tests = [self._rewrite_comparison(*pair) for pair in pairs]
+        return tests[0] if len(tests) == 1 else ast.BoolOp(ast.And(), tests)
+
+    def _rewrite_comparison(self, left: ast.expr, relation: ast.cmpop, right: ast.expr) -> ast.expr:
+        name = _OPERATOR_NAMES.get(type(relation))
+        if name and (
+            test := _create_legacy_test(Expression(name, tuple(map(translate_node, (left, right)))))
+        ):
+            self.has_changes = True
+            index, is_selected = test
+            labels = [label for label in is_selected if is_selected[label]]
+            members = ast.List([ast.Constant(label) for label in labels or is_selected], ast.Load())
+            return ast.Compare(
+                (left, right)[index], [ast.In() if labels else ast.NotIn()], [members]
+            )
+        return ast.Compare(left, [relation], [right])
+
+
+def _has_changed_comparison(expressions: Iterable[Expression]) -> bool:
+    return any(_create_legacy_test(x) or _has_changed_comparison(x.arguments) for x in expressions)
+
+
+def _create_legacy_test(comparison: Expression) -> tuple[int, dict[str, bool]] | None:
+    """Return the bands' argument index and each label's result by code point, if that changed."""
+    compare = _COMPARATORS.get(comparison.operator)
+    if compare is None:
+        return None
+    index = int(comparison.arguments[0].operator == "constant")
+    labels, limit = _list_labels(comparison.arguments[index]), comparison.arguments[1 - index]
+    if limit.operator != "constant" or not all(
+        isinstance(label, str) for label in (*labels, *limit.constants)
+    ):
+        return None
+    text = str(limit.constants[0])
+    results = {x: bool(compare(text, x) if index else compare(x, text)) for x in map(str, labels)}
+    try:
+        test = order_bands(comparison)
+    except UnsupportedSyntaxError:
+        return index, results
+    if test is comparison:
+        return None
+    is_negated = test.operator == "not"
+    members = (test.arguments[0] if is_negated else test).constants
+    current_results = {label: (label in members) != is_negated for label in results}
+    return None if current_results == results else (index, results)
+
+
+def _list_labels(expression: Expression) -> list[Label]:
+    """Return the labels that `expression` may return, with None for any unknown ones."""
+    if expression.operator == "cut":
+        return list(expression.constants[3::2])
+    if expression.operator not in ("constant", *ORDER_PRESERVING_OPERATORS):
+        return [None]
+    labels = [label for argument in expression.arguments[-2:] for label in _list_labels(argument)]
+    return [*(label for label in expression.constants[::2] if label is not None), *labels]

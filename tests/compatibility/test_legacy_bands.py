@@ -1,0 +1,70 @@
+"""Comparisons of bands in a fit of release 0.4.0 keep their meaning, or are refused."""
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import fewround
+from fewround.errors import RefusalError
+from fewround.expressions import syntax
+from fewround.model.design.legacy_bands import check_band_comparisons
+from fewround.model.formula.parser import parse_model
+from fewround.protocol.results import FitResult
+from fewround.protocol.saved_fits import extract_saved_fit
+
+INDICES = np.arange(120)
+TABLE = pa.table(
+    {"y": 1 + INDICES % 7, "x": INDICES, "z": pa.array(INDICES, mask=INDICES % 9 == 0)}
+)
+BANDS = "cut(x, [-inf, 20, 60, inf], labels=['low', 'medium', 'high'])"
+
+
+def create_legacy_document(formula, **options):
+    parse_model.cache_clear()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(syntax, "order_bands", lambda comparison: comparison)
+        document = fewround.fit(TABLE, formula, **options).document
+    parse_model.cache_clear()
+    del document["design"]["roles"]["legacy_columns"]
+    document.pop("checksum", None)
+    return document | {"format_version": 3}
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        f"{BANDS} >= 'medium'",
+        f"'low' >= {BANDS}",
+        f"'high' < {BANDS} <= 'low'",
+        f"not ({BANDS} < 'high') and `x` > 3",
+        f"group({BANDS}, {{'A': ['low'], 'B': ['medium', 'high']}}) >= 'B'",
+        f"fillna({BANDS.replace('(x', '(z')}, 'unknown') > 'm'",
+        f"notnull(z) and {BANDS.replace('(x', '(z')} < 'medium'",
+    ],
+)
+def test_saved_condition_selects_the_fitted_rows(condition):
+    document = create_legacy_document("y ~ 1", where=condition)
+    evaluation = fewround.evaluate(fewround.Fit(document), TABLE)
+    assert evaluation["row_count"] == document["row_count"]
+    assert evaluation["deviance"] == pytest.approx(document["deviance"])
+
+
+def check_saved_term(comparison):
+    document = create_legacy_document(f"y ~ I({BANDS} {comparison})")
+    check_band_comparisons(extract_saved_fit(msgspec.convert(document, FitResult)))
+
+
+def test_term_whose_meaning_changed_is_refused():
+    with pytest.raises(RefusalError, match="by code point"):
+        check_saved_term(">= 'medium'")
+
+
+def test_term_with_sorted_labels_is_accepted():
+    document = create_legacy_document("y ~ I(cut(x, [-1, 20, 200], labels=['a', 'b']) >= 'b')")
+    assert check_band_comparisons(extract_saved_fit(msgspec.convert(document, FitResult))) is None
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="a term's text is also its name")
+def test_term_that_compares_bands_by_code_point_can_be_refitted():
+    check_saved_term(">= 'medium'")
