@@ -13,6 +13,7 @@ from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import EvaluationError
 from fewround.model.design.design import Design, Term, Variable
+from fewround.model.design.legacy_bands import upgrade_condition
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import NORMAL_QUANTILE, EvaluationResult, FitResult, GroupTable
@@ -351,7 +352,8 @@ def has_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> bool:
     """Return whether `evaluation` read exactly the rows of `fit`, and not a holdout."""
     return (
         has_same_files(fit, evaluation)
-        and evaluation.where == fit.model.fitted_condition
+        and upgrade_condition(fit, evaluation.where)
+        == upgrade_condition(fit, fit.model.fitted_condition)
         and evaluation.severity_job_id is None
         and evaluation.row_count == fit.row_count
     )

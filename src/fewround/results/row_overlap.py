@@ -2,6 +2,7 @@
 
 from fewround.expressions.nodes import Expression
 from fewround.expressions.syntax import parse_expression
+from fewround.model.design.legacy_bands import upgrade_condition
 from fewround.protocol.results import EvaluationResult, FitResult
 
 # Each comparison and its negation. A condition that a null leaves undecided is refused.
@@ -25,7 +26,14 @@ def count_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> tuple[int
         shared = sum(x.row_count for x in evaluation.manifest.blocks if x.id in block_ids)
         if not (fit.manifest.is_compact or evaluation.manifest.is_compact):
             maximum_shared = shared
-    fitted, evaluated = map(_list_conjuncts, (fit.model.fitted_condition, evaluation.where))
+    condition = fit.model.fitted_condition
+    saved_texts = filter(None, (fit.model.where, fit.model.holdout))
+    # An evaluation of release 0.4.0 repeats the saved text, and a later one the upgraded text.
+    if not any(
+        x in (evaluation.where or "") and upgrade_condition(fit, x) != x for x in saved_texts
+    ):
+        condition = upgrade_condition(fit, condition)
+    fitted, evaluated = map(_list_conjuncts, (condition, evaluation.where))
     for own, other in ((fitted, evaluated), (evaluated, fitted)):
         if any(other.issuperset(_split_conjunction(_negate(condition))) for condition in own):
             return 0, 0

@@ -21,6 +21,7 @@ from fewround.expressions.syntax import (
 from fewround.model.design.saved import load_model
 from fewround.model.design.selection import list_role_inputs
 from fewround.protocol.aggregate import Label
+from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedFit
 
 _OPERATOR_NAMES = dict(zip((ast.Lt, ast.LtE, ast.Gt, ast.GtE), ORDERING_OPERATORS, strict=True))
@@ -38,7 +39,7 @@ def upgrade_conditions(fit: SavedFit) -> SavedFit:
     return replace(fit, model=model, design=fit.design | {"specification": specification | texts})
 
 
-def upgrade_condition(fit: SavedFit, text: str | None) -> str | None:
+def upgrade_condition(fit: SavedFit | FitResult, text: str | None) -> str | None:
     """Return the condition `text` of `fit` with `in [...]` for each comparison that changed."""
     roles = fit.design.get("roles")
     if text is None or not isinstance(roles, dict) or "legacy_columns" in roles:
