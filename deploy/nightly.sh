@@ -265,7 +265,7 @@ if [[ ! $snapshot && ! $parent ]]; then
     fi
 fi
 
-# A commit without changes returns the latest snapshot whatever its parent.
+# A commit without changes returns the latest snapshot whatever its parent. $1 is nonempty then.
 record_snapshot() {
     for name in "${later_nights[@]}"; do
         if [[ $parent_notice && $snapshot != "$parent" && $snapshot == "$(read_night_snapshot "$name")" ]]; then
@@ -277,6 +277,13 @@ record_snapshot() {
         fetch_snapshot_ids
         if [[ $(grep -A 1 -Fx "$snapshot" "$snapshot_ids") != *"$parent" ]]; then
             echo "Snapshot $snapshot does not directly follow $parent, so it may have a later night's rows." >&2
+            refuse_commit 3
+        fi
+        if [[ $1 && $(query_json "$snapshot_ids.json" 'max(x["block_count"] - y["block_count"]
+            for x in document["snapshots"] if x["id"] == sys.argv[3]
+            for y in document["snapshots"] if y["id"] in sys.argv[4:]) > int(sys.argv[2])' \
+            "$(grep -c '[^[:space:]]' "$file_list")" "$snapshot" "$parent" "$(read_night_snapshot "${earlier_nights[0]}")") ]]; then
+            echo "Snapshot $snapshot adds more files than --files lists, so it may have a later night's rows." >&2
             refuse_commit 3
         fi
     fi
@@ -309,7 +316,7 @@ if [[ ! $snapshot && ($is_retry || ${command[0]} == fit) ]]; then
         cat "$outcome" >&2
         refuse_commit 3
     fi
-    record_snapshot
+    record_snapshot "$(grep '^No change to snapshot ' "$outcome")"
 fi
 
 # New files may be the next delivery. Any other change may correct this one.
@@ -358,7 +365,7 @@ if [[ ! $snapshot ]]; then
         [[ -e $pending ]] && rm "$output" || mv "$output" "$pending"
         ((exit_code == 3)) && refuse_commit 3 || exit 1
     fi
-    record_snapshot
+    record_snapshot "$(query_json "$output" 'document["commit"]["status"] == "unchanged"')"
 fi
 rm -f "$pending"
 write_record "$records.inputs" "$inputs"

@@ -107,7 +107,8 @@ class Leader:
         self._has_later_revision = False  # either the store is old or this leadership has ended
         self._access = Access.NONE
         self._live_terms = live_terms or {}
-        self._is_failover = False  # this store continues a leadership that a node saw serving
+        self._is_failover = False  # one of `live_terms` has served, and this store continues it
+        self._recent_followers: set[str] = set()  # the workers that reported `has_recent_leader`
         self._is_ended = False
         self._leader_state: LeaderState | None = None
         self._outdated_workers: set[str] = set()  # the admitted workers that lack `_leader_state`
@@ -256,8 +257,8 @@ class Leader:
             seen = registration.store_revision
             if seen and (followed := self._live_terms.get(seen.term_id)):
                 self._is_failover |= self.repository.has_revision(followed)
-            elif seen and registration.has_recent_leader:
-                self._is_failover |= self.repository.has_revision(seen)
+            elif seen and registration.has_recent_leader and self.repository.has_revision(seen):
+                self._recent_followers.add(connection.name)
             self._outdated_workers.add(connection.name)
             self.driver.handle_event(
                 WorkerConnected(
@@ -304,14 +305,20 @@ class Leader:
             self.confirm_store()
 
     def _has_quorum(self) -> bool:
-        """Return whether most of the members that had files at a commit are admitted."""
+        """Return whether most of the members that had files at a commit are admitted.
+
+        Exactly half suffice if one of them has just followed a leader of this store.
+        """
         holders = {
             worker
             for dataset in self.repository.datasets.values()
             for worker in dataset.members
             if dataset.latest_snapshot and dataset.get_commit_time(worker) > 0
         }
-        return not holders or 2 * len(holders & self._admitted.keys()) > len(holders)
+        admitted = holders & self._admitted.keys()
+        if admitted & self._recent_followers:
+            return 2 * len(admitted) >= len(holders)
+        return not holders or 2 * len(admitted) > len(holders)
 
     def _has_messages_from_running_workers(self) -> bool:
         members = self.list_members()
