@@ -66,7 +66,14 @@ def test_documented_options_exist():
     # These pages also show the options of tests and benchmarks.
     excluded_names = {"performance.md", "study.md"}
     text = "".join(page.read_text() for page in PAGES if page.name not in excluded_names)
-    other_programs_options = {"--system", "--now", "--peer-urls"}
+    other_programs_options = {
+        "--system",
+        "--files-from",
+        "--from0",
+        "--no-relative",
+        "--now",
+        "--peer-urls",
+    }
     assert set(re.findall(r"(?<![\w-])--[a-z][a-z0-9-]*", text)) - options == other_programs_options
 
 
