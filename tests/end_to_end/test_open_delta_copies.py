@@ -1,0 +1,161 @@
+"""Known issues of Delta tables whose copies differ at a commit."""
+
+import shutil
+from contextlib import suppress
+
+import pyarrow as pa
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from fewround import CommitRefusedError, RefusalError
+from tests.end_to_end.portfolio import FORMULA, create_table
+from tests.support.cluster import run_cluster, wait_until
+
+WORKERS = ("w0", "w1", "w2")
+ROW_COUNT = 1000  # of one batch
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    root = tmp_path_factory.mktemp("delta-copies")
+    for worker in WORKERS:
+        (root / "data" / worker).mkdir(parents=True)
+    with run_cluster(root / "data", root / "state") as running:
+        yield running
+
+
+def create_batch(batch):
+    policy_ids = pa.array(range(batch * ROW_COUNT, (batch + 1) * ROW_COUNT))
+    rows = create_table(ROW_COUNT, batch).append_column("policy_id", policy_ids)
+    return rows.append_column("batch", pa.repeat(batch, ROW_COUNT))
+
+
+def write_batches(directory, *batches, mode="append"):
+    rows = pa.concat_tables(map(create_batch, batches))
+    write_deltalake(directory, rows, mode=mode, partition_by=["batch"])
+
+
+def copy_table(source, *targets):
+    for target in targets:
+        shutil.rmtree(target, ignore_errors=True)
+        shutil.copytree(source, target)
+
+
+def create_dataset(cluster, dataset, worker_count, replica_count):
+    """Commit batches 1 and 2, and return the directories of the table's copies."""
+    directories = [cluster.data_root / worker / dataset for worker in WORKERS[:worker_count]]
+    write_batches(directories[0], 1, 2)
+    copy_table(*directories)
+    cluster.client.create_dataset(dataset, worker_count=worker_count, replica_count=replica_count)
+    cluster.client.commit_dataset(dataset)
+    return directories
+
+
+def count_fitted_rows(cluster, dataset, **options):
+    fit = cluster.client.fit(dataset, FORMULA, exposure="exposure", **options)
+    return fit.document["row_count"]
+
+
+def count_ready_workers(cluster):
+    return sum(worker["state"] == "ready" for worker in cluster.client.get_status()["workers"])
+
+
+@pytest.mark.xfail(strict=False, reason="a saved version is reset only if a commit changes files")
+def test_fits_complete_after_a_delete_is_undone_from_a_replica(cluster):
+    primary, replica = create_dataset(cluster, "undone", 2, 2)
+    DeltaTable(primary).delete("batch = 1")
+    with suppress(CommitRefusedError):
+        cluster.client.commit_dataset("undone")
+    copy_table(replica, primary)
+    for batch in (3, 4):
+        write_batches(primary, batch)
+        copy_table(primary, replica)
+        cluster.client.commit_dataset("undone", expect_rows=batch * ROW_COUNT, reinstate=["*"])
+    assert count_fitted_rows(cluster, "undone") == 4 * ROW_COUNT
+
+
+@pytest.mark.xfail(strict=False, reason="a lagging copy of a replaced table counts as independent")
+def test_rebuilt_table_is_not_added_to_a_lagging_copy(cluster):
+    primary, replica, _ = create_dataset(cluster, "rebuilt", 3, 2)
+    shutil.rmtree(primary)
+    rows = pa.concat_tables(map(create_batch, (1, 2)))
+    rows = rows.append_column("year", pa.repeat(2026, len(rows)))
+    write_deltalake(primary, rows, partition_by=["year"])
+    copy_table(primary, replica)
+    with suppress(CommitRefusedError):
+        cluster.client.commit_dataset("rebuilt")
+    assert count_fitted_rows(cluster, "rebuilt", snapshot="latest") == 2 * ROW_COUNT
+
+
+@pytest.mark.xfail(strict=False, reason="a commit takes the live files of two versions")
+def test_snapshot_has_the_rows_of_one_version(cluster):
+    primary, replica, _ = create_dataset(cluster, "mixed", 3, 2)
+    DeltaTable(primary).delete("batch = 1")
+    write_batches(primary, 3)
+    copy_table(primary, replica)
+    with suppress(CommitRefusedError):
+        cluster.client.commit_dataset("mixed")
+    assert count_fitted_rows(cluster, "mixed", snapshot="latest") == 2 * ROW_COUNT
+
+
+@pytest.mark.xfail(strict=False, reason="only the committed version counts as rolled back")
+def test_replica_with_a_later_version_does_not_undo_a_rollback(cluster, tmp_path):
+    directories = create_dataset(cluster, "rollback", 3, 1)
+    copy_table(directories[0], tmp_path / "backup")
+    write_batches(directories[0], 3)
+    copy_table(*directories)
+    cluster.client.commit_dataset("rollback")
+    write_batches(directories[0], 4)
+    copy_table(*directories)
+    cluster.kill(WORKERS[2])
+    try:
+        copy_table(tmp_path / "backup", *directories[:2])
+        cluster.client.commit_dataset(
+            "rollback", expect_rows=2 * ROW_COUNT, reinstate=["*"], remove=["batch=3/*"]
+        )
+    finally:
+        cluster.restart(WORKERS[2])
+        wait_until(lambda: count_ready_workers(cluster) == len(WORKERS))
+    with suppress(CommitRefusedError):
+        cluster.client.commit_dataset("rollback")
+    assert count_fitted_rows(cluster, "rollback", snapshot="latest") == 2 * ROW_COUNT
+
+
+@pytest.mark.xfail(strict=False, reason="--reinstate also confirms a lagging copy as diverged")
+def test_fit_omits_the_rows_that_a_committed_restore_removes(cluster):
+    primary, replica = create_dataset(cluster, "restored", 2, 2)
+    write_batches(primary, 3)
+    copy_table(primary, replica)
+    cluster.client.commit_dataset("restored")
+    DeltaTable(primary).restore(0)
+    with suppress(CommitRefusedError, RefusalError):
+        cluster.client.commit_dataset("restored", reinstate=["*"])
+        assert count_fitted_rows(cluster, "restored") == 2 * ROW_COUNT
+
+
+@pytest.mark.xfail(strict=False, reason="an unchanged commit keeps is_partial without --reinstate")
+def test_fits_complete_after_a_commit_accepts_a_diverged_copy(cluster):
+    _, replica = create_dataset(cluster, "diverged", 2, 1)
+    write_batches(replica, 3, mode="overwrite")
+    with suppress(CommitRefusedError):
+        cluster.client.commit_dataset("diverged")
+        cluster.client.commit_dataset("diverged", expect_rows=3 * ROW_COUNT)
+        assert count_fitted_rows(cluster, "diverged") == 3 * ROW_COUNT
+
+
+@pytest.mark.xfail(strict=False, reason="ignored_columns applies to all tables of a dataset")
+def test_dropped_column_is_still_compared_in_another_table(cluster):
+    first, second = (cluster.data_root / worker / "dropped" for worker in WORKERS[:2])
+
+    def append_period(directory, batch, period):
+        rows = create_batch(batch).append_column("period", pa.repeat(period, ROW_COUNT))
+        write_deltalake(directory, rows, mode="append", partition_by=["batch"])
+
+    append_period(first, batch=1, period=1)
+    append_period(second, batch=2, period=1)
+    cluster.client.create_dataset("dropped", worker_count=2)
+    options = {"mode": "overwrite", "schema_mode": "overwrite", "partition_by": ["batch"]}
+    write_deltalake(first, create_batch(3), predicate="batch = 3", **options)
+    cluster.client.commit_dataset("dropped")
+    append_period(second, batch=2, period=2)
+    cluster.client.commit_dataset("dropped", expect_rows=4 * ROW_COUNT)
