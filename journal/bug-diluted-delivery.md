@@ -24,3 +24,5 @@ the same counts after these changes.
 A third tester found that a month in a middle directory was still missed, and that every second file of 600 can be one
 product. The last directory now gives a third order, and the 512 files are those with the smallest hashes
 (`end_to_end/test_faulty_deliveries.py`, `end_to_end/test_rescaled_columns.py`).
+
+Open: a month in a directory that is neither the first nor the last is still missed (`end_to_end/test_open_variants.py`).

@@ -8,3 +8,5 @@
 - **Open:** No fix was tried for two other finds. `claim_rate_is_refused`: `_is_claim_rate` has a fixed tolerance of
   0.01. `redelivered_month_leaks`: the leak check compares block ids.
 - **Tests:** `end_to_end/test_open_pure_premium.py`.
+
+Open: an integer exposure, such as months, still passes for a count (`end_to_end/test_open_variants.py`).

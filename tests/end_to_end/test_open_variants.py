@@ -1,0 +1,120 @@
+"""Known issues: variants of pure premiums, limits, nights and ordered partitions."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround import RefusalError
+from tests.support.cluster import create_environment, run_cluster
+from tests.support.fits import create_policies
+
+NIGHTLY_SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.sh"
+
+
+def mark_open(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=False, reason=reason), id="trigger")
+
+
+def mark_control(value):
+    return pytest.param(value, id="control")
+
+
+def write_frame(frame, path):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    frame.to_parquet(path)
+
+
+@pytest.mark.parametrize(
+    "exposure", [mark_control("claims"), mark_open("months", "Any integer counts as claims")]
+)
+def test_severity_per_policy_month_is_no_cost_per_claim(tmp_path, exposure):
+    frame = create_policies(4000)
+    frame = frame.assign(total=frame.claims * frame.density, months=np.ceil(12 * frame.exposure))
+    write_frame(frame, tmp_path / "data/w0/claims/1.parquet")
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        frequency = cluster.client.fit("claims", "claims ~ 1", exposure="months")
+        severity = cluster.client.fit(
+            "claims", "total ~ 1", family="gamma", where="claims > 0", exposure=exposure
+        )
+        try:
+            ratio = cluster.client.evaluate(frequency, severity=severity)["ratio"]
+        except RefusalError:
+            assert exposure == "months"
+        else:
+            assert ratio == pytest.approx(1, abs=0.15)
+
+
+@pytest.mark.parametrize(
+    "prefixes", [mark_control(["w0:", "w1:"]), mark_open([""], "One line lists several files")]
+)
+def test_second_model_publishes_a_night_of_worker_local_paths(tmp_path, prefixes):
+    def run_night(model, night):
+        environment = create_environment(cluster.configuration_path)
+        environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
+        options = ["--incremental", "--files=/dev/stdin"]
+        return subprocess.run(
+            [NIGHTLY_SCRIPT, "local", "model.toml", model, str(night), *options],
+            env=environment | {"MAX_RATE_CHANGE": "0.9"},
+            input="".join(f"{prefix}{night}.parquet\n" for prefix in prefixes).encode(),
+            cwd=tmp_path,
+        ).returncode
+
+    def deliver_files(night):
+        for index in range(2):
+            path = tmp_path / f"data/w{index}/local/{night}.parquet"
+            write_frame(create_policies(3000, seed=10 * night + index), path)
+
+    (tmp_path / "model.toml").write_text('formula = "claims ~ age"\n')
+    for index in range(2):
+        path = tmp_path / f"data/w{index}/other/{index}.parquet"
+        write_frame(create_policies(100, seed=index), path)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        deliver_files(1)
+        cluster.run_command("dataset", "create", "local", "--workers", 2, "--worker-local-paths")
+        assert [run_night("first", 1), run_night("second", 1)] == [0, 0]
+        deliver_files(2)
+        cluster.run_command("dataset", "commit", "local", "--expect-rows", 12_000)
+        assert run_night("second", 2) == 0
+
+
+@pytest.mark.parametrize(
+    "is_ordered", [mark_control(False), mark_open(True, "Padded digits have an unstored order")]
+)
+def test_partition_of_calendar_months_is_compared(tmp_path, is_ordered):
+    months = [f"{month:02}" for month in range(1, 13)]
+    frame = create_policies(3000).assign(period=pd.Categorical(months * 250, months, is_ordered))
+    frame.to_parquet(tmp_path / "data/w0/claims", partition_cols=["period"], index=False)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = cluster.client.fit("claims", "claims ~ age", where="period >= '07'")
+    assert fit.result.row_count == 1500
+
+
+@pytest.mark.parametrize(
+    "suffix",
+    [mark_control(""), mark_open("/product={}", "No order makes a middle directory a run")],
+)
+def test_claim_free_month_in_a_middle_directory_breaks_the_limit(tmp_path, suffix):
+    def write_policies(path, seed, row_count, rate):
+        generator = np.random.default_rng(seed)
+        claims, ages = generator.poisson(rate, row_count), generator.uniform(18, 80, row_count)
+        write_frame(pd.DataFrame({"claims": claims, "age": ages}), root / path)
+
+    def write_months(month_count, seed):
+        for branch, month, product in np.ndindex(40, month_count, 2):
+            directory = f"branch={branch}/month={month}{suffix.format(product)}"
+            path = f"{directory}/part-{branch:05}-{product}.parquet"
+            write_policies(path, (seed, branch, month, product), 250, 0.2 * (month < 3))
+
+    root = tmp_path / "data/w0/motor"
+    write_policies(f"branch=0/month=12{suffix.format(0)}/history.parquet", 0, 640_000, 0.2)
+    write_months(3, seed=1)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = cluster.client.fit("motor", "claims ~ age")
+        write_months(4, seed=2)
+        cluster.client.commit_dataset("motor")
+        options = ["--max-rate-change", "5%"]
+        assert cluster.run_command("refit", fit.job_id, *options, exit_code=None).returncode == 3
