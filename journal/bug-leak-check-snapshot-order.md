@@ -4,9 +4,12 @@
   `leak_check_refuses_earlier_severity`.
 - **Symptom:** A pure premium accepted a later severity model in 3 of 7 months, and refused an earlier one in 2 of 6.
 - **Cause:** The check assumed that a snapshot's id begins with its number.
-- **Fix:** The coordinator decides from the store. A leak needs evaluated blocks that the frequency model lacks, and
-  either the severity model has one of them, or its snapshot was committed later, since files may have been rewritten.
-  An unknown snapshot counts as a leak. Rows that arrived after a later severity model are still refused unless its
-  `where` excludes them.
+- **Fix:** The coordinator lists the evaluated blocks that the frequency model lacks and the severity model has, and
+  one pass looks for selected claims in them. If a block of the severity model alone has gone, its possible rewrites
+  count too (`redelivered_month_leaks`): every new block if that model is the later one, and otherwise those with its
+  path, directory or row count, unless the frequency model's snapshot has that too.
+  An unknown snapshot counts as having every block.
+- **Remains:** A file that is removed before the frequency fit, and rewritten with another name and size, leaves
+  the same records as a rolling window, which must be accepted.
 - **Cost:** not measured.
 - **Test:** `tests/end_to_end/test_result_outcomes.py`.

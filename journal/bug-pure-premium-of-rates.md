@@ -3,7 +3,8 @@
 - **Found by** an independent tester (a model), on results: `pure_premium_refuses_valid_counts`.
 - **Symptom:** A rounded rate, or a rate with a severity model of the paid claims, was refused.
 - **Cause:** The rate times its weights had to equal the severity model's count within 0.1%.
-- **Fix:** A fractional response is also a rate if its weights turn it into whole claims. A capped count with a mean
-  cost weighted by the full count is still refused, since larger weights need not be a count.
+- **Fix:** A response is also a rate if its product with the weights rounds to the severity model's count, or is an
+  integer although one of the two is not (`claim_rate_is_refused`). The tolerance grows with the weights. The weights
+  of a mean cost may exceed the frequency's count where that is at its maximum, which may be a cap.
 - **Cost:** not measured.
 - **Test:** `tests/programs/test_pure_premium.py`.

@@ -1,4 +1,4 @@
-"""Known issues: variants of pure premiums, limits, nights and ordered partitions."""
+"""Known issues: variants of limits, nights and ordered partitions."""
 
 import subprocess
 import sys
@@ -8,7 +8,6 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround import RefusalError
 from tests.support.cluster import create_environment, run_cluster
 from tests.support.fits import create_policies
 
@@ -26,26 +25,6 @@ def mark_control(value):
 def write_frame(frame, path):
     path.parent.mkdir(parents=True, exist_ok=True)
     frame.to_parquet(path)
-
-
-@pytest.mark.parametrize(
-    "exposure", [mark_control("claims"), mark_open("months", "Any integer counts as claims")]
-)
-def test_severity_per_policy_month_is_no_cost_per_claim(tmp_path, exposure):
-    frame = create_policies(4000)
-    frame = frame.assign(total=frame.claims * frame.density, months=np.ceil(12 * frame.exposure))
-    write_frame(frame, tmp_path / "data/w0/claims/1.parquet")
-    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        frequency = cluster.client.fit("claims", "claims ~ 1", exposure="months")
-        severity = cluster.client.fit(
-            "claims", "total ~ 1", family="gamma", where="claims > 0", exposure=exposure
-        )
-        try:
-            ratio = cluster.client.evaluate(frequency, severity=severity)["ratio"]
-        except RefusalError:
-            assert exposure == "months"
-        else:
-            assert ratio == pytest.approx(1, abs=0.15)
 
 
 @pytest.mark.parametrize(

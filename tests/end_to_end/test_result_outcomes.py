@@ -141,7 +141,6 @@ def test_leak_check_follows_the_commit_order(is_leak_refused, month):
     assert not is_leak_refused(month, month + 1, month - 1)
 
 
-@pytest.mark.xfail(strict=True, reason="The check does not locate the selected rows in blocks")
 def test_rows_after_both_snapshots_are_no_leak(is_leak_refused):
     assert not is_leak_refused(0, 1, 2)
 

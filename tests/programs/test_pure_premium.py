@@ -186,7 +186,6 @@ def test_test_frame_that_the_severity_saw_is_refused():
         assert evaluation["actual"] == pytest.approx(TEST_ROWS.amount.sum())
 
 
-@pytest.mark.xfail(strict=True, reason="Digests do not show whether a smaller frame is a subset")
 def test_leak_through_a_smaller_frame_is_refused():
     frequency = fewround.fit(ROWS.query(PAST), "claims ~ 1", exposure="exposure")
     severity = fewround.fit(ROWS.query("claims > 0"), MEAN_COST[0], family="gamma", **MEAN_COST[1])
@@ -205,12 +204,9 @@ def test_rows_with_at_most_one_claim_need_no_count():
     [
         ("rate", "weights", "paid"),
         ("rounded_rate", "weights", "claims"),
-        pytest.param(
-            "minimum(claims, 2)",
-            "exposure",
-            "claims",
-            marks=pytest.mark.xfail(strict=True, reason="Larger weights need not be a count"),
-        ),
+        ("minimum(claims, 2)", "exposure", "claims"),
+        ("minimum(claims, 1)", "exposure", "claims"),
+        ("I(round(10 * rate) / 10)", "weights", "claims"),
     ],
 )
 def test_claim_counts_of_the_models_may_differ(response, role, count):
@@ -231,3 +227,68 @@ def test_weights_of_an_unknown_role_are_refused(response):
     severity = fewround.fit(rows, "cost ~ 1", family="gamma", weights="paid", where="claims > 0")
     with pytest.raises(RefusalError, match="weights is unknown"):
         fewround.evaluate(frequency, rows, severity=severity)
+
+
+@pytest.mark.parametrize("months", [np.ceil(12 * ROWS.exposure), 12, 1, 1 + ROWS.policy % 3 // 2])
+@pytest.mark.parametrize(
+    ("response", "role"),
+    [("amount", "exposure"), ("I(amount / months)", "weights"), ("cost", "weights")],
+)
+def test_integer_exposure_is_no_claim_count(response, role, months):
+    rows, options = ROWS.assign(months=months), {"where": "claims > 0", role: "months"}
+    frequency = fewround.fit(rows, "claims ~ 1", exposure="months")
+    severity = fewround.fit(rows, f"{response} ~ 1", family="gamma", **options)
+    with pytest.raises(RefusalError, match="has no claim count"):
+        fewround.evaluate(frequency, rows, severity=severity)
+
+
+@pytest.mark.parametrize(
+    "count",
+    [ROWS.claims + (ROWS.policy % 20 == 0), ROWS.claims.clip(1, 3), ROWS.claims.clip(0, 3)],
+    ids=["reopened", "floored", "paid"],
+)
+def test_similar_count_is_a_severity_exposure(count):
+    rows, options = ROWS.assign(count=count), {"where": "claims > 0", "exposure": "count"}
+    frequency = fewround.fit(rows, "claims ~ 1", exposure="exposure")
+    severity = fewround.fit(rows, "amount ~ 1", family="gamma", **options)
+    evaluation = fewround.evaluate(frequency, rows, severity=severity)
+    assert evaluation["actual"] == pytest.approx(rows.amount.sum())
+    assert evaluation["ratio"] == pytest.approx(1, abs=0.05)
+
+
+def test_rounded_rate_of_large_cells_has_the_count_of_the_severity():
+    rows = ROWS.assign(years=500 * ROWS.exposure)
+    rows = rows.assign(rate=(rows.claims / rows.years).round(2))
+    frequency = fewround.fit(rows, "rate ~ 1", weights="years")
+    severity = fewround.fit(rows, "cost ~ 1", family="gamma", weights="claims")
+    evaluation = fewround.evaluate(frequency, rows, severity=severity)
+    assert evaluation["actual"] == pytest.approx(rows.amount.sum())
+
+
+@pytest.mark.parametrize("digits", [2, -1, -3])
+@pytest.mark.parametrize("evaluated", ["year == 2024", "year == 2022", "year > 2022", "year > 0"])
+def test_claims_of_the_training_frame_are_no_leak(evaluated, digits):
+    rows = ROWS.assign(
+        amount=ROWS.amount.round(digits) + 1, exposure=ROWS.exposure.round(digits + 4)
+    )
+    training = rows.query(PAST)
+    frequency = fewround.fit(training, "claims ~ cover", exposure="exposure")
+    claims = training.query("claims > 0")
+    severity = fewround.fit(claims, MEAN_COST[0], family="gamma", **MEAN_COST[1])
+    evaluation = fewround.evaluate(frequency, rows.query(evaluated), severity=severity)
+    assert evaluation["actual"] == pytest.approx(rows.query(evaluated).amount.sum())
+
+
+def test_separate_split_of_the_claims_is_a_leak():
+    frequency = fewround.fit(ROWS.query(PAST), "claims ~ 1", exposure="exposure")
+    claims = ROWS.query("claims > 0").sample(frac=0.7, random_state=0)
+    severity = fewround.fit(claims, MEAN_COST[0], family="gamma", **MEAN_COST[1])
+    with pytest.raises(RefusalError, match="to one frame"):
+        evaluate_last_year(frequency, severity)
+
+
+def test_leak_beside_a_frequency_model_of_few_distinct_rows_is_refused():
+    frequency = fewround.fit(ROWS.query(PAST), "claims ~ cover")
+    severity = fewround.fit(ROWS.query("claims > 0"), MEAN_COST[0], family="gamma", **MEAN_COST[1])
+    with pytest.raises(RefusalError):
+        fewround.evaluate(frequency, TEST_ROWS, severity=severity)

@@ -1,7 +1,9 @@
 """Look-ups in the repository that answer an unknown name with an API error."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from itertools import chain
+from posixpath import dirname
 
 import msgspec
 
@@ -66,35 +68,60 @@ async def list_new_blocks(
     if dataset is None or previous.snapshot not in dataset.snapshots:
         return None
     known = await repository.load_snapshot(previous.dataset, previous.snapshot)
-
-    def find_new_blocks() -> list[Block]:
-        changes = snapshot.table.entries.compare_entries(known.table.entries)
-        added = (block for _, old, block in changes if block and not old)  # no list of renamed ones
-        return list(sort_blocks(x for x in added if x.row_count and not known.has_block(x.id)))
-
-    return await asyncio.to_thread(find_new_blocks)
+    return await asyncio.to_thread(lambda: list(sort_blocks(_subtract_blocks(snapshot, known))))
 
 
-async def has_later_severity(
+def _subtract_blocks(snapshot: Snapshot, known: Snapshot) -> Iterator[Block]:
+    """Yield the blocks with rows that `snapshot` has and `known` lacks."""
+    changes = snapshot.table.entries.compare_entries(known.table.entries)
+    added = (block for _, old, block in changes if block and not old)  # no list of renamed ones
+    return (block for block in added if block.row_count and not known.has_block(block.id))
+
+
+async def find_severity_blocks(
     repository: Repository, fits: Mapping[str, SavedFit], snapshot: Snapshot
-) -> bool:
-    """Return whether rows of `snapshot` may be in the severity fit's snapshot alone."""
+) -> frozenset[str]:
+    """Return the ids of the blocks whose rows may be in the severity fit's snapshot alone."""
     if (severity := fits.get("severity")) is None or severity.dataset != snapshot.dataset:
-        return False
-    frequency = fits["fit"]
-    if frequency.dataset != snapshot.dataset:
-        return True
-    if frequency.snapshot in (severity.snapshot, snapshot.id):
-        return False
+        return frozenset()
+    frequency, new_blocks = fits["fit"], None
+    if frequency.dataset == snapshot.dataset:
+        if frequency.snapshot in (severity.snapshot, snapshot.id):
+            return frozenset()
+        new_blocks = await list_new_blocks(repository, frequency, snapshot)
     records = repository.datasets[snapshot.dataset].snapshots
-    new_blocks = await list_new_blocks(repository, frequency, snapshot)
-    if new_blocks is None or severity.snapshot not in records:
-        return True  # a fit from another store has unknown blocks
-    later_sequence = min(records[x].sequence for x in (severity.snapshot, snapshot.id))
-    if records[frequency.snapshot].sequence < later_sequence:
-        return bool(new_blocks)  # a rewritten block has the same rows under another id
-    fitted = await repository.load_snapshot(severity.dataset, severity.snapshot)
-    return await asyncio.to_thread(any, (fitted.has_block(block.id) for block in new_blocks))
+    if new_blocks is None or severity.snapshot not in records:  # its blocks are unknown
+        blocks = snapshot.blocks if new_blocks is None else new_blocks
+        return await asyncio.to_thread(lambda: frozenset(x.id for x in blocks if x.row_count))
+    is_later = records[frequency.snapshot].sequence < min(
+        records[x].sequence for x in (severity.snapshot, snapshot.id)
+    )
+    known = await repository.load_snapshot(snapshot.dataset, frequency.snapshot)
+    fitted = await repository.load_snapshot(snapshot.dataset, severity.snapshot)
+
+    def select_blocks() -> frozenset[str]:
+        lost = [x for x in _subtract_blocks(fitted, known) if not snapshot.has_block(x.id)]
+        rewrites = lost and (new_blocks if is_later else _find_rewrites(lost, new_blocks, known))
+        shared = [block for block in new_blocks if fitted.has_block(block.id)]
+        return frozenset(block.id for block in shared + rewrites)
+
+    return await asyncio.to_thread(select_blocks)
+
+
+def _find_rewrites(lost: list[Block], new_blocks: list[Block], known: Snapshot) -> list[Block]:
+    """Return the `new_blocks` with a path, directory or row counts of `lost` that `known` lacks."""
+
+    def list_features(block: Block) -> tuple[str, str, int]:
+        return block.path, dirname(block.path), block.row_count
+
+    features = set(chain.from_iterable(map(list_features, lost)))
+    features.difference_update(
+        chain.from_iterable(map(list_features, known.table.iterate_blocks()))
+    )
+    row_counts = {block.row_count for block in lost}
+    if not row_counts <= {block.row_count for block in new_blocks}:  # some recur by chance
+        features -= row_counts
+    return [block for block in new_blocks if not features.isdisjoint(list_features(block))]
 
 
 async def _load_fit(repository: Repository, job_id: str) -> SavedFit:

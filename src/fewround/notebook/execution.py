@@ -14,7 +14,9 @@ from threadpoolctl import threadpool_limits
 
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
+from fewround.model.design.saved import load_model
 from fewround.model.sketch import SketchKey
+from fewround.notebook.claim_samples import sample_claims
 from fewround.notebook.frame_rows import Frame, FramePart
 from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.execution import run_request
@@ -25,6 +27,7 @@ from fewround.protocol.results import (
     FRAME_BLOCK_ID,
     Coverage,
     ExchangeEntry,
+    FitResult,
     ManifestBlock,
     Result,
     RoundEntry,
@@ -62,6 +65,9 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
         digests: Counter[str] = Counter()
         for sums in executor.map(partial(_sum_row_hashes, sorted(column_names)), parts):
             digests.update(sums)
+    claim_sample = None
+    if isinstance(step, FitResult) and step.model.link == "log":
+        claim_sample = sample_claims(load_model(step)[0], parts)
     result = complete_result(
         step,
         job_id,
@@ -72,6 +78,7 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
         rounds=[entry for entry in entries if isinstance(entry, RoundEntry)],
         blocks=[ManifestBlock(FRAME_BLOCK_ID, FRAME_BLOCK_ID, frame.row_count, (_WORKER,))],
         column_digests={name: f"{total % 2**64:016x}" for name, total in digests.items()},
+        claim_sample=claim_sample,
     )
     return add_checksum(result)
 

@@ -17,6 +17,9 @@ from fewround.client.submissions import (
     create_term_tests,
 )
 from fewround.errors import RefusalError
+from fewround.model.design.saved import load_model
+from fewround.model.formula.parser import parse_where
+from fewround.notebook.claim_samples import has_leaked_claims
 from fewround.notebook.execution import run_on_frame
 from fewround.notebook.frame_rows import Frame
 from fewround.programs.jobs import create_program
@@ -120,6 +123,11 @@ def _check_severity_frame(
     is_evaluated &= other.may_share_rows(evaluation.manifest)
     if is_evaluated or other.snapshot_row_count > own.snapshot_row_count:
         raise create_leak_refusal("frame")
+    if own.claim_sample and other.claim_sample:
+        designs = [load_model(item)[0] for item in (frequency, severity)]
+        samples, where = (own.claim_sample, other.claim_sample), parse_where(evaluation.where)
+        if has_leaked_claims(designs, samples, where, Frame(frame).divide_rows()):
+            raise create_leak_refusal("frame")
     logging.getLogger("fewround").warning(
         "The two models were fitted to different frames. The figures are too good if the severity"
         " model's frame has claims of the evaluated rows."

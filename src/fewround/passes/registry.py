@@ -31,6 +31,7 @@ from fewround.passes.pilot.summary import SummaryRequest
 from fewround.passes.refit.rate_changes import DeliveryRequest, RateChangeRequest
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import StoredRoundRequest
+from fewround.passes.review.condition_counts import ConditionCountsRequest
 from fewround.passes.review.description import SchemaRequest
 from fewround.passes.review.score_ranges import ScoreRangeRequest
 from fewround.passes.row_hashes import HashRequest
@@ -57,6 +58,7 @@ AnyRequest = (
     | RandomInformationRequest
     | SchemaRequest
     | ScoreProductsRequest
+    | ConditionCountsRequest
     | ScoreRangeRequest
     | SeparationRequest
     | ShapeRequest

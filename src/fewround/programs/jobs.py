@@ -32,7 +32,7 @@ def create_program(
     submission: AnySubmission,
     fits: Mapping[str, SavedFit],
     new_blocks: Sequence[Block] | None,
-    has_later_severity: bool = False,
+    severity_block_ids: frozenset[str] = frozenset(),
 ) -> Program:
     """`fits` has each fit of `list_fit_references`. `new_blocks` refer to the previous fit."""
     match submission:
@@ -49,7 +49,7 @@ def create_program(
                 where = upgrade_condition(fits["fit"], where)
             fits = {name: upgrade_conditions(fit) for name, fit in fits.items()}
             severity = fits.get("severity")
-            return evaluate_fit(fits["fit"], where, by, holdout, severity, has_later_severity)
+            return evaluate_fit(fits["fit"], where, by, holdout, severity, severity_block_ids)
         case RecomputationSubmission():
             return recompute_fit(submission.fit)
         case DescriptionSubmission():

@@ -93,6 +93,13 @@ class FitDiagnostics(Diagnostics, kw_only=True):
     is_exact_fit: bool
 
 
+class ClaimSample(Record):
+    """The fitted rows that have a positive response."""
+
+    row_count: Count
+    hashes: list[Annotated[int, Meta(ge=0, lt=2**32)]]  # the smallest, ascending, with repetitions
+
+
 class Manifest(Record, kw_only=True):
     """How a result was computed. The coordinator sets the fields that have no default."""
 
@@ -115,6 +122,7 @@ class Manifest(Record, kw_only=True):
     submitter: str | None = None  # the name of the submission's token, if it has one
     excluded_row_count: Count | None = None
     column_digests: dict[str, str] = {}  # of a data frame: the content of each column that was read
+    claim_sample: ClaimSample | None = None  # of a data frame's fit with the log link
 
     @property
     def is_compact(self) -> bool:

@@ -55,12 +55,12 @@ def evaluate_fit(
     by: Sequence[str],
     holdout: str | None = None,
     severity: SavedFit | None = None,
-    has_later_severity: bool = False,
+    severity_block_ids: frozenset[str] = frozenset(),
 ) -> Program:
     """Evaluate `fit`, or its product with `severity`, on the rows of `where` and `holdout`.
 
     If `where` is None, `fit.model.where` applies, and `holdout` defaults to `fit.model.holdout`.
-    See `multiply_models` for `has_later_severity`.
+    See `multiply_models` for `severity_block_ids`.
     """
     check_by_count(by)
     design, estimate = _load_working_model(fit)
@@ -72,7 +72,7 @@ def evaluate_fit(
     where = join_conditions(where, holdout)
     if severity is not None:
         design, estimate = yield from multiply_models(
-            design, estimate, *_load_working_model(severity), where, has_later_severity
+            design, estimate, *_load_working_model(severity), where, severity_block_ids
         )
     bandings, extra_factors = yield from choose_groupings(design, where, by)
     result = yield from _evaluate_rows(

@@ -1,6 +1,5 @@
 """A frequency model times a severity model, as one model of the claim amount."""
 
-import itertools
 from functools import partial, reduce
 from typing import Any
 
@@ -10,8 +9,6 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import (
     Expression,
-    create_constant,
-    create_product,
     list_columns,
     list_summands,
 )
@@ -19,13 +16,15 @@ from fewround.model.design.column_types import add_column_types, copy_column_typ
 from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.formula.parser import parse_where
-from fewround.programs.binding.column_statistics import profile_inputs
-from fewround.protocol.aggregate import FloatArray, Range
+from fewround.programs.review.claim_counts import (
+    COUNT_ROUNDING,
+    convert_frequency_roles,
+    find_amount,
+)
+from fewround.programs.review.row_queries import count_true_rows, create_call, find_ranges
+from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
 from fewround.protocol.specification import ModelSpecification
-
-_OFFSET_ROUNDING = 1e-3  # of |offset - log(claim count)|; a stored logarithm may be rounded
-_RATE_ROUNDING = 0.01  # of |rate * exposure - claim count|; a stored rate may have two decimals
 
 
 def multiply_models(
@@ -34,12 +33,12 @@ def multiply_models(
     severity: Design,
     estimate: FloatArray,
     where: str | None,
-    has_later_severity: bool = False,
+    severity_block_ids: frozenset[str] = frozenset(),
 ) -> Steps[tuple[Design, FloatArray]]:
     """Return the design and the working parameters of the product. Its terms may be aliased.
 
-    `where` selects the rows on which it will be evaluated. With `has_later_severity`, some of them
-    may be in the snapshot of `severity` and not in that of `frequency`.
+    `where` selects the rows on which it will be evaluated. The rows of `severity_block_ids` may be
+    in the snapshot of `severity` and not in that of `frequency`.
     """
     for name, design in (("frequency", frequency), ("severity", severity)):
         if design.specification.link != "log":
@@ -53,10 +52,10 @@ def multiply_models(
         raise RefusalError("invalid_model", message, ["frequency"])
     roles = _merge_column_types(frequency, severity)
     selection = copy_column_types(Roles(where=parse_where(where)), roles)
-    roles, count = yield from _convert_frequency_roles(roles, severity.roles, selection)
-    yield from _check_rows_are_unseen(frequency, severity, selection, count, has_later_severity)
+    roles, count = yield from convert_frequency_roles(roles, severity.roles, selection)
+    yield from _check_rows_are_unseen(frequency, severity, selection, count, severity_block_ids)
     severity_roles = yield from _convert_count_offset(severity.roles, selection, count)
-    amount = yield from _find_amount(roles, severity_roles, selection, count)
+    amount = yield from find_amount(roles, severity_roles, selection, count)
     roles = _add_severity_roles(roles, severity_roles, count, amount or count)
     factors = list(frequency.factors)
     factor_indices = [_add_factor(factors, factor) for factor in severity.factors]
@@ -126,114 +125,6 @@ def _add_factor(factors: list[Factor], factor: Factor) -> int:
     return len(factors) - 1
 
 
-def _convert_frequency_roles(
-    roles: Roles, severity: Roles, selection: Roles
-) -> Steps[tuple[Roles, Input]]:
-    """Return the frequency model's part of the product's roles, and a row's claim count.
-
-    If the response is a claim rate, `roles.weights` becomes the exposure. If it is a claim count,
-    `roles.weights` stays, and also weights the amount. The count of `severity` tells them apart.
-    """
-    count = roles.response
-    assert count is not None
-    if roles.weights and not roles.exposure:
-        weighted = _multiply_inputs(count, roles.weights)
-        inputs = filter(None, (severity.exposure, _get_divisor(severity), severity.weights))
-        summands = list_summands(severity.offset.expression) if severity.offset else []
-        counts = [x.expression for x in inputs] + [_create_call("exp", x) for x in summands]
-        pairs = list(itertools.product(counts, (count, weighted)))
-        conditions = (_create_equality(other, own.expression) for other, own in pairs)
-        matches = yield from _test_claim_rows(selection, count, *conditions)
-        if any(matches):
-            is_rate = pairs[matches.index(True)][1] is weighted
-        elif is_rate := (yield from _is_claim_rate(selection, count, weighted)):
-            weighted = Input(weighted.name, _create_call("round", weighted.expression))
-        else:
-            message = (
-                f"Neither {count.name} nor {weighted.name} equals the severity model's claim count,"
-                " so the role of the frequency model's weights is unknown. Give that model the"
-                " claim count as its response, and an exposure."
-            )
-            raise RefusalError("invalid_model", message, ["frequency"])
-        if is_rate:
-            roles, count = replace(roles, exposure=roles.weights, weights=None), weighted
-    return replace(roles, multipliers=tuple(filter(None, (roles.weights, roles.exposure)))), count
-
-
-def _is_claim_rate(selection: Roles, response: Input, weighted: Input) -> Steps[bool]:
-    """Return whether `weighted` is an integer in each row with a claim, and `response` is not."""
-    conditions = []
-    for value in (response.expression, weighted.expression):
-        nearest = _create_call("maximum", _create_call("round", value), 1)
-        error = _create_call("abs", _create_call("subtract", value, nearest))
-        conditions.append(_create_call("less_equal", error, create_constant(_RATE_ROUNDING)))
-    is_count, is_weighted_count = yield from _test_claim_rows(selection, response, *conditions)
-    return is_weighted_count and not is_count
-
-
-def _find_amount(
-    frequency: Roles, severity: Roles, selection: Roles, count: Input
-) -> Steps[Input | None]:
-    """Return a row's claim amount without `frequency.weights`, or None if it is ambiguous."""
-    response, own_count = severity.response, severity.exposure or severity.weights
-    assert response is not None
-    divisor = None if severity.exposure else _get_divisor(severity)
-    own, denominator = (own_count or count).expression, (divisor or count).expression
-    weighted = _multiply_inputs(*filter(None, (count, frequency.weights))).expression
-    whole_part = _create_call("minimum", _create_call("round", own), count.expression)
-    (
-        is_count,
-        is_weighted,
-        is_subset,
-        is_whole,
-        divides_by_count,
-        divides_by_own,
-    ) = yield from _test_claim_rows(
-        selection,
-        count,
-        *(_create_equality(own, other) for other in (count.expression, weighted, whole_part)),
-        _create_equality(own, _create_call("round", own)),
-        *(_create_equality(denominator, other) for other in (count.expression, own)),
-    )
-    is_weighted &= not is_count
-    counts_claims = (is_count or is_whole) and not is_weighted
-    if divisor and (divides_by_count or (divides_by_own and counts_claims)):
-        return Input(response.name, response.expression.arguments[0])
-    if severity.exposure:
-        return response if counts_claims else None
-    if own_count and (is_count or is_weighted or is_subset):
-        return _multiply_inputs(response, count if is_weighted else own_count)
-    (has_one_claim,) = yield from _test_claim_rows(
-        selection, count, _create_equality(count.expression, create_constant(1))
-    )
-    return response if has_one_claim else None  # a mean cost is then the amount
-
-
-def _get_divisor(severity: Roles) -> Input | None:
-    response = severity.response
-    if response is None or response.expression.operator != "divide":
-        return None
-    return Input(response.name, response.expression.arguments[1])
-
-
-def _create_equality(first: Expression, second: Expression) -> Expression:
-    difference = _create_call("abs", _create_call("subtract", first, second))
-    margin = _create_call("multiply", second, create_constant(_OFFSET_ROUNDING))
-    return _create_call("less_equal", difference, margin)
-
-
-def _test_claim_rows(selection: Roles, count: Input, *conditions: Expression) -> Steps[list[bool]]:
-    """Return for each of `conditions` whether no selected row with a claim contradicts it."""
-    has_claim = _create_call("greater", count.expression, 0)
-    violations = (_create_call("and", has_claim, _create_call("not", x)) for x in conditions)
-    ranges = yield from _find_ranges(selection, *map(_create_indicator, violations))
-    return [not (item and item.maximum) for item in ranges]  # binding reports a missing column
-
-
-def _create_indicator(condition: Expression) -> Expression:
-    return _create_call("where", _create_call("fillna", condition, False), 1, 0)
-
-
 def _add_severity_roles(roles: Roles, severity: Roles, count: Input, amount: Input) -> Roles:
     """Return `roles` with the claim amount as the response, and with both models' offsets.
 
@@ -246,14 +137,14 @@ def _add_severity_roles(roles: Roles, severity: Roles, count: Input, amount: Inp
             " its claim count is ambiguous. Give it the claim count as its only one of the two."
         )
         raise RefusalError("invalid_model", message, ["severity"])
-    is_claim_free = _create_call(
-        "or", *(_create_call("equal", x.expression, 0) for x in (count, own_count))
+    is_claim_free = create_call(
+        "or", *(create_call("equal", x.expression, 0) for x in (count, own_count))
     )
-    is_absent = _create_call("and", _create_call("isnull", amount.expression), is_claim_free)
-    filled = _create_call("where", _create_call("fillna", is_absent, False), 0, amount.expression)
+    is_absent = create_call("and", create_call("isnull", amount.expression), is_claim_free)
+    filled = create_call("where", create_call("fillna", is_absent, False), 0, amount.expression)
     offset = roles.offset or severity.offset
     if roles.offset and severity.offset:
-        total = _create_call("add", roles.offset.expression, severity.offset.expression)
+        total = create_call("add", roles.offset.expression, severity.offset.expression)
         offset = Input(f"{roles.offset.name} + {severity.offset.name}", total)
     return replace(roles, response=Input(amount.name, filled), offset=offset)
 
@@ -263,17 +154,17 @@ def _convert_count_offset(severity: Roles, selection: Roles, count: Input) -> St
     if severity.offset is None or severity.exposure:
         return severity
     own_count = severity.weights or count
-    logarithm = _create_call("log", own_count.expression)
-    has_claim = _create_call("fillna", _create_call("greater", own_count.expression, 0), False)
+    logarithm = create_call("log", own_count.expression)
+    has_claim = create_call("fillna", create_call("greater", own_count.expression, 0), False)
     summands = list_summands(severity.offset.expression)
-    differences = (_create_call("abs", _create_call("subtract", x, logarithm)) for x in summands)
-    errors = yield from _find_ranges(
-        selection, *(_create_call("where", has_claim, x, 0) for x in differences)
+    differences = (create_call("abs", create_call("subtract", x, logarithm)) for x in summands)
+    errors = yield from find_ranges(
+        selection, *(create_call("where", has_claim, x, 0) for x in differences)
     )
     for index, error in enumerate(errors):
-        if error and error.maximum < _OFFSET_ROUNDING:
+        if error and error.maximum < COUNT_ROUNDING:
             others = summands[:index] + summands[index + 1 :]
-            total = reduce(partial(_create_call, "add"), others) if others else None
+            total = reduce(partial(create_call, "add"), others) if others else None
             offset = total and Input(severity.offset.name, total)
             return replace(severity, exposure=own_count, offset=offset)
     if any(errors) and severity.weights is None:
@@ -287,30 +178,39 @@ def _convert_count_offset(severity: Roles, selection: Roles, count: Input) -> St
 
 
 def _check_rows_are_unseen(
-    frequency: Design, severity: Design, selection: Roles, count: Input, has_later_severity: bool
+    frequency: Design,
+    severity: Design,
+    selection: Roles,
+    count: Input,
+    severity_block_ids: frozenset[str],
 ) -> Steps[None]:
     """Refuse a `selection` that `frequency` was not fitted to, if `severity` used its claims."""
     fitted, where = frequency.roles.where, severity.roles.where
-    if fitted is None and not has_later_severity:
+    has_claim = create_call("greater", count.expression, 0)
+    is_used = create_call("and", has_claim, where.expression) if where else has_claim
+    is_used = create_call("fillna", is_used, False)
+    if severity_block_ids:  # a `where` that cannot be evaluated excludes no claim
+        is_excluded = create_call("and", has_claim, create_call("not", is_used))
+        claim_count, excluded_count = yield from count_true_rows(
+            selection, has_claim, is_excluded, block_ids=severity_block_ids
+        )
+        if claim_count > excluded_count:
+            raise create_leak_refusal("snapshot")
+    if fitted is None:
         return
-    has_claim = _create_call("greater", count.expression, 0)
-    conditions = [
-        fitted.expression if fitted else has_claim,
-        _create_call("and", has_claim, where.expression) if where else has_claim,
-    ]
-    flags = map(_create_indicator, conditions)
-    in_frequency, in_severity = yield from _find_ranges(selection, *flags)
-    if in_severity and not in_severity.maximum:
-        return
-    if has_later_severity:
-        raise create_leak_refusal("snapshot")
-    if fitted and in_frequency and not in_frequency.maximum:
+    flags = map(_create_indicator, (fitted.expression, is_used))
+    in_frequency, in_severity = yield from find_ranges(selection, *flags)
+    if in_frequency and not in_frequency.maximum and (not in_severity or in_severity.maximum):
         message = (
             "The frequency model was not fitted to the evaluated rows, but the severity model's"
             " `where` and `holdout` do not exclude their claims, so the figures would be too good."
             f" Fit the severity model only to rows with {fitted.name}."
         )
         raise RefusalError("invalid_model", message, ["severity"])
+
+
+def _create_indicator(condition: Expression) -> Expression:
+    return create_call("where", create_call("fillna", condition, False), 1, 0)
 
 
 def create_leak_refusal(source: str) -> RefusalError:
@@ -344,19 +244,3 @@ def _check_outcomes_are_not_predictors(product: Design, frequency: Roles, severi
                     " the claim count as its exposure or weights."
                 )
                 raise RefusalError("invalid_model", message, [item.name])
-
-
-def _find_ranges(selection: Roles, *expressions: Expression) -> Steps[tuple[Range, ...]]:
-    """A range is empty if its expression cannot be evaluated on the selected rows."""
-    profile = yield from profile_inputs(selection, [Input("", item) for item in expressions])
-    return tuple(summary.extremes for summary in profile.summaries)
-
-
-def _create_call(operator: str, *operands: Expression | int) -> Expression:
-    arguments = (x if isinstance(x, Expression) else create_constant(x) for x in operands)
-    return Expression(operator, tuple(arguments))
-
-
-def _multiply_inputs(*items: Input) -> Input:
-    name = " * ".join(item.name for item in items)
-    return Input(name, create_product(item.expression for item in items))

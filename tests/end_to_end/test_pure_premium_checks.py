@@ -1,4 +1,4 @@
-"""Open bugs in a pure premium's checks of claim counts and leaks."""
+"""A pure premium's checks of claim counts and leaks."""
 
 import pytest
 
@@ -9,8 +9,8 @@ from tests.support.fits import create_policies
 SEVERITY_OPTIONS = {"family": "gamma", "where": "claims > 0"}
 
 
-def write_delivery(root, delivery, compression="snappy"):
-    frame = create_policies(2000, seed=delivery)
+def write_delivery(root, delivery, row_count=2000, compression="snappy"):
+    frame = create_policies(2000, seed=delivery)[:row_count]
     frame = frame.assign(
         delivery=delivery,
         total=frame.claims * frame.density,
@@ -43,7 +43,6 @@ def test_severity_per_policy_year_is_refused(client, response, role):
         client.evaluate(frequency, severity=severity)
 
 
-@pytest.mark.xfail(strict=False, reason="Integer rates and errors above 0.01 claims are refused")
 @pytest.mark.parametrize(("unit", "count"), [("month", "paid_claims"), ("cell", "claims")])
 def test_claim_rate_is_recognized(client, unit, count):
     frequency = client.fit("policies", f"{unit}_rate ~ 1", weights=f"{unit}_exposure")
@@ -53,17 +52,42 @@ def test_claim_rate_is_recognized(client, unit, count):
     assert client.evaluate(frequency, severity=severity)["ratio"] == pytest.approx(1, abs=0.15)
 
 
-@pytest.mark.xfail(strict=False, reason="An earlier severity snapshot is compared by block id only")
-def test_severity_of_a_removed_and_rewritten_file_is_refused(tmp_path_factory):
+@pytest.mark.parametrize(
+    ("name", "row_count"),
+    [
+        ("1", 1800),
+        ("renamed", 1900),
+        pytest.param(
+            "renamed", 1800, marks=pytest.mark.xfail(strict=True, reason="As in a rolling window")
+        ),
+    ],
+)
+def test_severity_of_a_removed_and_rewritten_file_is_refused(tmp_path_factory, name, row_count):
     write_delivery(root := tmp_path_factory.mktemp("data"), 0)
-    path = write_delivery(root, 1)
+    path = write_delivery(root, 1, 1900)
     with run_cluster(root, tmp_path_factory.mktemp("state")) as cluster:
         client = cluster.client
         severity = client.fit("policies", "total ~ 1", exposure="claims", **SEVERITY_OPTIONS)
         path.unlink()
         client.commit_dataset("policies", remove=[path.name])
         frequency = client.fit("policies", "claims ~ 1", exposure="exposure")
-        write_delivery(root, 1, compression="zstd")
+        write_delivery(root, 1, row_count, "zstd").rename(path.with_stem(name))
         client.commit_dataset("policies")
         with pytest.raises(RefusalError, match="to one snapshot"):
             client.evaluate(frequency, severity=severity, snapshot="latest", where="delivery == 1")
+
+
+def test_earlier_severity_of_a_rolling_window_is_no_leak(tmp_path_factory):
+    path = write_delivery(root := tmp_path_factory.mktemp("data"), 0)
+    write_delivery(root, 1)
+    with run_cluster(root, tmp_path_factory.mktemp("state")) as cluster:
+        client = cluster.client
+        severity = client.fit("policies", "total ~ 1", exposure="claims", **SEVERITY_OPTIONS)
+        path.unlink()
+        write_delivery(root, 2)
+        client.commit_dataset("policies", remove=[path.name])
+        frequency = client.fit("policies", "claims ~ 1", exposure="exposure")
+        write_delivery(root, 3)
+        client.commit_dataset("policies")
+        options = {"snapshot": "latest", "where": "delivery == 3"}
+        assert client.evaluate(frequency, severity=severity, **options)["row_count"] == 2000

@@ -1,0 +1,183 @@
+"""The inputs of a pure premium's two models that count claims, as the evaluated rows show."""
+
+import itertools
+
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import ONE, Expression, create_product, list_columns, list_summands
+from fewround.model.design.design import Input, Roles
+from fewround.programs.review.row_queries import count_true_rows, create_call, find_ranges
+from fewround.protocol.exchange import Steps
+
+COUNT_ROUNDING = 1e-3  # relative; a stored logarithm or exposure may be rounded
+_RATE_ROUNDING = 0.005  # of a rate that is stored with two decimals
+_INTEGER_ROUNDING = 0.01
+_MAXIMUM_INTEGER_ROUNDING = 0.25  # half of all numbers are this near to an integer
+_EXCESS_RATIO = 1.25  # an input that mostly exceeds the claim count by this factor is no count
+
+
+def convert_frequency_roles(
+    roles: Roles, severity: Roles, selection: Roles
+) -> Steps[tuple[Roles, Input]]:
+    """Return the frequency model's part of the product's roles, and a row's claim count.
+
+    If the response is a claim rate, `roles.weights` becomes the exposure. If it is a claim count,
+    `roles.weights` stays, and also weights the amount.
+    """
+    count = roles.response
+    assert count is not None
+    if roles.weights and not roles.exposure:
+        count = yield from _find_claim_count(count, roles.weights, severity, selection)
+        if count != roles.response:
+            roles = replace(roles, exposure=roles.weights, weights=None)
+    return replace(roles, multipliers=tuple(filter(None, (roles.weights, roles.exposure)))), count
+
+
+def _find_claim_count(
+    response: Input, weights: Input, severity: Roles, selection: Roles
+) -> Steps[Input]:
+    """Return `response` or its product with `weights`, without the rounding error of a rate.
+
+    The claim count is the one that equals a count of `severity`, or else the one that is an integer
+    although an operand is not.
+    """
+    weighted = _multiply_inputs(response, weights)
+    rate, product = response.expression, weighted.expression
+    inputs = filter(None, (severity.exposure, _get_divisor(severity), severity.weights))
+    summands = list_summands(severity.offset.expression) if severity.offset else []
+    counts = [x.expression for x in inputs] + [create_call("exp", x) for x in summands]
+    pairs = list(itertools.product(counts, (response, weighted)))
+    conditions = (_create_equality(other, own.expression) for other, own in pairs)
+    if any(matches := (yield from _test_claim_rows(selection, response, *conditions))):
+        return pairs[matches.index(True)][1]
+    error = create_call("multiply", weights.expression, _RATE_ROUNDING)
+    error = create_call("add", error, _INTEGER_ROUNDING)
+    is_integer, has_integer_weights, is_exact, is_rounded, *matches = yield from _test_claim_rows(
+        selection,
+        response,
+        *(_create_integer_test(x) for x in (rate, weights.expression, product)),
+        _create_integer_test(product, create_call("minimum", error, _MAXIMUM_INTEGER_ROUNDING)),
+        *(_create_distance_test(x, product, create_call("maximum", error, 0.5)) for x in counts),
+    )
+    if any(matches):
+        other = create_call("round", create_call("fillna", counts[matches.index(True)], product))
+        # A rate that was rounded to 0 can have claims.
+        may_have_claim = create_call("greater", create_call("add", product, error), 0.5)
+        return Input(weighted.name, create_call("where", may_have_claim, other, 0))
+    if (is_rounded and not is_integer) or (is_exact and not has_integer_weights):
+        return Input(weighted.name, create_call("round", product))
+    message = (
+        f"Neither {response.name} nor {weighted.name} equals the severity model's claim count,"
+        " so the role of the frequency model's weights is unknown. Give that model the"
+        " claim count as its response, and an exposure."
+    )
+    raise RefusalError("invalid_model", message, ["frequency"])
+
+
+def find_amount(
+    frequency: Roles, severity: Roles, selection: Roles, count: Input
+) -> Steps[Input | None]:
+    """Return a row's claim amount without `frequency.weights`, or None if it is ambiguous."""
+    response, own_count = severity.response, severity.exposure or severity.weights
+    assert response is not None
+    divisor = None if severity.exposure else _get_divisor(severity)
+    own, denominator = (own_count or count).expression, (divisor or count).expression
+    weighted = _multiply_inputs(*filter(None, (count, frequency.weights))).expression
+    pairs = [(own, count.expression), (own, weighted), (count.expression, ONE)]
+    pairs += [(denominator, count.expression), (denominator, own)]
+    matches = yield from _test_claim_rows(
+        selection, count, *itertools.starmap(_create_equality, pairs)
+    )
+    is_count, is_weighted, has_one_claim, divides_by_count, divides_by_own = matches
+    is_weighted &= not is_count
+    counts_claims = is_count or (
+        not is_weighted and (yield from _is_claim_count(own, selection, count))
+    )
+    if divisor and (divides_by_count or (divides_by_own and counts_claims)):
+        return Input(response.name, response.expression.arguments[0])
+    if severity.exposure or (divisor and divides_by_own):
+        return response if counts_claims else None
+    if is_weighted:
+        return _multiply_inputs(response, count)
+    if own_count and counts_claims and (is_count or (yield from _is_subset(own, selection, count))):
+        return _multiply_inputs(response, own_count)
+    return response if has_one_claim else None  # a mean cost is then the amount
+
+
+def _is_claim_count(value: Expression, selection: Roles, count: Input) -> Steps[bool]:
+    """Return whether `value` counts nearly the same claims as `count`, such as the paid ones.
+
+    An exposure can also be an integer, but it exceeds `count` in most rows with a claim, or in most
+    rows without one. A count that was raised to 1 in the latter still varies with the claims.
+    """
+    has_claim = create_call("greater", count.expression, 0)
+    is_excess = create_call(
+        "greater", value, create_call("multiply", count.expression, _EXCESS_RATIO)
+    )
+    is_fraction = create_call("not", _create_equality(value, create_call("round", value)))
+    groups = (has_claim, create_call("not", has_claim))
+    *sizes, fraction_count, multiple_count, above_floor_count = yield from count_true_rows(
+        selection,
+        *groups,
+        *(create_call("and", group, is_excess) for group in groups),
+        create_call("and", has_claim, is_fraction),
+        create_call("greater", value, 1),
+        create_call("greater", value, create_call("maximum", count.expression, 1)),
+    )
+    exceeds_claims, exceeds_zeros = (2 * sizes[index + 2] > sizes[index] for index in range(2))
+    has_floor = multiple_count and not above_floor_count
+    return not (fraction_count or exceeds_claims or (exceeds_zeros and not has_floor))
+
+
+def _is_subset(value: Expression, selection: Roles, count: Input) -> Steps[bool]:
+    """Return whether `value` exceeds `count` only in rows where that may be capped.
+
+    A `value` that is computed from `count` and another column has prior weights, and no cap.
+    """
+    is_excess = create_call("greater", create_call("round", value), count.expression)
+    conditions = [create_call("not", is_excess)]
+    (extremes,) = yield from find_ranges(selection, create_call("multiply", count.expression, 1))
+    if extremes and not set(list_columns(count.expression)) < set(list_columns(value)):
+        is_capped = create_call("greater_equal", count.expression, extremes.maximum)
+        conditions.append(create_call("or", conditions[0], is_capped))
+    return any((yield from _test_claim_rows(selection, count, *conditions)))
+
+
+def _get_divisor(severity: Roles) -> Input | None:
+    response = severity.response
+    if response is None or response.expression.operator != "divide":
+        return None
+    return Input(response.name, response.expression.arguments[1])
+
+
+def _create_distance_test(
+    first: Expression, second: Expression, margin: Expression | float
+) -> Expression:
+    distance = create_call("abs", create_call("subtract", first, second))
+    return create_call("less_equal", distance, margin)
+
+
+def _create_equality(first: Expression, second: Expression) -> Expression:
+    return _create_distance_test(first, second, create_call("multiply", second, COUNT_ROUNDING))
+
+
+def _create_integer_test(
+    value: Expression, margin: Expression | float = _INTEGER_ROUNDING
+) -> Expression:
+    """Return the condition that `value` is within `margin` of a positive integer."""
+    nearest = create_call("maximum", create_call("round", value), 1)
+    return _create_distance_test(value, nearest, margin)
+
+
+def _test_claim_rows(selection: Roles, count: Input, *conditions: Expression) -> Steps[list[bool]]:
+    """Return for each of `conditions` whether no selected row with a claim contradicts it."""
+    has_claim = create_call("greater", count.expression, 0)
+    violations = (create_call("and", has_claim, create_call("not", x)) for x in conditions)
+    row_counts = yield from count_true_rows(selection, *violations)
+    return [not row_count for row_count in row_counts]  # binding reports a missing column
+
+
+def _multiply_inputs(*items: Input) -> Input:
+    name = " * ".join(item.name for item in items)
+    return Input(name, create_product(item.expression for item in items))
