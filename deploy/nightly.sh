@@ -242,7 +242,7 @@ fetch_snapshot_ids() {
 
 # The default parent is the latest snapshot. A list of changes needs its own base instead, and a
 # delayed call must not undo a later commit.
-parent_notice='' base='' is_list_relative=false
+parent_notice='' base='' is_list_relative=false outcome=$temporary_directory/outcome
 if [[ ! $snapshot && ! $parent ]]; then
     # A correction follows the night's last snapshot that no restore has discarded.
     candidates=$(query_json "$pending" 'document["status"] == "complete" and document["manifest"]["snapshot"]')
@@ -253,7 +253,8 @@ if [[ ! $snapshot && ! $parent ]]; then
     done
     if $is_incremental && ! $has_row_count && ((${#earlier_nights[@]})); then
         parent=${base:-$(read_night_snapshot "${earlier_nights[0]}")} is_list_relative=true
-        parent_notice="--incremental requires that ${earlier_nights[0]} has the latest snapshot."
+        parent_notice="--incremental requires that ${earlier_nights[0]} has the latest snapshot,"
+        parent_notice+=" since another may lack its rows or have a later night's rows."
         parent_notice+=" If it has not, run that night first, or pass --expect-rows or a whole list."
         [[ $parent ]] || refuse_commit 3
     elif [[ ${later_nights[*]} || ($is_retry && ${earlier_nights[*]} && ${commit_options[*]} =~ --(remove|reinstate)=) ]]; then
@@ -262,10 +263,22 @@ if [[ ! $snapshot && ! $parent ]]; then
         done
         parent=${base:-none}
         parent_notice="A delayed night cannot follow a later commit, unless you pass --parent."
+    elif $is_incremental && ! $has_row_count && grep -q '[^[:space:]]' "$file_list"; then
+        # If the list of a first night is already committed, it must be the last commit's.
+        fetch_snapshot_ids
+        base=${base:-$(sed -n 2p "$snapshot_ids")}
+        if [[ $base ]]; then
+            fewround dataset commit "$dataset" "${commit_options[@]}" --dry-run --json \
+                >"$outcome" 2>"$outcome.log" || (($? != 1)) || exit_with 1 "$(<"$outcome.log")"
+            if [[ $(query_json "$outcome" 'not any(document[x] for x in ("changes", "column_types", "obstacles"))') ]]; then
+                parent=$base
+                parent_notice="The latest snapshot may have a later night's rows. If not, pass --parent or --expect-rows."
+            fi
+        fi
     fi
 fi
 
-# A commit without changes returns the latest snapshot whatever its parent. $1 is nonempty then.
+# A commit without changes returns the latest snapshot, which may follow its parent.
 record_snapshot() {
     for name in "${later_nights[@]}"; do
         if [[ $parent_notice && $snapshot != "$parent" && $snapshot == "$(read_night_snapshot "$name")" ]]; then
@@ -279,19 +292,11 @@ record_snapshot() {
             echo "Snapshot $snapshot does not directly follow $parent, so it may have a later night's rows." >&2
             refuse_commit 3
         fi
-        if [[ $1 && $(query_json "$snapshot_ids.json" 'max(x["block_count"] - y["block_count"]
-            for x in document["snapshots"] if x["id"] == sys.argv[3]
-            for y in document["snapshots"] if y["id"] in sys.argv[4:]) > int(sys.argv[2])' \
-            "$(grep -c '[^[:space:]]' "$file_list")" "$snapshot" "$parent" "$(read_night_snapshot "${earlier_nights[0]}")") ]]; then
-            echo "Snapshot $snapshot adds more files than --files lists, so it may have a later night's rows." >&2
-            refuse_commit 3
-        fi
     fi
     record_attempt
 }
 
 # Write the output of `dataset commit` with the night's key and the options $@ to $outcome.
-outcome=$temporary_directory/outcome
 send_commit() {
     commit_exit_code=0
     fewround dataset commit "$dataset" "${commit_options[@]}" "$@" --idempotency-key "$commit_key" \
@@ -316,7 +321,7 @@ if [[ ! $snapshot && ($is_retry || ${command[0]} == fit) ]]; then
         cat "$outcome" >&2
         refuse_commit 3
     fi
-    record_snapshot "$(grep '^No change to snapshot ' "$outcome")"
+    record_snapshot
 fi
 
 # New files may be the next delivery. Any other change may correct this one.
@@ -365,7 +370,7 @@ if [[ ! $snapshot ]]; then
         [[ -e $pending ]] && rm "$output" || mv "$output" "$pending"
         ((exit_code == 3)) && refuse_commit 3 || exit 1
     fi
-    record_snapshot "$(query_json "$output" 'document["commit"]["status"] == "unchanged"')"
+    record_snapshot
 fi
 rm -f "$pending"
 write_record "$records.inputs" "$inputs"

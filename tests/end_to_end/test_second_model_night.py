@@ -12,34 +12,99 @@ from tests.support.cluster import create_environment, run_cluster
 
 NIGHTLY_SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.sh"
 ROW_COUNT = 3000
-COUNTS_ONLY_FILES = pytest.mark.xfail(strict=False, reason="a listed correction hides an addition")
 
 
-@pytest.mark.parametrize("has_correction", [False, pytest.param(True, marks=COUNTS_ONLY_FILES)])
-def test_incremental_night_does_not_take_a_snapshot_of_two_deliveries(tmp_path, has_correction):
-    def deliver_file(night):
-        write_table(create_table(ROW_COUNT, night), tmp_path / f"data/w0/claims/{night}.parquet")
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    root = tmp_path_factory.mktemp("second-model")
+    for index in range(2):
+        write_table(create_table(100, index), root / f"data/w{index}/other/{index}.parquet")
+    with run_cluster(root / "data", root / "state") as running:
+        yield running
 
-    def run_night(night):
-        environment = create_environment(cluster.configuration_path)
+
+class SecondModel:
+    def __init__(self, cluster, directory, *dataset_options):
+        self.cluster, self.directory, self.dataset = cluster, directory, directory.name
+        (directory / "model.toml").write_text('formula = "claims ~ age"\n')
+        cluster.run_command("dataset", "create", self.dataset, *dataset_options or ["--workers=1"])
+
+    def get_path(self, night, worker="w0"):
+        return self.cluster.data_root / worker / self.dataset / f"{night}.parquet"
+
+    def deliver_file(self, night, seed=None, worker="w0"):
+        write_table(create_table(ROW_COUNT, seed or night), self.get_path(night, worker))
+
+    def commit_as_first_model(self, file_count):
+        self.cluster.client.commit_dataset(self.dataset, expect_rows=file_count * ROW_COUNT)
+
+    def run_night(self, night, *options, corrected=()):
+        """Return the published row count, or None if the night is refused."""
+        environment = create_environment(self.cluster.configuration_path)
         environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
-        options = ["--incremental", "--files=/dev/stdin"]
-        return subprocess.run(
-            [NIGHTLY_SCRIPT, "claims", "model.toml", "fits", str(night), *options],
+        options = ["--incremental", "--files=/dev/stdin", *options]
+        exit_code = subprocess.run(
+            [NIGHTLY_SCRIPT, self.dataset, "model.toml", "fits", str(night), *options],
             env=environment | {"MAX_RATE_CHANGE": "0.9"},
-            input=f"{night}.parquet\n".encode() + (b"1.parquet\n" if has_correction else b""),
-            cwd=tmp_path,
+            input="".join(f"{name}.parquet\n" for name in (night, *corrected)).encode(),
+            cwd=self.directory,
         ).returncode
+        path = self.directory / f"fits/{night}.json"
+        assert exit_code == (0 if path.exists() else 3)
+        return None if exit_code else json.loads(path.read_text())["row_count"]
 
-    (tmp_path / "model.toml").write_text('formula = "claims ~ age"\n')
-    deliver_file(1)
-    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        assert [run_night(1), run_night(2)] == [0, 3]  # the file of night 2 is late
-        deliver_file(2)
-        deliver_file(3)
-        if has_correction:
-            write_table(create_table(ROW_COUNT, 10), tmp_path / "data/w0/claims/1.parquet")
-        # This is the commit of the other model's night 3.
-        cluster.run_command("dataset", "commit", "claims", "--expect-rows", 3 * ROW_COUNT)
-        if run_night(2) != 3:
-            assert json.loads((tmp_path / "fits/2.json").read_text())["row_count"] == 2 * ROW_COUNT
+
+@pytest.mark.parametrize("has_later_delivery", [False, True])
+@pytest.mark.parametrize("change", ["addition", "correction", "removal"])
+def test_night_takes_only_a_snapshot_of_its_delivery(cluster, tmp_path, change, has_later_delivery):
+    model = SecondModel(cluster, tmp_path)
+    options = ["--remove=1.parquet"] if change == "removal" else []
+    corrected = [1] if change == "correction" else []
+    model.deliver_file(1)
+    assert model.run_night(1) == ROW_COUNT
+    assert model.run_night(2, *options, corrected=corrected) is None  # its file is late
+    model.deliver_file(2)
+    if change == "correction":
+        model.deliver_file(1, seed=10)
+    elif change == "removal":
+        model.get_path(1).unlink()
+    if has_later_delivery:
+        model.deliver_file(3)
+    file_count = 2 - len(options)
+    model.commit_as_first_model(file_count + has_later_delivery)
+    expected = None if has_later_delivery else file_count * ROW_COUNT
+    assert model.run_night(2, *options, corrected=corrected) == expected
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_later_change_of_an_unlisted_file_refuses_the_night(cluster, tmp_path, is_removed):
+    model = SecondModel(cluster, tmp_path)
+    model.deliver_file(1)
+    assert model.run_night(1) == ROW_COUNT
+    model.deliver_file(2)
+    model.deliver_file(1, seed=10)
+    if is_removed:
+        model.get_path(1).unlink()
+    model.commit_as_first_model(2 - is_removed)
+    assert model.run_night(2) is None
+    latest = cluster.client.get_dataset(model.dataset)["snapshot"]
+    assert model.run_night(2, f"--parent={latest}") == (2 - is_removed) * ROW_COUNT
+
+
+def test_first_night_takes_only_the_last_commit_of_its_list(cluster, tmp_path):
+    model = SecondModel(cluster, tmp_path)
+    for night in (1, 2, 3):
+        model.deliver_file(night)
+        model.commit_as_first_model(night)
+    assert model.run_night(2) is None
+    model.directory.joinpath("fits/.2.attempts").unlink()
+    assert model.run_night(3) == 3 * ROW_COUNT
+
+
+def test_committed_night_of_worker_local_paths_is_published(cluster, tmp_path):
+    model = SecondModel(cluster, tmp_path, "--workers=2", "--worker-local-paths")
+    for night in (1, 2):
+        for index in range(2):
+            model.deliver_file(night, seed=10 * night + index, worker=f"w{index}")
+        model.commit_as_first_model(2 * night)
+        assert model.run_night(night) == 2 * night * ROW_COUNT

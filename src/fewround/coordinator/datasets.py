@@ -21,6 +21,7 @@ from fewround.datasets.outcome import (
     create_outcome,
     list_next_members,
 )
+from fewround.datasets.parent_rule import check_changes_since_parent, needs_parent_comparison
 from fewround.datasets.partition_spellings import check_partition_spellings
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.replication import (
@@ -42,7 +43,7 @@ from fewround.protocol.commit import (
     CommitOutcome,
     Obstacle,
 )
-from fewround.protocol.datasets import Inventory, StoreRevision
+from fewround.protocol.datasets import Inventory, Snapshot, StoreRevision
 from fewround.store.interface import ConflictError, StoreFullError
 from fewround.store.records import DatasetRecord, HeldBlock, KeyedCommit, SnapshotRecord
 from fewround.store.repository import Repository
@@ -156,6 +157,7 @@ async def commit_dataset(
         obstacles
         or check_declaration_order(difference, change.list_changed_types().keys())
         or await _find_rollback(repository, difference)
+        or await _compare_with_parent(repository, difference)
         or await asyncio.to_thread(list, change.find_obstacles())
     )
     if compare_rows and not comparison.obstacles:
@@ -217,6 +219,16 @@ async def _find_rollback(repository: Repository, difference: Difference) -> list
             if obstacles := list(check_rollback(difference, earlier)):
                 return obstacles
     return []
+
+
+async def _compare_with_parent(repository: Repository, difference: Difference) -> list[Obstacle]:
+    """A parent that the store lacks has no blocks, like "none"."""
+    if not needs_parent_comparison(difference):
+        return []
+    parent = Snapshot(difference.dataset.name, difference.request.parent or "", ())
+    if parent.id in difference.dataset.snapshots:
+        parent = await repository.load_snapshot(parent.dataset, parent.id)
+    return await asyncio.to_thread(check_changes_since_parent, difference, parent)
 
 
 def _compute_request_digest(request: CommitRequest) -> str:
