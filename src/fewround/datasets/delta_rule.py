@@ -1,9 +1,10 @@
-"""The commit rule that a Delta table only advances, and never changes a file."""
+"""The commit rule that a Delta table has one version, only advances, and never changes a file."""
 
 from collections.abc import Iterator
 from decimal import Decimal
 
 from fewround.datasets.copies import get_file_identity
+from fewround.datasets.delta_copies import TableCopies
 from fewround.datasets.delta_tables import DeltaTables
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
@@ -15,12 +16,21 @@ from fewround.store.records import HeldBlock
 
 def check_delta_tables(difference: Difference) -> Iterator[Obstacle]:
     """Yield obstacles for changes that come from an outdated log, or that no log has made."""
+    tables = DeltaTables(difference.dataset.table_versions, difference.replicas.inventories)
+    rollbacks = list(_list_rollbacks(difference, tables))
     if files := [
         (block.path, worker, cause)
-        for key, block, worker, cause in _list_rollbacks(difference)
+        for key, block, worker, cause in rollbacks
         if not _is_confirmed(difference, key, block)
     ]:
         yield create_file_obstacle("outdated_table", files)
+    else:
+        copies = TableCopies(difference, tables, {worker for _, _, worker, _ in rollbacks})
+        if files := [
+            (path, worker, f"not live on {other}")
+            for path, worker, other in copies.list_mixed_files()
+        ]:
+            yield create_file_obstacle("mixed_table_versions", files)
     yield from report_blocks("changed_table_files", _list_changed_files(difference))
     yield from _check_decimal_partitions(difference)
 
@@ -30,19 +40,14 @@ def compute_table_versions(difference: Difference) -> dict[str, TableVersion]:
     if difference.has_stale_parent:
         return difference.dataset.table_versions
     tables = DeltaTables(difference.dataset.table_versions, difference.replicas.inventories)
-    reset_workers = {worker for _, _, worker, _ in _list_rollbacks(difference)}
-    request, is_changed = difference.request, bool(difference.added or difference.dropped)
-    is_stated = (
-        bool(request.reinstate)
-        or (request.files is not None and not request.incremental)
-        or (difference.is_count_stated and is_changed)  # a lagging replica has the parent's count
-    )
-    return tables.list_next_versions(reset_workers, difference.blocks, is_stated)
+    reset_workers = {worker for _, _, worker, _ in _list_rollbacks(difference, tables)}
+    return TableCopies(difference, tables, reset_workers).list_next_versions()
 
 
-def _list_rollbacks(difference: Difference) -> Iterator[tuple[str, HeldBlock, str, str]]:
+def _list_rollbacks(
+    difference: Difference, tables: DeltaTables
+) -> Iterator[tuple[str, HeldBlock, str, str]]:
     """Yield the identity, block, worker and cause of each change that only outdated logs show."""
-    tables = DeltaTables(difference.dataset.table_versions, difference.replicas.inventories)
     if not (tables.tables or tables.committed):
         return
     blocks = difference.replicas.blocks
@@ -69,6 +74,8 @@ def _describe_rollback(difference: Difference, tables: DeltaTables, worker: str)
         )
         return "it has no _delta_log" if had_table else ""
     if missed := tables.outdated.get(worker):
+        if worker in tables.rolled_back:
+            return "it has missed a rollback"
         if missed.table_id != table.table_id:
             return "its table was created before the committed one"
         return f"its version {table.version} does not follow the committed version {missed.version}"

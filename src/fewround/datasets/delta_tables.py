@@ -1,12 +1,12 @@
 """Compares each worker's Delta table with the version that the dataset has committed. No I/O."""
 
 from collections import defaultdict
-from collections.abc import Container, Mapping, Set
+from collections.abc import Mapping, Set
 from functools import cached_property
 
 from msgspec.structs import replace
 
-from fewround.datasets.copies import HeldCopies, get_file_identity
+from fewround.datasets.copies import HeldCopies
 from fewround.protocol.datasets import Inventory, TableVersion, hash_removed_path
 from fewround.protocol.file_table import FileTable
 from fewround.store.records import HeldBlock
@@ -17,9 +17,16 @@ def follows_version(table: TableVersion, earlier: TableVersion) -> bool:
     return _compare_histories(table, earlier) is not False
 
 
+def has_version(table: TableVersion, earlier: TableVersion) -> bool:
+    """Return whether `table` is `earlier`, or its log proves that it is a later version."""
+    if (is_same_history := _compare_histories(table, earlier)) is None:
+        return (table.version, table.paths_digest) == (earlier.version, earlier.paths_digest)
+    return is_same_history
+
+
 def is_ahead(table: TableVersion, earlier: TableVersion) -> bool:
     """Return whether the log of `table` proves that it is a later version of `earlier`."""
-    return table.version > earlier.version and _compare_histories(table, earlier) is True
+    return table.version > earlier.version and has_version(table, earlier)
 
 
 def _compare_histories(table: TableVersion, earlier: TableVersion) -> bool | None:
@@ -72,33 +79,42 @@ def _list_unknown_paths(inventory: Inventory, paths: Set[str]) -> set[str]:
     return {x for x in absent if hash_removed_path(x) not in inventory.removed_path_hashes}
 
 
+def _resolve_versions(versions: Mapping[str, TableVersion]) -> dict[str, TableVersion]:
+    """Return by worker the version whose live files the latest snapshot has."""
+    valid = {worker: x for worker, x in versions.items() if not (x.is_rolled_back or x.is_partial)}
+    by_id = {x.table_id: x for x in valid.values()}
+    return {
+        worker: version
+        for worker, x in versions.items()
+        if (version := valid.get(worker) or valid.get(x.current_worker) or by_id.get(x.table_id))
+    }
+
+
 class DeltaTables:
     """The tables of the workers that answered. `versions` is `DatasetRecord.table_versions`."""
 
     def __init__(
         self, versions: Mapping[str, TableVersion], inventories: Mapping[str, Inventory]
     ) -> None:
-        self.committed = {worker: x for worker, x in versions.items() if not x.is_rolled_back}
+        self.committed = _resolve_versions(versions)
         self.tables = {worker: x.table for worker, x in inventories.items() if x.table}
-        self._inventories = inventories
-        rolled_back = {worker: x for worker, x in versions.items() if x.is_rolled_back}
-        others = [x for worker, x in self.tables.items() if worker not in rolled_back]
-        # The replicas that missed a rollback, and are silent or still have that version.
-        self._rolled_back = {
+        self.inventories = inventories
+        abandoned = {worker: x for worker, x in versions.items() if x.is_rolled_back}
+        others = [x for worker, x in self.tables.items() if worker not in abandoned]
+        # By replica that has missed a rollback, the undone version, until its own is a valid one.
+        self.rolled_back = {
             worker: version
-            for worker, version in rolled_back.items()
-            if worker not in inventories
-            or (
-                worker in self.tables
-                and self.tables[worker].version == version.version
-                and follows_version(self.tables[worker], version)
-                and not any(_compare_histories(x, version) for x in others)
+            for worker, version in abandoned.items()
+            if worker not in self.tables
+            or not any(
+                has_version(x, self.tables[worker]) or has_version(x, version)
+                for x in (*others, *self.committed.values())
             )
         }
         self._workers_by_id: defaultdict[str, list[str]] = defaultdict(list)
         self._committed_by_id: defaultdict[str, dict[TableVersion, None]] = defaultdict(dict)
         for worker, table in self.tables.items():
-            if worker not in self._rolled_back:
+            if worker not in self.rolled_back:
                 self._workers_by_id[table.table_id].append(worker)
         for table in self.committed.values():
             self._committed_by_id[table.table_id][table] = None
@@ -125,17 +141,18 @@ class DeltaTables:
         """
         missed = self._find_missed_version(worker)
         current = self.find_follower(missed) if missed else None
-        if current is None or worker in self._rolled_back:
+        abandoned = self.rolled_back.get(worker)
+        if current is None or (abandoned and has_version(self.tables[worker], abandoned)):
             return current
         is_replica = _compare_histories(self.tables[current], self.tables[worker])
         if is_replica is None:
-            paths = _list_live_paths(self._inventories[worker])
-            is_replica = not _list_unknown_paths(self._inventories[current], paths)
+            paths = _list_live_paths(self.inventories[worker])
+            is_replica = not _list_unknown_paths(self.inventories[current], paths)
         return current if is_replica else None
 
     def hide_lagging_files(self) -> Mapping[str, Inventory]:
         """Return the inventories. A lagging replica's file is live only if a current one's is."""
-        inventories = dict(self._inventories)
+        inventories = dict(self.inventories)
         for worker in self.outdated:
             if current := self.find_current_copy(worker):
                 live_paths = _list_live_paths(inventories[current])
@@ -146,66 +163,30 @@ class DeltaTables:
                 inventories[worker] = replace(inventories[worker], files=files, temporary_paths=())
         return inventories
 
-    def list_next_versions(
-        self, reset_workers: Set[str], block_ids: Container[str], is_stated: bool
-    ) -> dict[str, TableVersion]:
-        """Return `DatasetRecord.table_versions` after a commit whose snapshot has `block_ids`.
-
-        A version moves back only for `reset_workers`, whose rollback the request has confirmed.
-        `is_stated` is whether the request states its result.
-        """
-        abandoned = {self.outdated.get(x) or self.committed.get(x) for x in reset_workers}
-        versions = {worker: x for worker, x in self.committed.items() if x not in abandoned}
-        current = {
-            worker: replace(table, is_partial=not is_stated and self._is_partial(worker, block_ids))
-            for worker, table in self.tables.items()
-            if worker not in self.outdated or self.outdated[worker] in abandoned
-        }
-        successors = {versions[worker]: x for worker, x in current.items() if worker in versions}
-        # A replica that is silent or lags must reach the version of the other copies.
-        versions = {worker: successors.get(x, x) for worker, x in versions.items()} | current
-        sources = {table: worker for worker, table in current.items()}
-        for worker, table in versions.items():
-            later, source = self.find_later_copy(table), sources.get(table)
-            if later and not (source and self._may_diverge(source, later, block_ids)):
-                versions[worker] = current.get(later, self.tables[later])
-        rolled_back = self._rolled_back | {
-            worker: replace(x, is_rolled_back=True)
-            for worker, x in self.committed.items()
-            if x in abandoned and worker not in self._inventories
-        }
-        versions = rolled_back | versions
-        return {worker: replace(x, checksums=x.checksums[-1:]) for worker, x in versions.items()}
-
-    def _may_diverge(self, worker: str, later: str, block_ids: Container[str]) -> bool:
-        """Copies of an empty table may each get rows of their own."""
-        is_empty = not any(file.is_live for file in self._inventories[worker].files)
-        return is_empty or self._has_own_blocks(worker, later, block_ids)
-
-    def _has_own_blocks(self, worker: str, other: str, block_ids: Container[str]) -> bool:
-        """Return whether one of `block_ids` is live on `worker` and not on `other`."""
-        live_ids, other_ids = (
-            {get_file_identity(file) for file in self._inventories[x].files if file.is_live}
-            for x in (worker, other)
-        )
-        return any(key in block_ids for key in live_ids - other_ids)
-
-    def _is_partial(self, worker: str, block_ids: Container[str]) -> bool:
-        """Return whether a lagging replica keeps a block that the table of `worker` has removed."""
+    def find_committed_version(self, worker: str) -> TableVersion | None:
+        """Return the committed version of the table of which `worker` now has a copy."""
         table, own = self.tables[worker], self.committed.get(worker)
-        return own is not None and any(
-            self.tables[x].version < table.version
-            and (own.is_partial or (own.paths_digest and self.committed.get(x) == own))
-            and follows_version(table, self.tables[x])
-            and self._has_own_blocks(x, worker, block_ids)
-            for x in self._workers_by_id[table.table_id]
-        )
+        others = self._committed_by_id[table.table_id]
+        if missed := self.outdated.get(worker):
+            return missed if own or self.find_current_copy(worker) else None
+        followed = (x for x in others if x == own or has_version(table, x))
+        return max(followed, key=lambda x: x.version, default=None if others else own)
+
+    def has_common_files(self, worker: str, other: str) -> bool:
+        """Return whether the table of `other` has or had a file that is live on `worker`."""
+        table, other_table = self.tables[worker], self.tables[other]
+        if table.table_id != other_table.table_id or not table.paths_digest:
+            return False
+        if has_version(other_table, table):
+            return True
+        paths = _list_live_paths(self.inventories[worker])
+        return _list_unknown_paths(self.inventories[other], paths) != paths
 
     def _is_independent(self, worker: str, version: TableVersion) -> bool:
         """Return whether `worker` has diverged from the table of `version`, and shares no file."""
         if (other := self.find_follower(version)) is None:
             return False
-        inventory, other_inventory = self._inventories[worker], self._inventories[other]
+        inventory, other_inventory = self.inventories[worker], self.inventories[other]
         paths = _list_live_paths(inventory)
         if not paths or _list_unknown_paths(other_inventory, paths) != paths:
             return False
@@ -218,12 +199,22 @@ class DeltaTables:
 
     def _find_missed_version(self, worker: str) -> TableVersion | None:
         table, own = self.tables[worker], self.committed.get(worker)
-        if own and own.table_id == table.table_id:
-            return None if follows_version(table, own) else own
-        if others := self._committed_by_id[table.table_id]:  # a new copy of another worker's table
-            is_current = worker not in self._rolled_back and (
-                any(follows_version(table, x) for x in others)
-                or all(self._is_independent(worker, x) for x in others)
-            )
-            return None if is_current else next(iter(others))
-        return own if own and was_created_before(table, own) else None
+        others = self._committed_by_id[table.table_id]
+        has_same_id = own is not None and own.table_id == table.table_id
+        if own and (
+            worker in self.rolled_back or (has_same_id and not follows_version(table, own))
+        ):
+            return own
+        if table.paths_digest and not (own and has_same_id and own.paths_digest):
+            # Every copy follows an empty version, so that does not show which table it replicates.
+            if any(x.paths_digest and has_version(table, x) for x in others):
+                return None
+            for version in (x for x in others if x.version > table.version):
+                if (other := self.find_follower(version)) and is_ahead(self.tables[other], table):
+                    return version
+        if any(follows_version(table, x) for x in others):
+            return None
+        if own and was_created_before(table, own):
+            return own
+        # A new copy of another worker's table.
+        return next((x for x in others if not self._is_independent(worker, x)), None)

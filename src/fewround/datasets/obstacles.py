@@ -67,6 +67,11 @@ _MESSAGES: dict[ObstacleCode, str] = {
         "the copy of the current table, with its _delta_log. To accept these changes, pass "
         "--reinstate GLOB."
     ),
+    "mixed_table_versions": (
+        "The copies of a Delta table differ, and no version has these files together with the "
+        "others: {examples}. Finish the copy of the current table, with its _delta_log. If the "
+        "copies have become separate tables, pass --expect-rows N with the rows of all, or --files."
+    ),
     "changed_table_files": (
         "These live files differ from their committed versions, although a Delta table never "
         "changes a file: {examples}. Restore them and _delta_log from an intact copy. If they are "

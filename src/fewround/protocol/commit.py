@@ -13,6 +13,7 @@ ObstacleCode = Literal[
     "reused_key",
     "unlisted_files",
     "outdated_table",
+    "mixed_table_versions",
     "changed_table_files",
     "skipped_files",
     # No repeated rows

@@ -73,9 +73,10 @@ class TableVersion(Struct, frozen=True, array_like=True):
     checksums: tuple[int, ...] = ()
     paths_digest: int = 0  # of the live files
     dropped_columns: tuple[str, ...] = ()  # those of live files that the table's schema lacks
-    # Only a commit sets these two.
-    is_partial: bool = False  # the snapshot has a file that it removes, from a lagging replica
-    is_rolled_back: bool = False  # a commit has undone it while its worker was silent
+    # Only saved versions have these. With either flag, the snapshot has another version.
+    is_partial: bool = False  # a delete that only some copies had; commits no longer set it
+    is_rolled_back: bool = False  # a commit has undone it, and its worker may still have it
+    current_worker: str = ""  # with `is_rolled_back`, a worker whose saved version replaces it
 
 
 class IncompleteJob(Struct, frozen=True, order=True, array_like=True):

@@ -20,7 +20,7 @@ _BATCH_SIZE = 4096
 
 def _has_uncommitted_version(table: TableVersion, committed: TableVersion) -> bool:
     if table.paths_digest == committed.paths_digest:
-        return committed.is_partial
+        return False
     if table.table_id == committed.table_id:
         return table.version > committed.version
     return not was_created_before(table, committed)
@@ -78,7 +78,7 @@ class FileCheck:
         the snapshot's files that a Delta table has removed since its committed version.
         """
         table, committed = inventory.table, self._table_versions.get(worker)
-        if committed and committed.is_rolled_back:
+        if committed and (committed.is_rolled_back or committed.is_partial):
             committed = None
         if table and not (committed and follows_version(table, committed)):
             inventories = {**self._locations.inventories, worker: inventory}
@@ -86,7 +86,7 @@ class FileCheck:
             if tables.find_current_copy(worker):
                 return
             others = (x for x in tables.committed.values() if x.table_id == table.table_id)
-            committed = committed or next(others, None)  # a new copy of another worker's table
+            committed = tables.committed.get(worker) or next(others, None)  # for a new copy
         if inventory is self._locations.inventories[worker]:
             files, examined_count = self._locations.list_other_files(worker, self._snapshot)
         else:
@@ -97,9 +97,7 @@ class FileCheck:
         paths.update(file.path for file in files if is_rewritten(file, committed_ids))
         suspects = {file.path for file in files if file.changed_at > committed_time}
         suspects.update(x.path for x in inventory.problems if x.changed_at <= cutoff)
-        if table and (
-            not committed or committed.is_partial or committed.paths_digest != table.paths_digest
-        ):
+        if table and (not committed or committed.paths_digest != table.paths_digest):
             examined_count += len(inventory.files)
             paths.update(
                 x.path for x in inventory.files if x.changed_at <= cutoff and self._is_removed(x)

@@ -1,4 +1,4 @@
-"""Known issues of Delta tables whose copies differ at a commit."""
+"""Delta tables whose copies differ at a commit."""
 
 import shutil
 from contextlib import suppress
@@ -60,7 +60,6 @@ def count_ready_workers(cluster):
     return sum(worker["state"] == "ready" for worker in cluster.client.get_status()["workers"])
 
 
-@pytest.mark.xfail(strict=False, reason="a saved version is reset only if a commit changes files")
 def test_fits_complete_after_a_delete_is_undone_from_a_replica(cluster):
     primary, replica = create_dataset(cluster, "undone", 2, 2)
     DeltaTable(primary).delete("batch = 1")
@@ -74,7 +73,6 @@ def test_fits_complete_after_a_delete_is_undone_from_a_replica(cluster):
     assert count_fitted_rows(cluster, "undone") == 4 * ROW_COUNT
 
 
-@pytest.mark.xfail(strict=False, reason="a lagging copy of a replaced table counts as independent")
 def test_rebuilt_table_is_not_added_to_a_lagging_copy(cluster):
     primary, replica, _ = create_dataset(cluster, "rebuilt", 3, 2)
     shutil.rmtree(primary)
@@ -87,7 +85,6 @@ def test_rebuilt_table_is_not_added_to_a_lagging_copy(cluster):
     assert count_fitted_rows(cluster, "rebuilt", snapshot="latest") == 2 * ROW_COUNT
 
 
-@pytest.mark.xfail(strict=False, reason="a commit takes the live files of two versions")
 def test_snapshot_has_the_rows_of_one_version(cluster):
     primary, replica, _ = create_dataset(cluster, "mixed", 3, 2)
     DeltaTable(primary).delete("batch = 1")
@@ -98,7 +95,6 @@ def test_snapshot_has_the_rows_of_one_version(cluster):
     assert count_fitted_rows(cluster, "mixed", snapshot="latest") == 2 * ROW_COUNT
 
 
-@pytest.mark.xfail(strict=False, reason="only the committed version counts as rolled back")
 def test_replica_with_a_later_version_does_not_undo_a_rollback(cluster, tmp_path):
     directories = create_dataset(cluster, "rollback", 3, 1)
     copy_table(directories[0], tmp_path / "backup")
@@ -121,7 +117,6 @@ def test_replica_with_a_later_version_does_not_undo_a_rollback(cluster, tmp_path
     assert count_fitted_rows(cluster, "rollback", snapshot="latest") == 2 * ROW_COUNT
 
 
-@pytest.mark.xfail(strict=False, reason="--reinstate also confirms a lagging copy as diverged")
 def test_fit_omits_the_rows_that_a_committed_restore_removes(cluster):
     primary, replica = create_dataset(cluster, "restored", 2, 2)
     write_batches(primary, 3)
@@ -133,7 +128,6 @@ def test_fit_omits_the_rows_that_a_committed_restore_removes(cluster):
         assert count_fitted_rows(cluster, "restored") == 2 * ROW_COUNT
 
 
-@pytest.mark.xfail(strict=False, reason="an unchanged commit keeps is_partial without --reinstate")
 def test_fits_complete_after_a_commit_accepts_a_diverged_copy(cluster):
     _, replica = create_dataset(cluster, "diverged", 2, 1)
     write_batches(replica, 3, mode="overwrite")

@@ -1,0 +1,197 @@
+"""Groups the workers by Delta table, and finds the version of each that a snapshot has. No I/O."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Set
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from fewround.datasets.copies import get_file_identity
+from fewround.datasets.delta_tables import DeltaTables, follows_version, has_version
+from fewround.datasets.difference import Difference
+from fewround.protocol.datasets import TableVersion
+
+
+class TableCopies:
+    """A snapshot has the live files of one version of each table.
+
+    A copy that differs from another may be a replica that lags, or may have become a table of its
+    own. Only a stated result tells these apart. `reset_workers` are those whose outdated logs the
+    commit takes changes from.
+    """
+
+    def __init__(
+        self, difference: Difference, tables: DeltaTables, reset_workers: Set[str]
+    ) -> None:
+        self._difference, self._tables, self._reset_workers = difference, tables, reset_workers
+        self._abandoned = {tables.outdated.get(x) or tables.committed.get(x) for x in reset_workers}
+        self._live_files: dict[str, dict[str, str]] = {}
+
+    def list_mixed_files(self) -> Iterator[tuple[str, str, str]]:
+        """Yield each path that a second version adds, its worker, and a worker with the first."""
+        for _, (first, *others) in self._groups:
+            if others and not self._is_divergence_stated([first, *others]):
+                for worker in others:
+                    yield from ((x, worker, first) for x in self._list_extra_paths(worker, first))
+
+    def list_next_versions(self) -> dict[str, TableVersion]:
+        """Return `DatasetRecord.table_versions` after an accepted commit."""
+        tables = self._tables
+        sources = dict(self._assign_sources())
+        # A replica that is silent must reach the version of the other copies.
+        successors = {
+            self._committed_versions[worker]: sources[worker]
+            for worker in sorted(sources, key=self._get_precedence, reverse=True)
+        }
+        versions, abandoned = {}, {}
+        for worker in sorted(tables.committed.keys() | sources.keys()):
+            table, previous = tables.tables.get(worker), tables.committed.get(worker)
+            source = sources.get(worker) or successors.get(previous)
+            if table is None and (
+                worker in self._reset_workers or (source is None and previous in self._abandoned)
+            ):
+                continue  # it has changed to plain files
+            version = tables.tables[source] if source else tables.committed[worker]
+            versions[worker] = replace(version, checksums=version.checksums[-1:])
+            if table and has_version(version, table):
+                continue
+            if worker in tables.rolled_back:
+                abandoned[worker] = tables.rolled_back[worker]
+            elif previous and source in tables.outdated and not follows_version(version, previous):
+                abandoned[worker] = previous
+        current_workers = {x: worker for worker, x in versions.items() if worker not in abandoned}
+        for worker, version in abandoned.items():
+            if current := current_workers.get(versions[worker]):
+                versions[worker] = replace(version, is_rolled_back=True, current_worker=current)
+        return versions
+
+    @cached_property
+    def _committed_versions(self) -> dict[str, TableVersion | None]:
+        """By worker. One that has the table of a current worker now replicates that one."""
+        tables = self._tables
+        current = {x: worker for worker, x in tables.tables.items() if self._is_valid(worker)}
+        return {
+            worker: tables.find_committed_version(
+                current.get(table, worker) if worker in tables.outdated else worker
+            )
+            for worker, table in tables.tables.items()
+        }
+
+    @cached_property
+    def _groups(self) -> list[tuple[list[str], list[str]]]:
+        """The workers of each table, with the result of `_select_sources`."""
+        tables, new_workers, templates = self._tables, [], []
+        by_version: defaultdict[TableVersion, list[str]] = defaultdict(list)
+        replaced = {
+            version
+            for worker, version in self._committed_versions.items()
+            if version and not follows_version(tables.tables[worker], version)
+        }
+        replaced.update(tables.outdated.values())
+        for worker in sorted(tables.tables, key=self._get_precedence, reverse=True):
+            version = self._committed_versions[worker]
+            if version and (version.paths_digest or version in replaced):
+                by_version[version].append(worker)
+            elif self._is_template(worker):
+                templates.append([worker])
+            else:  # copies of an empty table may each get rows of their own
+                new_workers.append(worker)
+        groups = list(by_version.values())
+        for worker in new_workers:
+            related = (
+                group
+                for group in groups
+                for x in group
+                if tables.has_common_files(worker, x) or tables.has_common_files(x, worker)
+            )
+            if group := next(related, None):
+                group.append(worker)
+            else:
+                groups.append([worker])
+        return [(group, self._select_sources(group)) for group in groups + templates]
+
+    def _is_template(self, worker: str) -> bool:
+        """Return whether `worker` has an empty table, and has deleted no committed file."""
+        table = self._tables.tables[worker]
+        is_empty = not (table.paths_digest or worker in self._tables.outdated)
+        return is_empty and has_version(self._tables.committed.get(worker, table), table)
+
+    def _get_precedence(self, worker: str) -> tuple[bool, float, int, str]:
+        table = self._tables.tables[worker]
+        return worker not in self._tables.outdated, table.created_at, table.version, worker
+
+    def _select_sources(self, workers: list[str]) -> list[str]:
+        """Return the latest of `workers` whose versions have all their files of the snapshot."""
+        sources: list[str] = []
+        for worker in sorted(workers, key=self._get_precedence, reverse=True):
+            if all(self._list_extra_paths(worker, x) for x in sources):
+                sources.append(worker)
+        return [
+            worker
+            for index, worker in enumerate(sources)
+            if not any(self._is_delete_pending(worker, x) for x in sources[index + 1 :])
+        ]
+
+    def _is_delete_pending(self, worker: str, other: str) -> bool:
+        """Return whether the snapshot has the version of `other`, and `worker` only lacks files.
+
+        --reinstate alone does not prefer an older copy to a later one.
+        """
+        difference = self._difference
+        keys = map(self._list_live_files(other).get, self._list_extra_paths(other, worker))
+        return not self._list_extra_paths(worker, other) and (
+            difference.is_result_stated or difference.added.isdisjoint(keys)
+        )
+
+    def _assign_sources(self) -> Iterator[tuple[str, str]]:
+        """Yield each worker whose table has a new committed version, and a worker that has it."""
+        tables = self._tables.tables
+        for workers, sources in self._groups:
+            for worker in workers:
+                ordered = sorted(sources, key=lambda x: tables[x] != tables[worker])
+                source = next(
+                    (x for x in ordered[:-1] if not self._list_extra_paths(worker, x)), ordered[-1]
+                )
+                if self._is_valid(source):
+                    yield worker, source
+
+    def _is_valid(self, worker: str) -> bool:
+        """A version moves back only if the commit takes a change from an outdated log."""
+        missed = self._tables.outdated.get(worker)
+        return missed is None or missed in self._abandoned
+
+    def _is_divergence_stated(self, workers: list[str]) -> bool:
+        """A row count proves nothing if an omitted live file can offset an additional one."""
+        difference = self._difference
+        if not all(map(self._is_valid, workers)):
+            return False
+        if difference.is_list_exact and not difference.request.incremental:
+            return True
+        if difference.replicas.silent_workers or difference.replicas.unreadable:
+            return False
+        return difference.is_count_stated and all(
+            key in difference.blocks for x in workers for key in self._list_live_files(x).values()
+        )
+
+    def _list_extra_paths(self, worker: str, other: str) -> list[str]:
+        """Return the snapshot's files that are live on `worker`, and not in the log of `other`."""
+        if self._tables.tables[worker] == self._tables.tables[other]:
+            return []
+        other_files = self._list_live_files(other)
+        keys = set(other_files.values())
+        unreadable = {x.path for x in self._tables.inventories[other].problems}
+        return [
+            path
+            for path, key in self._list_live_files(worker).items()
+            if not (key in keys or path in unreadable) and key in self._difference.blocks
+        ]
+
+    def _list_live_files(self, worker: str) -> dict[str, str]:
+        """Return by path the identity of each that has rows."""
+        if worker not in self._live_files:
+            self._live_files[worker] = {
+                file.path: get_file_identity(file)
+                for file in self._tables.inventories[worker].files
+                if file.is_live and file.row_count
+            }
+        return self._live_files[worker]

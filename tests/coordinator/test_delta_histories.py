@@ -1,0 +1,126 @@
+"""Invariants of commits and fits over seeded histories of replicated Delta tables."""
+
+import math
+from pprint import pformat
+
+import pytest
+
+from fewround.coordinator.core.block_locations import BlockLocations
+from fewround.coordinator.core.file_check import FileCheck
+from fewround.coordinator.core.work_budget import WorkBudget
+from fewround.coordinator.datasets import commit_dataset
+from fewround.protocol.api import CommitRequest
+from fewround.protocol.messages import ScanReply
+from tests.support.delta_histories import OPERATIONS, DeltaHistory
+from tests.support.fuzzing import scale_count
+
+
+class HistoryChecker:
+    def __init__(self, dataset, seed):
+        self.history = history = DeltaHistory(seed)
+        choose = history.generator.choice
+        dataset.create(
+            len(history.directories),
+            replica_count=choose([1, 1, 2]),
+            worker_local_paths=choose([False, False, True]),
+        )
+        self.run, self.repository = dataset.run, dataset.open_repository()
+
+    def load_snapshot(self):
+        snapshot_id = self.repository.datasets["claims"].latest_snapshot
+        return self.run(self.repository.load_snapshot("claims", snapshot_id))
+
+    def list_committed_paths(self):
+        return {block.path for block in self.load_snapshot().blocks}
+
+    def commit_tables(self, silent_worker=None, **options):
+        """Return the obstacles' codes. The snapshot must have one version, and no older one."""
+        history, request = self.history, CommitRequest(**options)
+        workers = sorted(history.directories.keys() - {silent_worker})
+        inventories = {x: history.create_inventory(x) for x in workers}
+        outcome = self.run(commit_dataset(self.repository, "claims", request, inventories))
+        codes, paths = {x.code for x in outcome.obstacles}, self.list_committed_paths()
+        history.events.append(("commit", silent_worker, list(options), codes or sorted(paths)))
+        for table in history.tables:
+            own_paths = {x for x in paths if x[0] == table.workers[0][0]}
+            if request.reinstate and (silent_worker == table.workers[0] or table.has_rollback):
+                table.committed_index = 0  # a confirmed rollback has the same files and request
+            versions = [x.live_paths for x in table.states[table.committed_index :]]
+            assert own_paths in versions, pformat(history.events)
+            table.committed_index += versions.index(own_paths)
+        return codes
+
+    def has_uncommitted_changes(self):
+        record, locations = self.repository.datasets["claims"], BlockLocations()
+        committed_ids = self.run(self.repository.load_committed_ids("claims"))
+        check = FileCheck(
+            self.load_snapshot(), locations, record.table_versions, record.worker_local_paths
+        )
+        for worker in self.history.directories:
+            inventory = self.history.create_inventory(worker)
+            locations.record_scan(worker, ScanReply(1, "claims", None, 0.0, "v", inventory))
+        for worker, inventory in locations.inventories.items():
+            commit_time = record.get_commit_time(worker)
+            check.add_inventory(worker, inventory, committed_ids, commit_time, math.inf)
+        assert check.run_checks(WorkBudget())
+        return bool(check.uncommitted_paths)
+
+    def commit_during_copy(self):
+        """Each option that the producer passes is true of the primary tables."""
+        history, generator = self.history, self.history.generator
+        files = history.list_live_files()
+        options = generator.choice(
+            [
+                {},
+                {},
+                {"expect_rows": sum(x.row_count for x in files)},
+                {"files": {x.path: x.block_id for x in files} or None},
+            ]
+        )
+        if options and generator.random() < 0.5:
+            options["remove"] = tuple(self.list_committed_paths() - {x.path for x in files})
+        if generator.random() < 0.4:
+            options["reinstate"] = ("*",)
+        silent_worker = generator.choice([None, generator.choice(list(history.directories))])
+        self.commit_tables(silent_worker, **options)
+
+    def commit_after_copy(self):
+        """Only a restore or a rollback needs an option besides the row count."""
+        history = self.history
+        if not history.list_live_files():  # no snapshot is empty
+            history.apply_operation(history.tables[0], "append")
+        history.update_replicas()
+        files = history.list_live_files()
+        row_count = sum(x.row_count for x in files)
+        if self.commit_tables(expect_rows=row_count):
+            assert {"restore", "rollback"} & {x[0] for x in history.events}, pformat(history.events)
+            codes = self.commit_tables(expect_rows=row_count, reinstate=("*",))
+            assert not codes, pformat(history.events)
+        assert self.list_committed_paths() == {x.path for x in files}, pformat(history.events)
+        assert not self.has_uncommitted_changes(), pformat(history.events)
+
+    def check_fit(self):
+        """Until its commit, a rollback is like an old disk, and so refuses no fit."""
+        history = self.history
+        if not any(table.has_rollback for table in history.tables):
+            is_current = self.list_committed_paths() == {x.path for x in history.list_live_files()}
+            assert is_current or self.has_uncommitted_changes(), pformat(history.events)
+
+
+@pytest.mark.parametrize("seed", range(scale_count(300)))
+def test_snapshot_has_one_version_of_each_table(dataset, seed):
+    checker = HistoryChecker(dataset, seed)
+    history, generator = checker.history, checker.history.generator
+    checker.commit_after_copy()
+    for _ in range(10):
+        table = generator.choice(history.tables)
+        history.apply_operation(table, generator.choice(OPERATIONS))
+        for worker in table.workers[1:]:
+            if generator.random() < 0.55:
+                history.copy_table(table, worker, generator.choice(["all"] * 6 + ["log", "data"]))
+        while generator.random() < 0.5:
+            checker.commit_during_copy()
+        checker.check_fit()
+        if generator.random() < 0.15:
+            checker.commit_after_copy()
+    checker.commit_after_copy()

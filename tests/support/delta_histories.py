@@ -1,0 +1,153 @@
+"""A model of replicated Delta tables, which yields the inventories that workers would report."""
+
+import random
+from dataclasses import dataclass, field, replace
+from itertools import count
+
+from fewround.protocol.datasets import (
+    FileEntry,
+    FileProblem,
+    Inventory,
+    TableVersion,
+    hash_removed_path,
+)
+from fewround.protocol.file_table import FileTable
+from tests.support.stores import create_file
+
+OPERATIONS = (
+    *("append", "append", "delete", "delete", "overwrite", "optimize"),
+    *("restore", "vacuum", "expire", "rebuild", "rollback"),
+)
+
+
+@dataclass(frozen=True)
+class Directory:
+    """`log` has the checksum and the live paths of each version."""
+
+    created_at: int
+    log: tuple[tuple[int, frozenset[str]], ...] = ()
+    paths: frozenset[str] = frozenset()
+    expired_count: int = 0
+
+    @property
+    def live_paths(self):
+        return self.log[-1][1]
+
+
+@dataclass
+class Table:
+    """`states` has each directory that the first of `workers` has had, a rollback's too."""
+
+    workers: list[str]
+    states: list[Directory] = field(default_factory=list)
+    committed_index: int = 0
+    has_rollback: bool = False
+
+
+class DeltaHistory:
+    def __init__(self, seed):
+        self.generator = generator = random.Random(seed)
+        self.events, self.files, self.directories = [], {}, {}
+        self._clock, self._change_times, self._has_equal_counts = count(1), {}, seed % 2
+        self.tables = [
+            Table([f"{name}{index}" for index in range(generator.choice([2, 3, 3]))])
+            for name in generator.choice(["a", "a", "ab"])
+        ]
+        # Shards may begin as copies of one empty table.
+        template = Directory(next(self._clock), ((0, frozenset()),))
+        has_template = generator.random() < 0.3
+        for table in self.tables:
+            directory = template if has_template else Directory(next(self._clock))
+            table.states.append(self._add_version(directory, self._create_paths(table, 2)))
+        self.update_replicas()
+
+    def list_live_files(self):
+        return [self.files[x] for table in self.tables for x in sorted(table.states[-1].live_paths)]
+
+    def update_replicas(self):
+        for table in self.tables:
+            for worker in table.workers:
+                self.copy_table(table, worker)
+
+    def copy_table(self, table, worker, part="all"):
+        """An interrupted copy has only the new "log" or only the new "data"."""
+        directory, previous = table.states[-1], self.directories.get(worker)
+        if part == "log":
+            directory = replace(directory, paths=previous.paths)
+        elif part == "data":
+            directory = replace(previous, paths=previous.paths | directory.paths)
+        self.events.append(("copy", worker, part))
+        self.directories[worker] = directory
+        unchanged = previous.live_paths & previous.paths if previous else set()
+        for path in sorted(directory.live_paths - unchanged):
+            self._change_times[worker, path] = float(next(self._clock))
+
+    def apply_operation(self, table, operation):
+        directory, choose = table.states[-1], self.generator.choice
+        live = directory.live_paths
+        match operation:
+            case "append":
+                live |= self._create_paths(table, choose([1, 1, 2]))
+            case "delete" if live:
+                live -= {choose(sorted(live))}
+            case "overwrite" if live:
+                live = live - {choose(sorted(live))} | self._create_paths(table, 1)
+            case "optimize" if live:
+                live = self._create_paths(table, 1, sum(self.files[x].row_count for x in live))
+            case "restore":
+                log = directory.log[directory.expired_count :]
+                live = choose([paths for _, paths in log if paths <= directory.paths])
+            case "vacuum":
+                directory = replace(directory, paths=live)
+            case "expire":
+                directory = replace(directory, expired_count=len(directory.log))
+            case "rebuild":
+                directory, live = Directory(next(self._clock)), self._create_paths(table, len(live))
+        if operation == "rollback":
+            table.has_rollback = True
+            table.states.append(choose(table.states))
+        else:
+            table.states.append(self._add_version(directory, live))
+        self.events.append((operation, sorted(table.states[-1].live_paths)))
+        self.copy_table(table, table.workers[0])
+
+    def create_inventory(self, worker):
+        directory = self.directories[worker]
+        log, live = directory.log[directory.expired_count :], directory.live_paths
+        files = (
+            FileEntry(
+                path,
+                self.files[path].block_id,
+                self.files[path].row_count,
+                self._change_times.get((worker, path), 0.0),
+                modified_at=float(path[1:].partition("/")[0]),
+                is_live=path in live,
+            )
+            for path in sorted(directory.paths)
+        )
+        removed = set().union(*(paths for _, paths in log)) - live - directory.paths
+        return Inventory(
+            FileTable(files),
+            tuple(FileProblem(x, "It does not exist.") for x in sorted(live - directory.paths)),
+            table=TableVersion(
+                f"table-{directory.created_at}",
+                float(directory.created_at),
+                len(directory.log) - 1,
+                tuple(checksum for checksum, _ in log),
+                sum(map(hash_removed_path, live)) % 2**63,
+            ),
+            removed_path_hashes=frozenset(map(hash_removed_path, removed)),
+        )
+
+    def _add_version(self, directory, live_paths):
+        log = (*directory.log, (next(self._clock), live_paths))
+        return replace(directory, log=log, paths=directory.paths | live_paths)
+
+    def _create_paths(self, table, file_count, row_count=None):
+        """Each file has a directory of its own, whose name begins like that of its workers."""
+        paths = [f"{table.workers[0][0]}{next(self._clock)}/part" for _ in range(file_count)]
+        for path in paths:
+            multiple = 1 if self._has_equal_counts else self.generator.randrange(1, 10**4)
+            unit = 2000 ** (1 + self.tables.index(table))  # no table's rows offset another's
+            self.files[path] = create_file(path, row_count=row_count or multiple * unit)
+        return frozenset(paths)
