@@ -25,4 +25,6 @@ A third tester found that a month in a middle directory was still missed, and th
 product. The last directory now gives a third order, and the 512 files are those with the smallest hashes
 (`end_to_end/test_faulty_deliveries.py`, `end_to_end/test_rescaled_columns.py`).
 
-Open: a month in a directory that is neither the first nor the last is still missed (`end_to_end/test_open_variants.py`).
+A month in a directory that is neither the first nor the last was still missed (`part_ratio_misses_inner_month_partition`).
+One exchange now returns each file's totals, and the coordinator orders them by every suffix of the paths. That also
+replaces three reads of the new files by one (`test_bad_month_in_a_middle_directory_breaks_the_limit`).

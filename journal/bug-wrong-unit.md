@@ -8,12 +8,25 @@
   new days in thousands are found, without a false alarm.
 - **Rejected:** A range that is disjoint from the fitted one: every time trend has that, and mileage from 0 does not.
   The same test for each part: files that are sorted by the column would break the limit every night.
-- **Open:** A similar unit, a column inside a function or a polynomial, and a delivery that also has rows in the right
-  unit (0 of 17 in each run).
 - **Cost:** It shares the exchange of [the parts](bug-diluted-delivery.md).
-- **Tests:** `test_weak_column_in_another_unit_breaks_the_limit`;
-  `test_weak_column_in_a_similar_or_hidden_unit_breaks_a_limit` is expected to fail.
+- **Tests:** `test_weak_column_in_another_unit_breaks_the_limit`.
 
 An independent tester (a model) of the fix found three faults, each now with a test. It counted unselected rows
 (`rescaled_column_counts_unselected_rows`), took the first days of a year for a unit
 (`rescaled_column_breaks_on_day_of_year`), and exempted a constant outside the fitted range (`rescaled_column_misses_all_zeros`).
+
+## Columns inside a term, and single files
+
+- **Cause:** A result had only the range of a whole term such as `log(mileage + 1)`, and one range covered all new files.
+- **Fix:** The check also uses [`operand_ranges`](../docs/results.md). Each night records the smallest mean magnitude of a
+  file, and a later file is compared with that. Files that are sorted or partitioned by the column so set their own usual
+  value, which removes the objection above.
+- **Cost:** One more range in the validation of such a term, and two sums for each new file and column. Not timed.
+- **Tests:** `test_weak_column_in_another_unit_breaks_the_limit`, `test_one_file_in_an_unusual_unit_breaks_the_limit`.
+
+## What no check can tell
+
+A month in miles and a month in which people drove 38% less are the same bytes. So are a file with half of its rows in
+thousands and a file with many parked cars, if the fitted range includes 0. The column is weak, so the claims do not tell
+them apart either, and a correct delivery must pass. The fit is the pooled one of the delivered rows in each case.
+`test_weak_column_in_a_similar_or_partial_unit_breaks_a_limit` is expected to fail.

@@ -4,7 +4,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import numpy as np
 import pandas as pd
 import pytest
 
@@ -70,30 +69,3 @@ def test_partition_of_calendar_months_is_compared(tmp_path, is_ordered):
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         fit = cluster.client.fit("claims", "claims ~ age", where="period >= '07'")
     assert fit.result.row_count == 1500
-
-
-@pytest.mark.parametrize(
-    "suffix",
-    [mark_control(""), mark_open("/product={}", "No order makes a middle directory a run")],
-)
-def test_claim_free_month_in_a_middle_directory_breaks_the_limit(tmp_path, suffix):
-    def write_policies(path, seed, row_count, rate):
-        generator = np.random.default_rng(seed)
-        claims, ages = generator.poisson(rate, row_count), generator.uniform(18, 80, row_count)
-        write_frame(pd.DataFrame({"claims": claims, "age": ages}), root / path)
-
-    def write_months(month_count, seed):
-        for branch, month, product in np.ndindex(40, month_count, 2):
-            directory = f"branch={branch}/month={month}{suffix.format(product)}"
-            path = f"{directory}/part-{branch:05}-{product}.parquet"
-            write_policies(path, (seed, branch, month, product), 250, 0.2 * (month < 3))
-
-    root = tmp_path / "data/w0/motor"
-    write_policies(f"branch=0/month=12{suffix.format(0)}/history.parquet", 0, 640_000, 0.2)
-    write_months(3, seed=1)
-    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        fit = cluster.client.fit("motor", "claims ~ age")
-        write_months(4, seed=2)
-        cluster.client.commit_dataset("motor")
-        options = ["--max-rate-change", "5%"]
-        assert cluster.run_command("refit", fit.job_id, *options, exit_code=None).returncode == 3

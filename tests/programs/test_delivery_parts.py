@@ -65,7 +65,19 @@ def run_night_in_unit(term, unit):
     return run_night(fit_claims(f"area + {term}", old), {"new": new}, old=old)
 
 
-@pytest.mark.parametrize("term", ["mileage", "bs(mileage, df=4)", "fuel:mileage"])
+@pytest.mark.parametrize(
+    "term",
+    [
+        "mileage",
+        "bs(mileage, df=4)",
+        "fuel:mileage",
+        "log(mileage + 1)",
+        "I(mileage / 1000)",
+        "poly(mileage, 2)",
+        "bs(sqrt(mileage / 2), df=4)",
+        "age:mileage",
+    ],
+)
 @pytest.mark.parametrize("unit", [0.001, 1, 1000])
 def test_weak_column_in_another_unit_breaks_the_limit(term, unit):
     document = run_night_in_unit(term, unit)
@@ -73,13 +85,53 @@ def test_weak_column_in_another_unit_breaks_the_limit(term, unit):
     assert ("mileage are in another unit" in Fit(document).summary()) == (unit != 1)
 
 
-@pytest.mark.xfail(strict=True, reason="README.md, Known issues: a similar or hidden unit")
+@pytest.mark.parametrize("unit", [0.001, 1])
+def test_capped_column_in_another_unit_breaks_the_limit(unit):
+    document = run_night_in_unit("log1p(clip(mileage, 0, 20000))", unit)
+    assert document["changes"]["new_blocks"].get("rescaled_columns", []) == ["mileage"] * (
+        unit != 1
+    )
+
+
 @pytest.mark.parametrize(
-    ("term", "unit"),
-    [("mileage", 0.62), ("mileage", np.repeat([1, 0.001], 750)), ("log(mileage + 1)", 0.001)],
+    ("minimum", "units", "expected"),
+    [
+        (0, [1, 1, 0.001, 0.001], [False, False, True, False]),
+        (5000, [0.001], [True]),
+        (0, [0.001, 1, 0.001], [False, False, False]),  # such as the file of a small product
+    ],
 )
-def test_weak_column_in_a_similar_or_hidden_unit_breaks_a_limit(term, unit):
-    assert list_broken_names(run_night_in_unit(term, unit))
+def test_one_file_in_an_unusual_unit_breaks_the_limit(minimum, units, expected):
+    generator = np.random.default_rng(0)
+    old = OLD.assign(mileage=generator.uniform(minimum, 25_000, len(OLD)))
+    document, verdicts = fit_claims("area + mileage", old), []
+    for seed, unit in enumerate(units, 1):
+        files = {
+            path: rows.assign(mileage=generator.uniform(minimum, 25_000, len(rows)))
+            for path, rows in create_files(3, 1000, seed).items()
+        }
+        files["0001"]["mileage"] *= unit
+        document = run_night(document, files, BOUNDS, old=old)
+        old = pd.concat([old, *files.values()], ignore_index=True)
+        verdicts.append(bool(list_broken_names(document)))
+    assert verdicts == expected
+
+
+@pytest.mark.xfail(strict=True, reason="README.md, Known issues: a similar or partial unit")
+@pytest.mark.parametrize("unit", [0.62, np.repeat([1, 0.001], 750)])
+def test_weak_column_in_a_similar_or_partial_unit_breaks_a_limit(unit):
+    assert list_broken_names(run_night_in_unit("mileage", unit))
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+@pytest.mark.parametrize("layout", ["{0}/{1}/{2}/part-{0}", "eu/{0}/{1}/{2}/{2}/{0}"])
+def test_bad_month_in_a_middle_directory_breaks_the_limit(layout, is_faulty):
+    files = {
+        layout.format(*indices): rows.eval(f"claims = claims * {indices[1] > 0 or not is_faulty}")
+        for indices, rows in zip(np.ndindex(40, 4, 2), create_files(320, 30).values(), strict=True)
+    }
+    document = run_night(fit_claims(), files, BOUNDS)
+    assert list_broken_names(document) == ["delivery_ratio"] * is_faulty
 
 
 def test_bad_month_in_the_directory_of_each_branch_breaks_the_limit():

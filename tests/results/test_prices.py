@@ -221,9 +221,9 @@ def test_intercept_has_no_shift_between_spline_bases():
     assert shifts[0] is None and shifts[1] is not None
 
 
-@pytest.mark.xfail(strict=True, reason="A result lacks the range of a function's argument")
-def test_extrapolation_inside_abs_is_counted(caplog):
-    fit_terms("abs(age - 40)").predict({"age": [3, 40]})
+@pytest.mark.parametrize("term", ["abs(age - 40)", "log1p(abs(age / 2 - 20))"])
+def test_extrapolation_inside_abs_is_counted(caplog, term):
+    fit_terms(term).predict({"age": [3, 40]})
     assert caplog.messages == ["age: 1 row outside the fitted range."]
 
 

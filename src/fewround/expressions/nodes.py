@@ -34,6 +34,18 @@ def list_summands(expression: Expression) -> list[Expression]:
     return [summand for argument in expression.arguments for summand in list_summands(argument)]
 
 
+def find_innermost_argument(expression: Expression, operators: Container[str]) -> Expression:
+    """Remove each enclosing one of `operators` whose other arguments are numeric constants."""
+    arguments = [
+        x
+        for x in expression.arguments
+        if x.operator != "constant" or not isinstance(x.constants[0], int | float)
+    ]
+    if expression.operator not in operators or len(arguments) != 1:
+        return expression
+    return find_innermost_argument(arguments[0], operators)
+
+
 def list_columns(*expressions: Expression) -> list[str]:
     """Return the names of the columns that `expressions` read, without duplicates."""
     names = []

@@ -271,6 +271,7 @@ class NewBlocks(Record, kw_only=True):
     part_ratio: float | None = None
     usual_part_ratio: float | None = None
     rescaled_columns: list[str] = []
+    file_magnitudes: dict[str, float] = {}
 
 
 class Delivery(Record, kw_only=True):
@@ -279,6 +280,7 @@ class Delivery(Record, kw_only=True):
     row_count: Count
     ratio: Annotated[float, Meta(gt=0)]
     part_ratio: Annotated[float, Meta(ge=1)] = 1.0
+    file_magnitudes: dict[str, float] = {}
 
 
 class FileTotals(Record, kw_only=True):
@@ -408,7 +410,7 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     penalty: PenaltySummary | None = None
     # R with `covariance` = R R', if sums over `covariance` would cancel, as for powers of a year.
     covariance_root: list[list[float]] | None = None
-    operand_ranges: list[dict[str, Any]] = []  # a `Variable` for each base of a product or power
+    operand_ranges: list[dict[str, Any]] = []  # a `Variable` for each number inside a term
     # With clusters: the largest relative standard deviation of a standard error.
     sketch_error: float | None = None
     cluster_count: Count | None = None

@@ -33,6 +33,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     recent_deliveries: list[Delivery] = []  # see `RefitChanges`
     dispersion: float = 1.0
     pearson_dispersion: float | None = None
+    operand_ranges: list[dict[str, Any]] = []  # see `FitResult`
 
 
 def extract_saved_fit(fit: FitResult) -> SavedFit:
@@ -53,6 +54,7 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         recent_deliveries=fit.changes.recent_deliveries if fit.changes else [],
         dispersion=fit.dispersion,
         pearson_dispersion=fit.pearson_dispersion,
+        operand_ranges=fit.operand_ranges,
     )
 
 

@@ -55,7 +55,7 @@ def load_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> tuple[Design, F
     return design, np.array([entry.estimate for entry in saved.coefficients])
 
 
-def add_operand_ranges(design: Design, fit: FitResult) -> Design:
+def add_operand_ranges(design: Design, fit: FitResult | SavedFit) -> Design:
     """Return `design` with a variable without a term for each of `fit.operand_ranges`."""
     try:
         variables = msgspec.convert(fit.operand_ranges, tuple[Variable, ...])

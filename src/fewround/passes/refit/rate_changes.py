@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from msgspec import Struct
 
-from fewround.columns.operations import get_float_values, get_range, get_values
+from fewround.columns.operations import get_float_values, get_values
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder, limit_batch_rows
@@ -112,6 +112,8 @@ class BlockTotals:
     expected: FloatArray
     variance: FloatArray  # of `actual`, for a dispersion of 1
     residual_squares: FloatArray  # the same from the residuals, which one large claim dominates
+    magnitudes: FloatArray  # Σ |value|, by total and by each of `DeliveryRequest.variable_indices`
+    nonzero_counts: FloatArray
     row_count: int = 0
     ranges: tuple[Range, ...] = ()  # of each of `DeliveryRequest.variable_indices`
 
@@ -120,22 +122,25 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
     """The totals under `model`, whose design must have a level for every label of the rows."""
 
     model: FittedModel
-    parts: tuple[tuple[str, ...], ...] = ()  # the block ids of each total; empty gives one total
+    block_ids: tuple[str, ...] = ()  # of each total; empty gives one total
     factor_index: int | None = None  # gives a total for each of its levels instead
     variance_model: ModelSpecification | None = None  # replaces the variance function of `model`
     variable_indices: tuple[int, ...] = ()
 
     @property
     def merges_blocks(self) -> bool:
-        return not self.parts
+        return not self.block_ids
 
     def create_result(self) -> BlockTotals:
-        count = len(self.parts) or 1
+        count = len(self.block_ids) or 1
         if self.factor_index is not None:
             count = len(self.model.design.factors[self.factor_index].levels)
         ranges = tuple(Range() for _ in self.variable_indices)
         actual, expected, variance, residual_squares = np.zeros((4, count))
-        return BlockTotals(actual, expected, variance, residual_squares, 0, ranges)
+        magnitudes, counts = np.zeros((2, count, len(ranges)))
+        return BlockTotals(
+            actual, expected, variance, residual_squares, magnitudes, counts, 0, ranges
+        )
 
     def list_columns(self) -> Sequence[str]:
         return Encoder(self.model.design).column_names
@@ -143,7 +148,7 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
     @contextmanager
     def accumulate(self, result: BlockTotals, row_count: int) -> Iterator[Callable[[Batch], None]]:
         encoder = Encoder(self.model.design)
-        indices = {block_id: index for index, part in enumerate(self.parts) for block_id in part}
+        indices = {block_id: index for index, block_id in enumerate(self.block_ids)}
         family = get_family(self.variance_model or self.model.design.specification)
 
         def add_values(
@@ -171,8 +176,11 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
             add_values(result.actual, responses, rows, index)
             add_values(result.expected, means, rows, index)
             add_values(result.variance, variances, rows, index)
-            for extremes, variable_index in zip(result.ranges, self.variable_indices, strict=True):
-                extremes.extend(*get_range(rows.variables[variable_index]))
+            for position, variable_index in enumerate(self.variable_indices):
+                values = get_float_values(rows.variables[variable_index])
+                result.ranges[position].extend(values.min(), values.max())
+                result.magnitudes[index, position] += np.abs(values).sum()
+                result.nonzero_counts[index, position] += np.count_nonzero(values)
 
         yield limit_batch_rows(add_batch, encoder)
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError, abbreviate_names
-from fewround.expressions.nodes import Expression, create_column
+from fewround.expressions.nodes import Expression, create_column, find_innermost_argument
 from fewround.model.design.design import Design, Factor, Input, Roles, Term, Variable
 from fewround.model.design.periods import add_later_periods, map_later_periods
 from fewround.model.design.selection import create_selection_roles
@@ -49,6 +49,10 @@ from fewround.protocol.results import MergedLevel
 from fewround.protocol.specification import ModelSpecification
 
 _OFFSET_ROUNDING = 1e-3  # relative; a stored logarithm may have been rounded
+# These pass on a null, and do not limit the effect of their argument.
+_UNBOUNDED_OPERATORS = frozenset(
+    {"abs", "negative", "add", "subtract", "multiply", "sqrt", "log", "log2", "log10", "log1p"}
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -95,11 +99,16 @@ def bind_design(
     design = yield from _add_terms(design, coded_terms, plans, statistics, run)
     bound = _create_bound_design(design, statistics, operands.merged_levels)
     known = {item.expression for item in design.variables}
-    bases = {x.expression: item.name for item in design.variables for x in item.powers}
+    names = {
+        operand: item.name
+        for item in model.list_components()
+        for operand in _list_operands(item.expression)
+        if item.name not in statistics.factors
+    }
     ranges = tuple(
-        statistics.numbers[base].create_variable(Input(name, base), False)
-        for base, name in bases.items()
-        if base in statistics.numbers and base not in known
+        statistics.numbers[operand].create_variable(Input(name, operand), False)
+        for operand, name in names.items()
+        if operand in statistics.numbers and operand not in known
     )
     return dataclasses.replace(bound, operand_ranges=ranges)
 
@@ -272,7 +281,7 @@ def _create_extra_factor(component: Component, statistics: ColumnStatistics) -> 
 
 
 def _list_queries(components: Sequence[Component]) -> list[InputQuery]:
-    """Return a query for each operand, and for each base of the products among them."""
+    """Return a query for each operand, and for the numbers inside it."""
     queries = []
     for component in components:
         item = Input(component.name, component.expression)
@@ -285,11 +294,20 @@ def _list_queries(components: Sequence[Component]) -> list[InputQuery]:
     numeric = [query.input for query in queries if query.kind != "factor"]
     covered = {item.expression for item in numeric}
     for item in numeric:
-        for base in factorize_expression(item.expression)[1]:
+        for base in _list_operands(item.expression):
             if base not in covered:
                 covered.add(base)
                 queries.append(InputQuery(Input(item.name, base), "number"))
     return queries
+
+
+def _list_operands(expression: Expression) -> list[Expression]:
+    """Return the bases of the product `expression`, and the arguments of their functions."""
+    operands = []
+    for base in factorize_expression(expression)[1]:
+        argument = find_innermost_argument(base, _UNBOUNDED_OPERATORS)
+        operands += [base] if argument == base else [base, *_list_operands(argument)]
+    return operands
 
 
 def _check_offset_values(

@@ -89,8 +89,7 @@ def describe_changes(
     if max_delivery_ratio is None and max_rate_change is not None:
         max_delivery_ratio = DEFAULT_MAX_DELIVERY_RATIO
     if max_delivery_ratio is not None and new_blocks and experience:
-        recent = previous.recent_deliveries
-        experience = yield from score_parts(earlier, fit, new_blocks, recent, experience)
+        experience = yield from score_parts(previous, earlier, fit, new_blocks, experience)
     mean, rms, delivery = limits = [
         create_limit("mean_rate_change", rate_change, max_rate_change),
         create_limit("rms_rate_change", rms_change, max_rate_change),

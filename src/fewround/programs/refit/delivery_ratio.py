@@ -74,7 +74,10 @@ def append_delivery(recent: Sequence[Delivery], blocks: NewBlocks | None) -> lis
         is_precise = blocks.upper <= _MAXIMUM_NOISE_FACTOR * blocks.lower
         if is_precise and blocks.ratio > 0:
             night = Delivery(
-                row_count=blocks.row_count, ratio=blocks.ratio, part_ratio=blocks.part_ratio or 1.0
+                row_count=blocks.row_count,
+                ratio=blocks.ratio,
+                part_ratio=blocks.part_ratio or 1.0,
+                file_magnitudes=blocks.file_magnitudes,
             )
             recent = [*recent, night]
     return list(recent[-_NIGHT_COUNT:])
@@ -85,7 +88,7 @@ def list_deviating_files(
 ) -> Steps[list[FileTotals]]:
     """Return the files that add most to the delivery's deviation from its usual ratio."""
     blocks = sorted(blocks, key=lambda block: -block.row_count)[:_MAXIMUM_EXAMINED_FILE_COUNT]
-    request = DeliveryRequest(earlier, tuple((block.id,) for block in blocks))
+    request = DeliveryRequest(earlier, tuple(block.id for block in blocks))
     sums = yield from run_exchange("new_files", request, block_ids=frozenset(x.id for x in blocks))
     usual_ratio = totals.usual_ratio or 1.0
     sign = math.copysign(1.0, totals.actual - usual_ratio * totals.expected)

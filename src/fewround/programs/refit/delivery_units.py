@@ -1,0 +1,77 @@
+"""The columns that a delivery has in another unit than the previous fit (docs/refit.md)."""
+
+import math
+from collections.abc import Mapping, Sequence
+
+from fewround.expressions.nodes import find_innermost_argument
+from fewround.model.design.design import Design, Variable
+from fewround.passes.refit.rate_changes import BlockTotals
+from fewround.protocol.aggregate import Range
+from fewround.protocol.results import Delivery
+
+_COUNTER_VALUES = frozenset(range(4))  # such as the first days of a year
+_CLIPS = ("minimum", "maximum")  # their result has the unit of their argument
+_UNIT_FACTOR = 100.0
+_MINIMUM_UNIT_ROW_COUNT = 1000  # fewer values of a skewed column may all be small
+
+
+def select_unit_columns(design: Design) -> dict[int, str]:
+    """Return the column name of each variable that has the unit of a column, by its index."""
+    return {
+        index: str(argument.constants[0])
+        for index, variable in enumerate(design.variables)
+        if (argument := find_innermost_argument(variable.expression, _CLIPS)).operator == "column"
+    }
+
+
+def find_rescaled_columns(
+    design: Design, columns: Mapping[int, str], sums: BlockTotals, recent: Sequence[Delivery]
+) -> tuple[list[str], dict[str, float]]:
+    """Return `rescaled_columns` and `file_magnitudes`. `sums` has the variables of `columns`."""
+    magnitudes, names = _compute_file_magnitudes(sums, list(columns.values())), set()
+    for (index, name), extremes in zip(columns.items(), sums.ranges, strict=True):
+        variable = design.variables[index]
+        if sums.row_count >= _MINIMUM_UNIT_ROW_COUNT and _has_other_unit(variable, extremes):
+            names.add(name)
+        if name in magnitudes and _has_rescaled_file(variable, name, magnitudes[name], recent):
+            names.add(name)
+    return sorted(names), magnitudes
+
+
+def _has_other_unit(variable: Variable, extremes: Range) -> bool:
+    """Return whether all of `extremes` is far below the fitted values, or part of it far above."""
+    largest, fitted = (max(-x.minimum, x.maximum) for x in (extremes, variable))
+    is_ordinary = extremes.minimum == extremes.maximum or largest in _COUNTER_VALUES
+    is_counter = extremes.minimum >= 1 and largest in _COUNTER_VALUES
+    if is_counter or (is_ordinary and variable.minimum <= extremes.maximum <= variable.maximum):
+        return False
+    typical = _compute_typical_magnitude(variable)
+    return largest * _UNIT_FACTOR <= typical or largest >= fitted * _UNIT_FACTOR
+
+
+def _compute_file_magnitudes(sums: BlockTotals, names: Sequence[str]) -> dict[str, float]:
+    """Return, for each column, the smallest mean magnitude of the nonzero values of a file."""
+    magnitudes: dict[str, float] = {}
+    for name, totals, counts in zip(names, sums.magnitudes.T, sums.nonzero_counts.T, strict=True):
+        if (is_large := counts >= _MINIMUM_UNIT_ROW_COUNT).any():
+            means = totals[is_large] / counts[is_large]
+            magnitudes[name] = float(means.min(initial=magnitudes.get(name, math.inf)))
+    return magnitudes
+
+
+def _has_rescaled_file(
+    variable: Variable, name: str, magnitude: float, recent: Sequence[Delivery]
+) -> bool:
+    """Files that are sorted or partitioned by the column have a small `magnitude` every night."""
+    usual = min(
+        (x.file_magnitudes[name] for x in recent if name in x.file_magnitudes),
+        default=variable.minimum,
+    )
+    is_counter = 1 <= magnitude <= max(_COUNTER_VALUES)
+    reference = min(usual, _compute_typical_magnitude(variable))
+    return not is_counter and magnitude * _UNIT_FACTOR <= reference
+
+
+def _compute_typical_magnitude(variable: Variable) -> float:
+    largest = max(-variable.minimum, variable.maximum)
+    return min(math.hypot(variable.center, variable.scale), largest)
