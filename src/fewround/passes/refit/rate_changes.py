@@ -26,6 +26,7 @@ class FittedModel(Struct, frozen=True):
     design: Design
     estimate: FloatArray  # working parameters
     term_estimates: tuple[FloatArray, ...] = ()  # each has the coefficients of one term
+    multiplier_index: int | None = None  # of a variable that converts the means to another unit
 
     def compute_means(self, rows: EncodedBatch) -> tuple[FloatArray, FloatArray]:
         """Return the means and their logarithms, which only the identity link can make NaN."""
@@ -34,7 +35,10 @@ class FittedModel(Struct, frozen=True):
         if family.link != "identity":
             np.minimum(predictors, _MAXIMUM_PREDICTOR, out=predictors)
         means = family.compute_mean(predictors)
-        logarithms = predictors if family.link == "log" else np.log(means)
+        if self.multiplier_index is not None:
+            means = means * get_float_values(rows.variables[self.multiplier_index])
+        is_predictor = family.link == "log" and self.multiplier_index is None
+        logarithms = predictors if is_predictor else np.log(means)
         return means, np.maximum(logarithms, -_MAXIMUM_PREDICTOR, out=logarithms)
 
     def iterate_effects(self, rows: EncodedBatch) -> Iterator[FloatArray]:

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.model.design.column_types import add_column_types
-from fewround.model.design.design import Design, get_coefficient_transform
+from fewround.model.design.design import Design, Variable, get_coefficient_transform
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import find_intercept
 from fewround.passes.inference.likelihood import LikelihoodRequest
@@ -20,6 +20,7 @@ from fewround.programs.refit.delivery_ratio import (
     list_deviating_files,
     score_delivery,
 )
+from fewround.programs.refit.response_units import find_response_multiplier
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
@@ -139,7 +140,14 @@ def _load_models(previous: SavedFit, fit: FitResult) -> tuple[FittedModel, Fitte
     source = current.design.roles
     shared = {x: getattr(source, x) for x in ("response", "weights", "where", "multipliers")}
     roles = add_column_types(replace(earlier.design.roles, **shared), dict(source.column_types))
-    return replace(earlier, design=replace(earlier.design, roles=roles)), current
+    design, index = replace(earlier.design, roles=roles), None
+    if multiplier := find_response_multiplier(earlier.design.roles, source):
+        variable = Variable(name="", minimum=0, maximum=0, center=0, scale=1, expression=multiplier)
+        design, index = (
+            replace(design, variables=(*design.variables, variable)),
+            len(design.variables),
+        )
+    return replace(earlier, design=design, multiplier_index=index), current
 
 
 def _merges_earlier_levels(earlier: Design, fit: FitResult) -> bool:
