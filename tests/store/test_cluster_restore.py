@@ -94,6 +94,17 @@ def test_restart_needs_only_one_worker_that_kept_running(cluster):
     wait_until(lambda: read_status_error(cluster) is None)
 
 
+def test_pause_under_a_leader_that_kept_running_does_not_block_a_restart(cluster):
+    cluster.pause("w0")
+    time.sleep(3)
+    cluster.resume("w0")
+    cluster.run_command(*FIT[:-1])
+    cluster.kill("w1")
+    time.sleep(3)
+    cluster.restart("coordinator-1")
+    wait_until(lambda: read_status_error(cluster) is None)
+
+
 def test_worker_that_was_paused_for_long_does_not_confirm_the_store(cluster):
     cluster.kill("w1")
     cluster.pause("w0")
@@ -140,8 +151,6 @@ def test_old_image_is_detected_after_a_write_that_most_workers_missed(cluster, t
     assert read_status_error(cluster) == "store_behind"
 
 
-# Not strict: on a loaded machine, the pause may exceed `_RECENT_CONTACT_SECONDS`.
-@pytest.mark.xfail(strict=False, reason="A worker with a recent leader confirms the store alone.")
 def test_old_image_is_not_confirmed_by_a_running_worker_that_missed_a_write(cluster, tmp_path):
     cluster.run_command(*FIT[:-1])
     cluster.pause("w0")

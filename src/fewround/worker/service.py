@@ -32,6 +32,7 @@ from fewround.worker.first_scans import run_first_scans
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.idle import IdleQueue
 from fewround.worker.inventories import InventoryService
+from fewround.worker.pauses import PauseDetector
 from fewround.worker.pool import EnginePool
 from fewround.worker.precompilation import compile_kernels
 from fewround.worker.preparation import Preparation
@@ -127,7 +128,9 @@ async def _serve_coordinators(
     tasks = TaskService(engine, core_count, warm_up, record_task)
     samples = HashSampleService(scanner, Path(settings.state_directory), tasks)
     preparation = Preparation(scanner, idle_queue, settings.results_directory)
-    worker = Worker(inventories, engine, revision_file, samples, tasks, preparation, attempts)
+    worker = Worker(
+        inventories, engine, revision_file, samples, tasks, preparation, attempts, PauseDetector()
+    )
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
     context = create_worker_context(configuration.ca_file) if uses_tls else True
     query = {
@@ -141,6 +144,7 @@ async def _serve_coordinators(
         timeout=_TIMEOUT,
     ) as client:
         await asyncio.gather(
+            worker.pauses.run_ticks(),
             *(
                 _maintain_connection(client, url.rstrip("/") + CONNECT_PATH, query, worker)
                 for url in configuration.coordinators

@@ -47,6 +47,7 @@ from fewround.worker.attempts import TaskAttempts
 from fewround.worker.engine import Engine, describe_error
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.inventories import InventoryService
+from fewround.worker.pauses import PauseDetector
 from fewround.worker.preparation import Preparation
 from fewround.worker.tasks import TaskService
 
@@ -67,6 +68,7 @@ class Worker:
     tasks: TaskService
     preparation: Preparation
     attempts: TaskAttempts
+    pauses: PauseDetector
     leader_session: "Session | None" = None
 
 
@@ -95,7 +97,11 @@ class Session:
 
     @property
     def has_recent_contact(self) -> bool:
-        return time.monotonic() - self._contact_at < _RECENT_CONTACT_SECONDS
+        """After a pause, the socket may be closed unnoticed, so it must outlast one heartbeat."""
+        return self._contact_at > max(
+            time.monotonic() - _RECENT_CONTACT_SECONDS,
+            self._worker.pauses.get_resume_time() + IDLE_HEARTBEAT_SECONDS / 2,
+        )
 
     def cancel_requests(self) -> None:
         for request in self._requests.values():
@@ -202,7 +208,7 @@ class Session:
     async def _send_heartbeats(self) -> None:
         while True:
             await asyncio.sleep(self._sent_at + IDLE_HEARTBEAT_SECONDS - time.monotonic())
-            if self.has_recent_contact:  # after a longer pause, the socket may be closed unnoticed
+            if time.monotonic() - self._contact_at < _RECENT_CONTACT_SECONDS:
                 self._contact_at = time.monotonic()
             if time.monotonic() - self._sent_at > IDLE_HEARTBEAT_SECONDS / 2:
                 await self._send_heartbeat()
