@@ -95,7 +95,6 @@ async def test_last_attempt_overlaps_no_new_task(tmp_path, tasks):
     assert events == ["start", "end"] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="Each exchange of a job has its own count.")
 @run_in_event_loop
 async def test_job_ends_few_processes_across_its_exchanges(tmp_path):
     tasks = [replace(TASK, token=Token(1, "job", index, "")) for index in range(6)]

@@ -87,6 +87,35 @@ async def test_failed_child_is_replaced_and_its_rows_count_once(data, monkeypatc
 
 
 @run_in_event_loop
+async def test_job_ends_few_children_across_its_exchanges_and_fails_alone(data, monkeypatch):
+    call_method, fatal_tokens = pool.CallChannel.call_method, set()
+
+    async def end_child_once_per_exchange(channel, name, *arguments):
+        token = arguments[0].token if name == "run_task" else None
+        if token and channel is engine._children[0].channel:
+            if token.job_id == "other":
+                await asyncio.sleep(0.2)  # so that it overlaps every attempt that is not isolated
+            elif token not in fatal_tokens:
+                fatal_tokens.add(token)
+                os.kill(process_ids[0], signal.SIGKILL)
+        return await call_method(channel, name, *arguments)
+
+    def record_replacement(settings):
+        process_ids[0], connection = spawn_replacement(settings)
+        return process_ids[0], connection
+
+    monkeypatch.setattr(pool.CallChannel, "call_method", end_child_once_per_exchange)
+    monkeypatch.setattr(pool, "spawn_replacement", record_replacement)
+    (engine, process_ids), task = create_pool(data), create_task(data)
+    for index in range(5):
+        tasks = [replace(task, token=Token(1, job_id, index, "")) for job_id in ("other", "job")]
+        other_reply, reply = await asyncio.gather(*map(engine.run_task, tasks))
+        await check_answer(other_reply, data, task)
+    assert len(fatal_tokens) == 3
+    assert "child process ended 3 times" in reply.message
+
+
+@run_in_event_loop
 async def test_task_fails_with_a_reason_if_no_child_can_start(data, monkeypatch):
     monkeypatch.setattr(sys, "executable", "/bin/false")
     engine, _ = create_pool(data)

@@ -1,7 +1,7 @@
-"""Counts the attempts of each task across restarts, so that none ends a worker without limit.
+"""Counts the ends of a worker's process during each job, so that none ends it without limit.
 
-The saved count of a task includes its running attempt. It thus stays raised only if the process
-ends without cancelling the task, and neither a lost connection nor SIGTERM counts.
+The saved count of a job includes its running attempt. It thus stays raised only if the process
+ends without cancelling the job's tasks, and neither a lost connection nor SIGTERM counts.
 """
 
 import asyncio
@@ -15,6 +15,7 @@ import xxhash
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import Contribution, Task, TaskFailure
+from fewround.worker.attempt_lock import AttemptLock
 from fewround.worker.engine import ATTEMPT_COUNT, CHILD_FAILURE_PREFIX, IDLE_ATTEMPT_COUNT
 from fewround.worker.read_timeout import access_state_file
 
@@ -32,25 +33,14 @@ class TaskAttempts:
         self._path = path
         self._end_counts = Counter(dict(list((saved or {}).items())[-_MAXIMUM_KEY_COUNT:]))
         self._running_keys: list[str] = []
-        self._start_lock = asyncio.Lock()  # a last attempt holds it until its end
-        self._concurrent_attempts: set[asyncio.Future[None]] = set()
+        self._lock = AttemptLock()
         self._writer = ThreadPoolExecutor(1)  # keeps the order of the writes
         self._write: Future[object] = Future()
 
     async def run_job_task(self, task: Task, run_task: RunTask) -> Contribution | TaskFailure:
-        """A last attempt excludes all other job tasks, so that none fails for another's ends."""
-        key = f"{task.token.job_id}/{task.token.exchange_index}"
-        async with self._start_lock:
-            if self._end_counts[key] == ATTEMPT_COUNT - 1:
-                if self._concurrent_attempts:
-                    await asyncio.wait(self._concurrent_attempts)
-                return await self._run_attempt(key, ATTEMPT_COUNT, task, run_task)
-            self._concurrent_attempts.add(attempt := asyncio.Future[None]())
-        try:
+        key = task.token.job_id
+        async with self._lock.admit_attempt(lambda: self._end_counts[key] == ATTEMPT_COUNT - 1):
             return await self._run_attempt(key, ATTEMPT_COUNT, task, run_task)
-        finally:
-            self._concurrent_attempts.remove(attempt)
-            attempt.set_result(None)
 
     async def run_idle_task(self, task: Task, run_task: RunTask) -> Contribution | TaskFailure:
         key = f"{task.dataset}/{xxhash.xxh3_64_hexdigest(bytes(task.request))}"

@@ -29,6 +29,7 @@ from fewround.worker.assignment import (
     divide_stored_ranges,
     group_segments,
 )
+from fewround.worker.attempt_lock import AttemptLock
 from fewround.worker.child import HEARTBEAT_SECONDS, FilesByBlock, spawn_replacement
 from fewround.worker.engine import (
     ATTEMPT_COUNT,
@@ -50,6 +51,7 @@ class _Child:
     """One child process, from its start to its end."""
 
     def __init__(self, process_id: int, connection: socket.socket, scanner: Scanner) -> None:
+        self.process_id = process_id
         self.channel = CallChannel(connection, self)
         self._scanner = scanner
         self._files: FilesByBlock = {}  # what the process has been sent
@@ -93,6 +95,9 @@ class EnginePool:
         self._children = [self._adopt_child(*item) for item in enumerate(processes)]
         self._assignments: dict[str, RowAssignment] = {}  # by dataset
         self._generation = scanner.generation
+        self._attempt_locks = [AttemptLock() for _ in processes]
+        # By job id and child index, the ids of the processes that ended during the job's tasks.
+        self._ended_ids: dict[tuple[str, int], set[int]] = {}
 
     def balance_task(self, task: Task) -> None:
         request = inspect_request(task.request)
@@ -116,6 +121,7 @@ class EnginePool:
         return merge_contributions(replies, max(reply.seconds for reply in replies))
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
+        self._ended_ids = {key: ids for key, ids in self._ended_ids.items() if key[0] in job_ids}
         for child in self._children:
             child.channel.send_notification("retain_jobs", job_ids)
 
@@ -188,23 +194,35 @@ class EnginePool:
 
     async def _run_part(self, index: int, task: Task) -> Contribution | TaskFailure:
         """Run `task` on a child, or in a new process if the child ends."""
-        attempt_count = IDLE_ATTEMPT_COUNT if task.rank == IDLE_RANK else ATTEMPT_COUNT
+        if task.rank == IDLE_RANK:  # it pauses for job tasks, so they must not wait for it
+            attempt_count, ended_ids, lock = IDLE_ATTEMPT_COUNT, set[int](), AttemptLock()
+        else:
+            attempt_count, lock = ATTEMPT_COUNT, self._attempt_locks[index]
+            ended_ids = self._ended_ids.setdefault((task.token.job_id, index), set())
         for _ in range(attempt_count):
-            with suppress(ChannelClosedError, OSError):
-                if self._children[index].channel.closed.is_set():
-                    self._children[index] = self._adopt_child(
-                        index, spawn_replacement(self._settings)
-                    )
-                child = self._children[index]
-                child.send_files((task.dataset, block_id) for block_id, _, _ in task.ranges)
-                reply: Contribution | TaskFailure = await child.channel.call_method(
-                    "run_task", task
-                )
-                return reply
+            async with lock.admit_attempt(lambda: len(ended_ids) == attempt_count - 1):
+                if len(ended_ids) < attempt_count:
+                    with suppress(ChannelClosedError, OSError):
+                        return await self._call_child(index, task, ended_ids)
         message = (
             f"{CHILD_FAILURE_PREFIX} {attempt_count} times; check the worker's memory and its log"
         )
         return TaskFailure(task.token, task.index, None, message)
+
+    async def _call_child(
+        self, index: int, task: Task, ended_ids: set[int]
+    ) -> Contribution | TaskFailure:
+        """Add the child's process id to `ended_ids` if it ends during the call."""
+        if self._children[index].channel.closed.is_set():
+            self._children[index] = self._adopt_child(index, spawn_replacement(self._settings))
+        child = self._children[index]
+        child.send_files((task.dataset, block_id) for block_id, _, _ in task.ranges)
+        try:
+            reply: Contribution | TaskFailure = await child.channel.call_method("run_task", task)
+        except ChannelClosedError:
+            ended_ids.add(child.process_id)
+            raise
+        return reply
 
     def _get_assignment(self, dataset: str) -> RowAssignment:
         self._forget_removed_blocks()
