@@ -6,12 +6,14 @@ from contextlib import asynccontextmanager
 from functools import partialmethod
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 from structlog.testing import capture_logs
 
 from fewround.coordinator import attempts, jobs
 from fewround.coordinator.access.quotas import JobUsage, check_quotas, check_submission_size
 from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER, Submitter
+from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
 from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.worker_registry import WorkerRegistry
 from fewround.coordinator.driver import Driver
@@ -70,6 +72,37 @@ async def test_delayed_suspect_blocks_no_job_and_is_not_charged(tmp_path, monkey
             assert set(await wait_for_open_jobs(leader, 2)) == set(job_ids)
             while leader.repository.attempts.isolated_job_id:
                 await asyncio.sleep(0.01)
+
+
+@run_in_event_loop
+async def test_job_counts_as_running_until_its_result_is_saved(tmp_path, monkeypatch):
+    manifest = msgspec.defstruct("Manifest", ["submitter"])(None)
+    result = msgspec.defstruct("Result", ["manifest", "commit"])(manifest, None)
+    unsaved_ids, may_save = [], asyncio.Event()
+
+    async def run_program(execution, *_):
+        await execution._driver.wait_for_start(execution._job.job_id)
+        return result
+
+    async def save_result(_service, status, *_):
+        unsaved_ids.append(status.job_id)
+        await may_save.wait()
+
+    monkeypatch.setattr(InventoryScan, "is_waiting_for", lambda *_: False)
+    monkeypatch.setattr(jobs.Execution, "_run_program", run_program)
+    monkeypatch.setattr(jobs.JobService, "_save_result", save_result)
+    async with run_new_process(tmp_path, monkeypatch) as leader:
+        for _ in range(2 * MAXIMUM_RUNNING_JOB_COUNT):
+            await leader.jobs.submit_job(SUBMISSION)
+        while len({*unsaved_ids, *leader.driver.core.jobs}) < 2 * MAXIMUM_RUNNING_JOB_COUNT:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.05)  # any further job would finish now
+        assert len(unsaved_ids) == MAXIMUM_RUNNING_JOB_COUNT
+        assert leader.jobs.get_status(unsaved_ids[0]).status == "running"
+        may_save.set()
+        while leader.driver.core.jobs:
+            await asyncio.sleep(0.01)
+        assert len(unsaved_ids) == 2 * MAXIMUM_RUNNING_JOB_COUNT
 
 
 @pytest.mark.parametrize("process_count", [2, 3, 4])

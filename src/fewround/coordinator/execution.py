@@ -56,6 +56,7 @@ class Execution:
         self.records: list[ExchangeRecord] = []
         self._phase = "holders"
         self._round_count = 0
+        self._is_open = False
 
     def describe_progress(self, status: JobStatus) -> JobStatus:
         """Return `status` with the job's present state, progress and reason of delay."""
@@ -74,15 +75,25 @@ class Execution:
         )
 
     async def run_job(self, wait_for_turn: WaitForTurn) -> Result:
-        """Return the result without its `records`, or raise `RefusalError` or `JobFailedError`."""
+        """Return the result without its `records`, or raise `RefusalError` or `JobFailedError`.
+
+        With a result, the job counts as running until `close_job`, which bounds unsaved results.
+        """
         await wait_for_turn()
         started_at = time.time()
         # The first tasks then follow the scan's requests at once, and not behind its replies.
         step = await self._resume_program(None)
         self._driver.open_job(self._job)
+        self._is_open = True
         try:
             return await self._run_program(step, started_at, wait_for_turn)
-        finally:
+        except BaseException:
+            self.close_job()
+            raise
+
+    def close_job(self) -> None:
+        if self._is_open:
+            self._is_open = False
             metrics.WORKER_BYTES.inc(self._driver.byte_counts[self._job.job_id])
             self._driver.close_job(self._job.job_id)
 

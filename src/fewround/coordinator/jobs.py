@@ -391,6 +391,9 @@ class JobService:
         except Exception as error:
             logger.exception("job_failed", job_id=status.job_id)
             status = replace(status, status="failed", error=f"Internal error: {error!r}")
+        finally:
+            if job.execution:
+                job.execution.close_job()
         content = encode_unsuccessful_job(status, job.commit)
         return await _retry_while_full(job, partial(self._save_final_status, status, content))
 
