@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 from itertools import count
 
-from fewround.protocol.datasets import FileEntry, Piece
+from fewround.protocol.datasets import FileEntry, FileProblem, Inventory, Piece
 from tests.support.stores import hash_content
 
 WORKERS = ("a", "b", "c")
@@ -129,3 +129,69 @@ class Producer:
             self.queue_write(old)
         else:
             self.files.remove(old)
+
+
+class NightlyProducer(Producer):
+    """Delivers whole nights, with sidecar files, interrupted copies and redelivered months."""
+
+    def __init__(self, generator, replica_count, has_local_paths):
+        self.has_local_paths, self.used_locations = has_local_paths, set()
+        super().__init__(generator, replica_count, has_equal_sizes=True)
+        self.problems = {worker: {} for worker in WORKERS}  # by path
+        self.temporary_times = {worker: {} for worker in WORKERS}
+        self.failed_copies = []  # each worker and file
+        self.write_sidecar("README.txt")
+        self.run_writes()
+
+    def create_file(self):
+        """A worker-local name is the first that its holders have not used."""
+        file = super().create_file()
+        for index in count() if self.has_local_paths else ():
+            if self.used_locations.isdisjoint(locations := {(x, index) for x in file.holders}):
+                self.used_locations |= locations
+                return replace(file, path=f"part-{index}")
+        return file
+
+    def write_sidecar(self, path):
+        problem = FileProblem(path, "It is not Parquet.", next(self.clock), True)
+        self.problems[self.generator.choice(WORKERS)][path] = problem
+
+    def run_night(self, expired=None, redelivered=None):
+        """Return the night's new file, of whose copies any number may fail."""
+        file = redelivered or self.create_file()
+        self.queue_write(expired, file)
+        for worker in expired.holders if expired else ():
+            times, prefix = self.temporary_times[worker], f".{expired.path}."
+            self.temporary_times[worker] = {x: times[x] for x in times if not x.startswith(prefix)}
+        for worker in file.holders[: self.generator.choice([0, 0, 0, 1, 2])]:
+            del self.queues[worker][-1][file.path]
+            self.failed_copies.append((worker, file))
+            time = next(self.clock)
+            if self.generator.random() < 0.5:
+                self.problems[worker][file.path] = FileProblem(file.path, "No footer.", time, True)
+            else:
+                self.temporary_times[worker][f".{file.path}.{time:06}"] = time
+        self.run_writes()
+        if self.generator.random() < 0.3:
+            self.write_sidecar(f"{file.path}.md5")
+        self.deliveries.append(list(self.files))
+        return file
+
+    def retry_copies(self):
+        """The temporary files of the failed copies stay until their month expires."""
+        for worker, file in self.failed_copies:
+            self.problems[worker].pop(file.path, None)
+            self.queues[worker].append({file.path: file})
+        self.failed_copies.clear()
+        self.run_writes()
+
+    def create_inventories(self):
+        return {
+            worker: Inventory(
+                tuple(disk.values()),
+                tuple(self.problems[worker].values()),
+                temporary_paths=tuple(self.temporary_times[worker]),
+                temporary_times=dict(self.temporary_times[worker]),
+            )
+            for worker, disk in self.disks.items()
+        }

@@ -1,5 +1,6 @@
 """What a commit reports and saves, from its difference and its obstacles."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain
@@ -11,6 +12,7 @@ from fewround.datasets.copies import get_file_identity
 from fewround.datasets.difference import Difference
 from fewround.datasets.replicas import locate_blocks
 from fewround.datasets.schema_rule import SchemaChange
+from fewround.datasets.skipped_files import list_redelivered_files
 from fewround.datasets.truncation import TruncatedList, truncate_locations
 from fewround.protocol.block_table import get_identity
 from fewround.protocol.commit import (
@@ -95,6 +97,9 @@ def compute_change_times(difference: Difference, committed_at: float = 0.0) -> M
             files[worker].latest_change_time,
             *(job.changed_at for job in difference.replicas.inventories[worker].incomplete_jobs),
         )
+    # A later delivery of a removed file must still count as new in the next commit.
+    for _, worker, changed_at in list_redelivered_files(difference):
+        times[worker] = min(times[worker], math.nextafter(changed_at, -math.inf))
     # A copy that reached a silent member before the block's removal was not delivered again.
     for worker in difference.replicas.silent_workers if difference.dropped else ():
         times[worker] = max(times.get(worker, 0.0), committed_at)

@@ -1,45 +1,74 @@
-"""The new files that an incremental list omits, and that may belong to an earlier delivery."""
+"""The files that an incremental list omits, and that may belong to an earlier delivery."""
 
 import math
+import posixpath
+import re
 from collections import Counter
 from collections.abc import Iterator
+from functools import cached_property
 
+from msgspec.structs import replace
+
+from fewround.datasets.copies import get_file_identity
 from fewround.datasets.difference import Difference
+from fewround.datasets.globs import match_globs
 from fewround.datasets.obstacles import create_file_obstacle, report_blocks
 from fewround.protocol.commit import Obstacle
-from fewround.protocol.datasets import FileProblem
+from fewround.protocol.file_table import find_file
+
+# Documentation, manifests, checksums and completion markers that accompany a delivery.
+_SIDECAR_PATH = re.compile(
+    r"(\.(txt|md|rst|pdf|html|log|json|ya?ml|toml|xml|crc|md5|sha\d+|md5sum|sig|asc|ok|ready)"
+    r"|(^|[/.])(readme|licen[cs]e|manifest|(md5|sha\d+)sums|success|done))$",
+    re.I,
+)
 
 
 def check_skipped_files(difference: Difference) -> Iterator[Obstacle]:
     """Yield an obstacle for unlisted files that are not known to be later than the listed ones."""
-    replicas = difference.replicas
-    unlisted = [key for key in difference.left_out if not difference.was_committed(key)]
-    problems = _list_unlisted_problems(difference)
-    if not (unlisted or problems):
+    delivery = _Delivery(difference)
+    unlisted = (key for key in difference.left_out if not difference.was_committed(key))
+    if skipped := [key for key in unlisted if not delivery.precedes_block(key)]:
+        yield from report_blocks("skipped_files", (difference.replicas.blocks[x] for x in skipped))
+    elif not difference.is_count_stated and (
+        files := [
+            *delivery.list_skipped_problems(),
+            *delivery.list_skipped_temporary_files(),
+            *(
+                (path, worker, "removed by an earlier commit, so it also needs --reinstate")
+                for path, worker, changed_at in list_redelivered_files(difference)
+                if not delivery.precedes_time(worker, changed_at)
+            ),
+        ]
+    ):
+        obstacle = create_file_obstacle("skipped_files", files)
+        hint = "If the snapshot needs none of them, add --expect-rows."
+        yield replace(obstacle, message=f"{obstacle.message} {hint}")
+
+
+def list_redelivered_files(difference: Difference) -> Iterator[tuple[str, str, float]]:
+    """Yield the path, worker and arrival time of each removed file that has arrived again.
+
+    There are none unless the request is an incremental list that says nothing about them.
+    """
+    replicas, request = difference.replicas, difference.request
+    if not request.incremental or difference.is_count_stated:
         return
-    times = _DeliveryTimes(difference)
-    if skipped := [replicas.blocks[key] for key in unlisted if not times.precedes_block(key)]:
-        yield from report_blocks("skipped_files", skipped)
-    elif files := [
-        (x.path, name, x.message) for name, x in problems if x.changed_at <= times.changed_at
-    ]:
-        yield create_file_obstacle("skipped_files", files)
+    for key in {*difference.tombstones, *(difference.reinstated & difference.left_out)}:
+        if not match_globs(request.remove, replicas.list_names(key)):
+            for worker, file in replicas.iterate_files(key):
+                if file.changed_at > difference.dataset.get_commit_time(worker):
+                    yield file.path, worker, file.changed_at
 
 
-class _DeliveryTimes:
-    """The latest times of the listed blocks. A block has the times of its first copy."""
+class _Delivery:
+    """The listed blocks, and the order of other files relative to them."""
 
     def __init__(self, difference: Difference) -> None:
-        self._replicas = difference.replicas
-        listed = [key for name in difference.request.files or () for key in difference.listed[name]]
+        self._difference, self._replicas = difference, difference.replicas
+        listed = {key for name in difference.request.files or () for key in difference.listed[name]}
         # A rename or a restore changes the times of a committed file.
-        listed = [key for key in listed if key in difference.added] or listed
-        times = list(map(self._find_first_times, listed)) or [(math.inf, math.inf)]
-        self.modified_at: float = max(modified_at for modified_at, _ in times)
-        self.changed_at: float = max(changed_at for _, changed_at in times)
-        self._change_times: dict[str, float] = {}  # by worker
-        for _, worker, changed_at in self._replicas.iterate_copies(set(listed)):
-            self._change_times[worker] = max(changed_at, self._change_times.get(worker, 0.0))
+        self._listed = {key for key in listed if key in difference.added} or listed
 
     def precedes_block(self, key: str) -> bool:
         """A backlog may be copied worker by worker, so the order on each holder also suffices."""
@@ -49,28 +78,93 @@ class _DeliveryTimes:
             for worker, file in self._replicas.iterate_files(key)
             if worker in self._change_times
         )
-        return modified_at > self.modified_at and (
-            changed_at > self.changed_at or min(delays, default=0.0) > 0
+        return modified_at > self._latest_times[0] and (
+            changed_at > self._latest_times[1] or min(delays, default=0.0) > 0
         )
+
+    def precedes_time(self, worker: str, changed_at: float) -> bool:
+        return changed_at > self._change_times.get(worker, self._latest_times[1])
+
+    def list_skipped_problems(self) -> Iterator[tuple[str, str, str]]:
+        """Yield each unreadable path that may have rows which no other worker shows."""
+        replicas = self._replicas
+        failure_counts = Counter(file.path for file in replicas.unreadable)
+        answering_count = self._difference.dataset.replica_count - len(replicas.silent_workers)
+        for worker, inventory in replicas.inventories.items():
+            for problem in inventory.problems:
+                is_on_all_replicas = failure_counts[problem.path] >= answering_count
+                if (problem.is_content_invalid or is_on_all_replicas) and not (
+                    _SIDECAR_PATH.search(problem.path)
+                    or self.precedes_time(worker, problem.changed_at)
+                    or self._is_known_path(worker, problem.path)
+                ):
+                    yield problem.path, worker, problem.message
+
+    def list_skipped_temporary_files(self) -> Iterator[tuple[str, str, str]]:
+        """Yield those of an interrupted copy. Without all hashes, they are `temporary_files`."""
+        inventories = self._replicas.inventories if self._difference.has_all_hashes else {}
+        for worker, inventory in inventories.items():
+            for path in inventory.temporary_times.keys() & inventory.temporary_paths:
+                created_at = inventory.temporary_times[path]
+                if not (
+                    self.precedes_time(worker, created_at)
+                    or self._has_finished_copy(worker, path, created_at)
+                    or self._has_later_committed_file(worker, created_at)
+                ):
+                    yield path, worker, "a writer's temporary file"
+
+    @cached_property
+    def _latest_times(self) -> tuple[float, float]:
+        """The latest modification and status change times. A block has those of its first copy."""
+        times = list(map(self._find_first_times, self._listed)) or [(math.inf, math.inf)]
+        return max(pair[0] for pair in times), max(pair[1] for pair in times)
+
+    @cached_property
+    def _change_times(self) -> dict[str, float]:
+        """By worker, the latest status change time of its listed files."""
+        times: dict[str, float] = {}
+        for _, worker, changed_at in self._replicas.iterate_copies(self._listed):
+            times[worker] = max(changed_at, times.get(worker, 0.0))
+        return times
+
+    @cached_property
+    def _known_locations(self) -> set[str]:
+        difference = self._difference
+        locations = {x for block in difference.previous.values() for x in block.get_locations()}
+        return locations.union(*map(self._replicas.list_names, difference.held))
 
     def _find_first_times(self, key: str) -> tuple[float, float]:
         files = [file for _, file in self._replicas.iterate_files(key)]
         return min(file.modified_at for file in files), min(file.changed_at for file in files)
 
+    def _is_known_path(self, worker: str, path: str) -> bool:
+        """Return whether the worker's `path` is that of a replica of a committed or held block."""
+        replicas = self._replicas
+        location = f"{worker}:{path}" if replicas.has_local_paths else path
+        return location in self._known_locations or any(
+            not replicas.has_local_paths
+            or len(block.holders) < replicas.dataset.replica_count
+            or location in block.former_locations
+            or location in block.locations
+            for key in replicas.copies.find_identities(path)
+            if (block := self._difference.blocks.get(key) or replicas.whole.get(key))
+        )
 
-def _list_unlisted_problems(difference: Difference) -> list[tuple[str, FileProblem]]:
-    """Return each worker and unreadable path that may have rows which no other worker shows."""
-    replicas = difference.replicas
-    if not replicas.unreadable or difference.is_count_stated:
-        return []
-    known_paths = {block.path for block in difference.previous.values()}
-    known_paths.update(*map(replicas.list_names, difference.held))
-    failure_counts = Counter(file.path for file in replicas.unreadable)
-    answering_count = difference.dataset.replica_count - len(replicas.silent_workers)
-    return [
-        (worker, problem)
-        for worker, inventory in replicas.inventories.items()
-        for problem in inventory.problems
-        if (problem.is_content_invalid or failure_counts[problem.path] >= answering_count)
-        and not (problem.path in known_paths or replicas.copies.find_identities(problem.path))
-    ]
+    def _has_finished_copy(self, worker: str, path: str, created_at: float) -> bool:
+        """Return whether the `NAME` of a temporary `.NAME` or `.NAME.SUFFIX` has arrived."""
+        directory, name = posixpath.split(path)
+        for final_name in (name[1:], posixpath.splitext(name[1:])[0]):
+            final_path = posixpath.join(directory, final_name)
+            if file := find_file(self._replicas.copies.files[worker], final_path):
+                return file.changed_at >= created_at  # otherwise it is a correction of `file`
+            if self._is_known_path(worker, final_path):
+                return True
+        return False
+
+    def _has_later_committed_file(self, worker: str, created_at: float) -> bool:
+        """If so, the commit that added it has stated a result without the temporary file."""
+        return any(
+            block.modified_at > created_at
+            for file in self._replicas.copies.files[worker].list_changed_files(created_at)
+            if (block := self._difference.latest.get(get_file_identity(file)))
+        )

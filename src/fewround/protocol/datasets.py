@@ -104,6 +104,10 @@ class Inventory(Struct, frozen=True):
     # `hash_removed_path` of each file that a log or a marker has removed, and that `files` lacks.
     removed_path_hashes: frozenset[int] = frozenset()
     empty_directories: tuple[tuple[str, float], ...] = ()  # each path with its modification time
+    # By temporary path that may hide rows, an upper bound of its creation time.
+    temporary_times: dict[str, float] = {}
+    # For each set of blocks with equal bytes, the directory names in which their paths differ.
+    equal_partitions: tuple[tuple[str, ...], ...] = ()
 
     def __post_init__(self) -> None:
         if isinstance(self.files, list):

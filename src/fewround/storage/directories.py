@@ -3,7 +3,8 @@
 import os
 import re
 import stat
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
 from pathlib import Path
@@ -55,6 +56,7 @@ class Listing:
     unchanged_paths: list[str] = field(default_factory=list)
     problems: list[FileProblem] = field(default_factory=list)
     temporary_paths: list[str] = field(default_factory=list)
+    temporary_times: dict[str, float] = field(default_factory=dict)  # as in `Inventory`
     removed_paths: set[str] = field(default_factory=set)  # by a job's marker
     empty_directories: list[tuple[str, float]] = field(default_factory=list)
     incomplete_jobs: list[IncompleteJob] = field(default_factory=list)
@@ -107,6 +109,8 @@ def list_files(
                 else:
                     pending.append((child, child_ancestors))
             listing.temporary_paths += [_escape_path(prefix + name) for name in jobs.unfinished]
+            for name, created_at in _list_creation_times(full_path, jobs.unfinished):
+                listing.temporary_times[_escape_path(prefix + name)] = created_at
             listing.incomplete_jobs += jobs.incomplete_jobs
             listing.removed_paths.update(prefix + name for name in jobs.removed)
             if ancestors and not visible_names:
@@ -124,6 +128,18 @@ def list_files(
             message = str(error)
         listing.problems.append(FileProblem(path, message, changed_at))
     return _select_table_files(root, listing, signatures, log) if log else listing
+
+
+def _list_creation_times(directory: str, names: set[str]) -> Iterator[tuple[str, float]]:
+    """Yield an upper bound for each of `names`, except for empty directories, which hide no rows.
+
+    A write changes the time of its file, but not that of the file's directory.
+    """
+    for name in names:
+        path = Path(directory, name)
+        with suppress(FileNotFoundError):  # its writer has renamed it
+            if not (path.is_dir() and os.access(path, os.R_OK) and not any(path.iterdir())):
+                yield name, min(path.lstat().st_ctime, path.parent.stat().st_ctime)
 
 
 def _select_table_files(

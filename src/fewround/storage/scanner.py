@@ -26,6 +26,7 @@ from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
+_MINIMUM_COPY_ROW_COUNT = 25  # smaller files can have equal bytes by chance
 _TIMESTAMP_RESOLUTION = 0.01  # seconds by which the times of files can lag behind the clock
 _RECORD_FORMAT = "records 9"  # must change with `_Record` and `BlockFile`
 
@@ -368,9 +369,11 @@ def _create_inventory(
         tuple(entries),
         tuple(problems),
         temporary_paths=temporary_paths,
+        temporary_times=listing.temporary_times,
         schemas=schemas,
         table=table,
         linked_paths=() if log else _find_linked_paths(records),
+        equal_partitions=() if log else _find_equal_partitions(records),
         incomplete_jobs=tuple(sorted(listing.incomplete_jobs)),
         decimal_partitions=log.decimal_partitions if log else (),
         utc_columns=log.list_unmarked_instants(used) if log else (),
@@ -388,6 +391,18 @@ def _find_linked_paths(records: dict[str, _Record]) -> tuple[tuple[str, ...], ..
         if first.block_id != file.block_id and first.checksums == file.checksums:
             groups.setdefault(first.path, [first.path]).append(file.path)
     return tuple(sorted(tuple(sorted(paths)) for paths in groups.values()))
+
+
+def _find_equal_partitions(records: dict[str, _Record]) -> tuple[tuple[str, ...], ...]:
+    """For each set of blocks with equal bytes, return the directory names that differ."""
+    first_files: dict[bytes, BlockFile] = {}
+    groups: dict[bytes, list[BlockFile]] = {}
+    for file in (x.file for x in records.values() if x.file and x.file.partitions):
+        first = first_files.setdefault(file.checksums, file)
+        if first.block_id != file.block_id and file.stop >= _MINIMUM_COPY_ROW_COUNT:
+            groups.setdefault(file.checksums, [first]).append(file)
+    names = ([set(file.path.split("/")[:-1]) for file in files] for files in groups.values())
+    return tuple(sorted({tuple(sorted(set.union(*x) - set.intersection(*x))) for x in names}))
 
 
 def _group_by_block(records: dict[str, _Record]) -> dict[str, list[BlockFile]]:
