@@ -6,7 +6,8 @@
   as repeats.
 - **Cause:** committed files were never searched, and an inferred type merged two texts.
 - **Fix:** with a key, the lowest hashes of a new file without a decisive sample are searched in all committed files.
+  Without a key, the dataset's rows must be distinct, and all of the file's 3 or 4 lowest hashes must be found.
   If keys repeat only within files, an inferred type falls back to text, so the refusal names the type.
-- **Cost:** such a commit reads the key columns of the whole dataset. Keyless datasets are not searched, since that
-  would read every column. Speed: not measured.
+- **Cost:** such a commit reads the key columns of the whole dataset. Without a key, it reads all columns of the
+  file's partitions. Speed: not measured.
 - **Test:** `tests/end_to_end/test_repeated_rows.py`.

@@ -3,7 +3,7 @@
 import pytest
 
 from fewround.datasets.difference import compute_difference
-from fewround.datasets.partition_spellings import check_partition_spellings
+from fewround.datasets.partition_spellings import check_partition_spellings, create_partition_filter
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.schema import ColumnDefinition, ColumnType
@@ -60,6 +60,16 @@ def test_distinct_values_are_accepted():
     assert not list_refused_paths(["__HIVE_DEFAULT_PARTITION__"], values)
 
 
-@pytest.mark.xfail(strict=True, reason="Only known suffixes identify a backup.")
 def test_backup_with_an_arbitrary_suffix_is_refused():
     assert list_refused_paths(["2030-02"], ["2030-02_before_fix"], row_count=5000)
+
+
+def test_distinct_values_with_equal_row_counts_are_accepted():
+    values = ["g", "gold", "A", "A+", "2030", "2030-1", "2030-10", "5", "5a"]
+    assert not list_refused_paths([], values, row_count=5000)
+
+
+def test_partition_filter_excludes_only_other_values_of_a_common_column():
+    may_overlap = create_partition_filter(["month=3/area=a/p", "month=4/p"])
+    assert all(map(may_overlap, ["month=03/area=b/p", "month=4/p", "year=1/p", "p"]))
+    assert not may_overlap("month=5/area=a/p")

@@ -206,13 +206,33 @@ def test_small_new_file_is_found_inside_a_committed_one(site):
     assert site.commit() == 4_000_002
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=False, reason="Only a key is searched.")
 def test_small_new_file_is_found_inside_a_committed_one_without_a_key(site):
     identifiers = pa.table({"policy_id": np.arange(4_000_000)})
     site.commit_tables([identifiers, pa.table({"policy_id": [-1]})])
     for row in range(0, 24, 6):
         site.write_file("small", identifiers.slice(row, 6), "w1")
         assert site.expect_refusal()["paths"] == ["part-0", "small"]
+    assert site.commit(allow_repeats="small", dry_run=True) == 4_000_007
+    site.write_file("small", pa.table({"policy_id": -np.arange(2, 8)}), "w1")
+    assert site.commit() == 4_000_007
+
+
+@pytest.mark.parametrize("label", ["north_before_fix", "north2", "kept-north"])
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_copy_of_a_partition_is_found_although_the_key_has_its_column(site, label, is_corrected):
+    site.write_file("region=north/part", POLICIES[0])
+    site.cluster.client.create_dataset(site.name, 1, key=["policy_id", "region"])
+    site.commit()
+    site.write_file(f"region={label}/part", POLICIES[0])
+    other_claims = POLICIES[0].set_column(1, "claims", POLICIES[1]["claims"])
+    if is_corrected:
+        site.write_file("region=north/part", pa.concat_tables([other_claims, POLICIES[1]]))
+    assert site.expect_refusal("ambiguous_partitions")["paths"] == [f"region={label}/part"]
+    site.commit(allow_repeats=f"region={label}/*", dry_run=True)
+    site.write_file("region=north/part", POLICIES[0])
+    site.write_file(f"region={label}/part", other_claims)
+    site.write_file("region=northeast/part", POLICIES[0])
+    assert site.commit() == 3 * ROW_COUNT
 
 
 @pytest.mark.parametrize(

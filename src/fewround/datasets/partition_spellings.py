@@ -6,7 +6,8 @@ Text has no conversion that would merge two spellings, so even a key would not s
 import re
 import unicodedata
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import cache
 from posixpath import dirname
 
 from fewround.columns.definitions import PARTITION_NULLS
@@ -22,9 +23,13 @@ _BACKUP_SUFFIX = re.compile(
     r"(~|\.(old|orig|save)\d*|[ ._-]+(bak|bkp|backup|copy)[ ._\d-]*| \((\d+|copy)\))$", re.I
 )
 # A label such as `very_old` can end likewise, so this suffix needs further evidence.
-_AMBIGUOUS_SUFFIX = re.compile(r"[ ._-]*(old|orig(inal)?|saved?|prev(ious)?|te?mp)[ ._\d-]*$", re.I)
+_AMBIGUOUS_SUFFIX = re.compile(
+    r"([ ._-]+|(?<=\d)|(?<=..))(old|orig(inal)?|saved?|prev(ious)?|te?mp)[ ._\d-]*$", re.I
+)
 _VERSION_SUFFIX = re.compile(r"[ ._-](new|v\d+|\d{8})$", re.I)
 _MINIMUM_COPY_ROW_COUNT = 1000  # smaller partitions often have equal row counts by chance
+_TOKEN = re.compile(r"\d+|[^\W\d_]+|.", re.S)
+_PERIOD = re.compile(r"(19|20)\d\d(.*\d)?")
 _PADDING = re.compile(r"(?<![\d.])0+(?=\d)")
 _DECIMAL = re.compile(r"-?\d+\.\d+")
 
@@ -39,6 +44,7 @@ def check_partition_spellings(difference: Difference, schema: Schema) -> list[Ob
             if block.row_count and not match_globs(globs, list_committed_names(block)):
                 yield block
 
+    @cache
     def is_committed(directory: str) -> bool:
         items = difference.latest.entries.iterate_items(f"{directory}/")
         return any(f"/{directory}/" in f"/{block.path}" for _, block in items)
@@ -69,10 +75,70 @@ def check_partition_spellings(difference: Difference, schema: Schema) -> list[Ob
         if len(others := spellings[compute_group_key(name, value)]) > 1
         and not is_committed(directory)
     }
+    for pair in _find_copied_directories(difference, values, row_counts):
+        for directory in delivered.keys() & pair:
+            if not is_committed(directory) and all(x in delivered or is_committed(x) for x in pair):
+                conflicts.setdefault(directory, " and ".join(sorted(pair)))
     if not conflicts:
         return []
     paths = (x.path for x in iterate_new_blocks() if conflicts.keys() & x.path.split("/"))
     return [create_obstacle("ambiguous_partitions", paths=paths, examples=set(conflicts.values()))]
+
+
+def create_partition_filter(paths: Iterable[str]) -> Callable[[str], bool]:
+    """Return a predicate that is false for a path whose partition values exclude all of `paths`."""
+
+    @cache
+    def parse_directory(directory: str) -> dict[str, str]:
+        return {k: _normalize_value(x or "") for k, x in parse_partitions(f"{directory}/file")}
+
+    partitions = list(map(parse_directory, set(map(dirname, paths))))
+    names = set.intersection(*map(set, partitions))
+    values = {name: {partition[name] for partition in partitions} for name in names}
+    return lambda path: all(
+        value in values.get(name, {value}) for name, value in parse_directory(dirname(path)).items()
+    )
+
+
+def _find_copied_directories(
+    difference: Difference,
+    values: dict[str, tuple[str, str]],
+    row_counts: Counter[tuple[str, str]],
+) -> Iterator[tuple[str, str]]:
+    """Yield each directory whose value extends another's, with that one, if it resembles a copy.
+
+    A copy has a file with the original's bytes, the row count that the original had before this
+    commit replaced its files, or, if the original is a period, its present row count.
+    """
+    directories = {item: directory for directory, item in values.items()}
+    inventories = difference.replicas.inventories.values()
+    equal_groups = {frozenset(group) for x in inventories for group in x.equal_partitions}
+
+    @cache
+    def count_former_rows() -> dict[tuple[str, str], int]:
+        names = {name for name, _ in directories}
+        dropped = _list_values((difference.previous[key] for key in difference.dropped), names)[1]
+        counts = _list_values(difference.latest.iterate_blocks() if dropped else (), names)[1]
+        return {item: counts[item] for item in dropped}
+
+    for directory, (name, value) in values.items():
+        row_count = row_counts[name, value]
+        for stem, affix in _list_affixes(value):
+            if original := directories.get((name, stem)):
+                original_counts = [count_former_rows().get((name, stem))]
+                if _PERIOD.fullmatch(stem) and any(map(str.isalpha, affix)):
+                    original_counts.append(row_counts[name, stem])
+                if (row_count >= _MINIMUM_COPY_ROW_COUNT and row_count in original_counts) or any(
+                    group >= {directory, original} for group in equal_groups
+                ):
+                    yield directory, original
+
+
+def _list_affixes(value: str) -> Iterator[tuple[str, str]]:
+    """Yield each division of `value` into a stem and an affix that splits no word or number."""
+    for token in _TOKEN.finditer(value):
+        if index := token.start():
+            yield from ((value[:index], value[index:]), (value[index:], value[:index]))
 
 
 def _list_values(

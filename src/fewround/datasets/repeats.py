@@ -20,7 +20,7 @@ from fewround.datasets.equal_files import (
     find_uncommitted_compactions,
 )
 from fewround.datasets.globs import list_committed_names, match_globs
-from fewround.datasets.hash_index import HashIndex
+from fewround.datasets.hash_index import HashIndex, RepeatStatistics
 from fewround.datasets.hash_runs import Indices
 from fewround.datasets.independence import (
     FALSE_REFUSAL_PROBABILITY,
@@ -58,11 +58,9 @@ Partners = defaultdict[str, set[str]]  # by new block, the blocks that have some
 def check_repeated_rows(
     difference: Difference, comparison: Comparison, found_pairs: Iterable[tuple[str, str]] = ()
 ) -> Iterator[Obstacle]:
-    """Each of `found_pairs` is a new block, and one that a search has shown to share a row."""
+    """Each of `found_pairs` is a new block, and one in which a search has found its rows."""
     blocks, key_columns = difference.blocks, difference.dataset.key_columns
-    partners = find_repeats(comparison, bool(key_columns))
-    for key, other in found_pairs:
-        partners[key].add(other)
+    partners = find_repeats(comparison, bool(key_columns), found_pairs)
     examples, named = [], []
     for key, others in partners.items():
         if not match_globs(difference.request.allow_repeats, list_committed_names(blocks[key])):
@@ -82,7 +80,23 @@ def check_repeated_rows(
         )
 
 
-def find_repeats(comparison: Comparison, has_key: bool) -> Partners:
+def compute_required_match_count(
+    committed: HashIndex, statistics: RepeatStatistics, has_key: bool
+) -> int | None:
+    """Return how many distinct rows show that a small file repeats `committed` ones.
+
+    Return None if rows recur so often that a search would show nothing.
+    """
+    if has_key:
+        return 1
+    size, duplicate_count = committed.entry_count, sum(statistics.value_counts)
+    is_distinct = size >= _MINIMUM_REFERENCE_SIZE and duplicate_count <= _DUPLICATE_SHARE * size
+    return _MINIMUM_MATCH_COUNT if is_distinct else None
+
+
+def find_repeats(
+    comparison: Comparison, has_key: bool, found_pairs: Iterable[tuple[str, str]] = ()
+) -> Partners:
     """Return the new blocks that repeat rows of other blocks of the next snapshot."""
     new, committed = comparison.new, comparison.committed
     matches = match_samples(comparison)
@@ -103,7 +117,10 @@ def find_repeats(comparison: Comparison, has_key: bool) -> Partners:
                 shared_pairs = _select_copies(matches, shared_pairs, is_distinct and is_excess)
             pairs += _find_contained_files(matches)
         pairs += shared_pairs
+    partners: Partners = defaultdict(set)
     if has_key or (is_distinct and shared_share < _RARE_SHARE):
+        for key, other_key in found_pairs:
+            partners[key].add(other_key)
         minimum_count = 1 if has_key or (has_identifier and is_unique) else _MINIMUM_MATCH_COUNT
         pairs += find_contained_small_files(matches, minimum_count)
     if not (is_unique and new.entry_count):
@@ -112,7 +129,6 @@ def find_repeats(comparison: Comparison, has_key: bool) -> Partners:
     pairs += find_rewritten_files(matches)
     blocks = np.unique(np.array(pairs, np.int64))
     block_ids = dict(zip(blocks.tolist(), comparison.get_ids(blocks), strict=True))
-    partners: Partners = defaultdict(set)
     for block, other in pairs:
         partners[block_ids[block]].add(block_ids[other])
     return partners

@@ -4,7 +4,7 @@ The store has none of them. Every coordinator obtains them from the workers, whi
 """
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -31,11 +31,13 @@ from fewround.coordinator.hashing.index_cache import HashIndexCache, SnapshotInd
 from fewround.coordinator.queries import WorkerQueries
 from fewround.datasets.delta_rule import compute_table_versions
 from fewround.datasets.difference import Difference
+from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
 from fewround.datasets.hash_runs import Entries, HashRun, mark_members, merge_entries
 from fewround.datasets.matches import Comparison
 from fewround.datasets.obstacles import create_file_obstacle
-from fewround.datasets.repeats import check_repeated_rows
+from fewround.datasets.partition_spellings import create_partition_filter
+from fewround.datasets.repeats import check_repeated_rows, compute_required_match_count
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.datasets.small_files import (
     compute_small_row_limit,
@@ -179,9 +181,7 @@ class HashSampleCollector:
                 state = await self._cache.add_samples(name, state, restored.index)
             exchanges.on_start = on_read
             new = await _collect_new_samples(exchanges, request, difference, state.index)
-            pairs = await _search_kept_blocks(
-                exchanges, request, difference, new.index, state.index
-            )
+            pairs = await _search_kept_blocks(exchanges, request, difference, new.index, state)
         except HashingError as error:
             obstacle = create_file_obstacle("comparison_failed", error.files)
             return RowComparison([obstacle] if is_required else [])
@@ -287,27 +287,54 @@ async def _search_kept_blocks(
     template: HashRequest,
     difference: Difference,
     new: HashIndex,
-    committed: HashIndex,
+    committed: SnapshotIndex,
 ) -> set[tuple[str, str]]:
-    """Return each very small new block with the committed blocks that have one of its keys.
+    """Return each very small new block with the committed blocks that have its rows.
 
-    This reads the key columns of the whole dataset. Without a key, it would read all columns.
+    This reads the key columns of the whole dataset, or without a key all columns of the partitions
+    of those new blocks. One repeated key suffices, but otherwise all search hashes must be found.
     """
-    if not (template.settings.key_columns and committed.runs):
+    has_key = bool(template.settings.key_columns)
+    match_count = compute_required_match_count(committed.index, committed.statistics, has_key)
+    if not (match_count and committed.index.runs and new.runs):
         return set()
-    entries = await asyncio.to_thread(list_undecided_hashes, new, committed)
-    if not len(entries.hashes):
+
+    def list_hashes() -> dict[str, list[int]]:
+        entries, hashes = (
+            list_undecided_hashes(new, committed.index, match_count),
+            defaultdict(list),
+        )
+        order = np.argsort(entries.blocks)
+        keys = new.get_ids(entries.blocks[order])
+        for key, value in zip(keys, entries.hashes[order].tolist(), strict=True):
+            names = list_committed_names(difference.blocks[key])
+            if not match_globs(difference.request.allow_repeats, names):
+                hashes[key].append(value)
+        return hashes
+
+    def iterate_kept_blocks() -> Iterator[HeldBlock]:
+        may_overlap = create_partition_filter(difference.blocks[key].path for key in hashes)
+        for key, block in difference.latest.entries.iterate_items():
+            is_kept = block.row_count and key not in difference.dropped
+            if is_kept and (has_key or may_overlap(block.path)):
+                yield block
+
+    if not (hashes := await asyncio.to_thread(list_hashes)):
         return set()
-    request = replace(template, search_hashes=tuple(np.unique(entries.hashes).tolist()))
-    items = difference.latest.entries.iterate_items()
-    kept = (block for key, block in items if block.row_count and key not in difference.dropped)
-    groups, pairs = iterate_groups(kept, request.maximum_hash), set[tuple[str, str]]()
+    request = replace(template, search_hashes=tuple(sorted(set().union(*hashes.values()))))
+    groups = iterate_groups(iterate_kept_blocks(), request.maximum_hash)
+    block_ids: defaultdict[int, set[str]] = defaultdict(set)  # by found hash
     while group := await asyncio.to_thread(next, groups, None):
         for block_id, sample in (await exchanges.collect_samples(request, group)).items():
-            if sample.found_hashes:
-                is_found = np.isin(entries.hashes, np.array(sample.found_hashes, np.uint64))
-                pairs.update((key, block_id) for key in new.get_ids(entries.blocks[is_found]))
-    return pairs
+            for value in sample.found_hashes:
+                block_ids[value].add(block_id)
+    return {
+        (key, block_id)
+        for key, values in hashes.items()
+        if has_key or all(map(block_ids.get, values))
+        for value in values
+        for block_id in block_ids[value]
+    }
 
 
 async def _collect_new_samples(
