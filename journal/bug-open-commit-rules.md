@@ -1,20 +1,22 @@
-# Deliveries that the rules of a commit still misjudge
+# Deliveries that the rules of a commit cannot tell apart
 
-An independent tester (a model) of the commit rules found these at commit 15eaa62. All are open, and no fix was tried.
-The causes are from reading. Each has a test in `end_to_end/test_open_commit_rules.py` that is expected to fail.
+An independent tester (a model) of the commit rules found six bugs at commit 15eaa62. All are fixed: see
+`bug-incremental-skips-unfinished-night.md`, `bug-older-export-in-sibling-directory.md`,
+`bug-bare-path-selects-two-versions.md` and `bug-repeated-key-with-remove.md`. So is its lead on `g` and `gold`.
 
-| Script | Effect | In 0.4.0 | Cause |
-|---|---|---|---|
-| `incremental_skips_interrupted_copy` | 40,000 of 60,000 rows | Yes | Hashes waive `temporary_files`, and `skipped_files.py` does not read the temporary paths |
-| `incremental_skips_local_truncated_file` | 60,000 of 80,000 rows | Yes | `_list_unlisted_problems` compares paths without their workers |
-| `old_top_level_directory_rolls_back` | 15 standard errors | Yes | `_list_directories` omits the dataset's own directory |
-| `local_hash_list_keeps_old_version` | 60,000 rows for 40,000 | Yes | `_find_entry_conflicts` compares hashes only of added or superseded blocks |
-| `foreign_file_refuses_incremental_list` | A false `skipped_files` | No | `_list_unlisted_problems` counts old files that are not Parquet |
-| `repeated_key_with_reinstate_is_refused` | A false `reused_key` | Yes | A repetition clears `remove`, but not `reinstate` |
+Each other lead has two histories with the same paths, times, store and request:
 
-Leads, each seen once, of refusals that 0.4.0 did not make: `ambiguous_partitions` for the distinct labels `T1` and
-`T1_temp`, or `g` and `gold` with equal row counts; `unlisted_files` when a delivery deletes a worker's last file; and
-`older_versions` for a new month with an earlier modification time.
+| Verdict | Right for | Wrong for |
+|---|---|---|
+| Commits | A backfill that `rsync -a` copies to its holders | A restore with `rsync -a` that returns a file which was deleted before any commit saw it. A stated result refuses it |
+| `unlisted_files` | A list made while a worker's volume is not mounted | The deletion of a worker's last file. Pass `--remove` |
+| `older_versions` | An old disk with an earlier month in place of the latest | A window whose new month was written before its expired one. Pass `--remove` |
+| `skipped_files` | An empty list after a night that was not committed | An empty list before a night that has already arrived. Commit that night's list, with both nights' `--remove` |
+| `ambiguous_partitions` | A correction that is staged as `T1_temp` beside `T1` | Two labels with these names. Pass `--allow-repeats` once |
+
+An old disk commits only if that file is its sole difference: a missing file, a tombstone or a missing replica refuses it.
+The file's status change time does not help. A restore sets it to the present, and a backfill that is staged and then
+moved with its directory keeps an old one. The xfail `test_file_of_an_old_disk_that_no_commit_has_seen_is_refused` shows it.
 
 The same tester recorded four histories of dd8f094, with 32,327 requests and 179 faults. The largest drift of 1,621 fits
 was 0.0044 standard errors. Five correct deliveries were refused: three for the load's own `--remove`, and two that

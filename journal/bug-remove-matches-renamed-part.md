@@ -1,9 +1,9 @@
-# `--remove` drops a rewritten part with unchanged bytes (open)
+# `--remove` drops a rewritten part with unchanged bytes
 
 - **Found by:** an independent tester (a model), on histories.
 - **Scripts:** `remove_drops_rewritten_equal_part`.
 - **Showed:** a correct rewrite was refused as `unexpected_row_count`.
 - **Cause:** the part is a renamed block, and `--remove` matches its committed path.
-- **Fix:** none. An expired month that was moved to an archive directory, before its equally large successor arrived, leaves the same files and request; keeping it would commit the wrong window. The refusal now names the file and the remedy: omit `--remove`.
-- **Cost:** a second command.
-- **Test:** `tests/coordinator/test_commit_evidence.py`: `test_refusal_names_the_renamed_files_that_remove_matches`, and the xfail `test_remove_keeps_a_rewritten_part_with_unchanged_bytes`.
+- **Fix:** the block stays if it was written again, `--remove` matches none of its present paths, and its path differs from an added block's only in one number of its name. An expired month that is archived, before its equally large successor has arrived, must still leave.
+- **Cost:** parts with unrelated names are still refused, with the remedy to omit `--remove`.
+- **Test:** `tests/coordinator/test_commit_evidence.py`: `test_remove_keeps_a_rewritten_part_with_unchanged_bytes`, `test_remove_keeps_no_archived_part`.

@@ -310,11 +310,22 @@ def test_deletion_and_rename_commit_while_a_replica_is_silent(dataset):
     dataset.commit({"a": [replace(M2, path="renamed")]}, files=["renamed"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An archived file looks the same.")
 def test_remove_keeps_a_rewritten_part_with_unchanged_bytes(dataset):
     dataset.create_and_commit({"a": [M1, M2]})
-    rewritten = [replace(M1, path="run-2/part-1"), create_version(M2, 30.0, "run-2/part-2")]
+    equal_part = replace(M1, path="run-2/part-1", modified_at=30.0)
+    rewritten = [equal_part, create_version(M2, 30.0, "run-2/part-2")]
     dataset.commit({"a": rewritten}, remove=("m*",), expect_rows=200)
+    dataset.expect_blocks(*rewritten)
+
+
+@pytest.mark.parametrize("path", ["archive/m1-0", "m1-0.old", "m0-0"])
+@pytest.mark.parametrize("modified_at", [10.0, 50.0], ids=["moved", "copied"])
+def test_remove_keeps_no_archived_part(dataset, path, modified_at):
+    dataset.create_and_commit({"a": [replace(M1, path="m1-0"), replace(M2, path="m1-1")]})
+    files = [replace(M1, path=path, modified_at=modified_at), replace(M3, path="m2-0")]
+    night = {"remove": ("m1-?",), "expect_rows": 200}
+    dataset.expect_refusal("unexpected_row_count", {"a": files}, **night)
+    dataset.commit({"a": [*files, replace(M4, path="m2-1")]}, **night)
 
 
 def test_repeated_key_does_not_apply_remove_to_its_own_snapshot(dataset):
@@ -355,15 +366,42 @@ def test_half_of_a_moved_window_does_not_pass_its_row_count(dataset):
     dataset.commit({"a": [M2, M4], "b": [second_part, M3]}, "refused", expect_rows=400)
 
 
-@pytest.mark.xfail(strict=True, reason="A deletion leaves the same files on the answering worker.")
 def test_file_that_moved_to_a_silent_earlier_member_is_not_dropped(dataset):
     dataset.create_and_commit({"a": [M1, M2], "b": [M1]})
-    dataset.commit({"a": [M1]}, "refused", expect_rows=100)
+    dataset.expect_refusal("missing_blocks", {"a": [M1]}, expect_rows=100)
+    dataset.expect_refusal("unlisted_files", {"a": [M1]}, files={M1.path: M1.block_id})
+    dataset.commit({"a": [M1]}, expect_rows=100, remove=("m2/*",))
 
 
-@pytest.mark.xfail(strict=True, reason="A restored old disk leaves the same files.")
+def test_one_silent_member_cannot_have_received_two_replicas(dataset):
+    dataset.create_and_commit({"a": [M1, M2], "b": [M1, M2], "c": [M1]}, replica_count=2)
+    dataset.commit({"a": [M1], "b": [M1]}, expect_rows=100)
+
+
 def test_incremental_list_skips_no_redelivered_tombstone(dataset):
     dataset.create_and_commit({"a": [M1, M2]})
     dataset.commit({"a": [M1]}, expect_rows=100)
     disks = {"a": [M1, replace(M2, changed_at=20.0), replace(M3, changed_at=30.0)]}
-    dataset.commit(disks, "refused", files=[M3.path], incremental=True)
+    night = {"files": [M3.path], "incremental": True}
+    assert dataset.expect_refusal("skipped_files", disks, **night).paths == (M2.path,)
+    for options in ({"expect_rows": 200}, {"remove": ("m2/*",)}):
+        dataset.commit(disks, "dry_run", dry_run=True, **night, **options)
+    dataset.commit(disks, files=[M2.path], incremental=True, reinstate=("m2/*",))
+    dataset.commit(disks, **night)
+
+
+def test_redelivered_tombstone_stays_new_after_the_commit_of_an_earlier_night(dataset):
+    dataset.create_and_commit({"a": [M1, M2]})
+    dataset.commit({"a": [M1]}, expect_rows=100)
+    files = [M1, replace(M2, changed_at=35.0), replace(M3, changed_at=30.0)]
+    dataset.commit({"a": files}, files=[M3.path], incremental=True)
+    disks = {"a": [*files, replace(M4, changed_at=40.0)]}
+    dataset.expect_refusal("skipped_files", disks, files=[M4.path], incremental=True)
+
+
+def test_repeated_key_reinstates_only_a_file_that_has_arrived_again(dataset):
+    dataset.create_and_commit({"a": [M1, M2]})
+    night = {"remove": ("m2/*",), "reinstate": ("*",), "expect_rows": 100, "idempotency_key": "k"}
+    night["parent"] = dataset.commit({"a": [M1, M2]}, **night).snapshot
+    dataset.commit({"a": [M1, M2]}, "unchanged", **night)
+    dataset.expect_refusal("reused_key", {"a": [M1, replace(M2, changed_at=1.0)]}, **night)

@@ -273,7 +273,13 @@ def _check_reused_key(difference: Difference, earlier: SnapshotRecord) -> Commit
     """Repeat the outcome of `earlier`, unless a worker shows an added or a removed block."""
     silent_workers = set(difference.replicas.silent_workers)
     dropped = (difference.previous[key] for key in difference.dropped)
-    paths = [difference.blocks[key].path for key in difference.added]
+    # --reinstate may also match the files that `earlier` has removed, and that have not changed.
+    added = (
+        x
+        for x in difference.added
+        if x not in difference.reinstated or difference.has_recent_copy(x)
+    )
+    paths = [difference.blocks[key].path for key in added]
     paths += [block.path for block in dropped if not silent_workers.issuperset(block.holders)]
     if not (paths := list(dict.fromkeys(paths))):
         return _create_repeated_outcome(difference.dataset.name, earlier)

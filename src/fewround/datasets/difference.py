@@ -1,5 +1,6 @@
 """The difference between a dataset's latest snapshot and the one that a commit would make."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass, field, replace
@@ -18,6 +19,8 @@ from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.changelog import BlockTable, pack_blocks
 from fewround.store.records import DatasetRecord, HeldBlock
+
+_NUMBER = re.compile(r"\d+")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -161,6 +164,13 @@ class Difference:
     def was_committed(self, key: str) -> bool:
         """Return whether any snapshot has had an examined block."""
         return key in self.previous or key in self.tombstones or key in self.reinstated
+
+    def has_recent_copy(self, key: str) -> bool:
+        """Return whether a file of the block has arrived since its worker's last commit."""
+        return any(
+            file.changed_at > self.dataset.get_commit_time(worker)
+            for worker, file in self.replicas.iterate_files(key)
+        )
 
     def get_locations(self, key: str) -> tuple[str, ...]:
         """Return the locations of the block's whole copies."""
@@ -404,8 +414,38 @@ def _drop_removed_blocks(difference: Difference) -> Difference:
     """
     dropped = set(filter(difference.matches_remove, difference.superseded))
     if difference.request.expect_rows is not None:
-        dropped.update(filter(difference.matches_remove_everywhere, difference.kept))
+        matched = set(filter(difference.matches_remove_everywhere, difference.kept))
+        dropped |= matched - _find_rewritten_parts(difference, matched)
     return _drop_blocks(difference, dropped)
+
+
+def _find_rewritten_parts(difference: Difference, keys: Set[str]) -> set[str]:
+    """Return those `keys` that a rewrite under new names has written again with the same bytes.
+
+    Unlike an archived file, such a part has a later modification time, and its path differs from
+    that of an added block only in one number of its name.
+    """
+    replicas, globs = difference.replicas, difference.request.remove
+    candidates = {
+        key: _list_part_patterns(block.path)
+        for key in keys
+        if (block := replicas.whole.get(key))
+        and block.modified_at > difference.previous[key].modified_at
+        and not match_globs(globs, replicas.list_names(key))
+    }
+    added = (replicas.blocks[key].path for key in (difference.added if candidates else ()))
+    patterns = set().union(*map(_list_part_patterns, added))
+    return {
+        key
+        for key, own_patterns in candidates.items()
+        if (own_patterns & patterns) - _list_part_patterns(difference.previous[key].path)
+    }
+
+
+def _list_part_patterns(path: str) -> set[tuple[str, str]]:
+    """Return the text before and after each number in the last component of `path`."""
+    numbers = _NUMBER.finditer(path, path.rfind("/") + 1)
+    return {(path[: number.start()], path[number.end() :]) for number in numbers}
 
 
 def _drop_blocks(difference: Difference, keys: Set[str]) -> Difference:
@@ -439,7 +479,8 @@ def _find_entry_conflicts(difference: Difference) -> dict[str, list[HeldBlock]]:
             return False
         if block_id := files.get(name):
             is_changed = key in difference.added or key in difference.superseded
-            return is_changed and blocks[key].id != block_id.lower()
+            is_implied = difference.request.incremental or difference.is_count_stated
+            return (is_changed or not is_implied) and blocks[key].id != block_id.lower()
         return (
             key in difference.superseded
             and difference.find_successor(key) in difference.listed[name]

@@ -32,6 +32,15 @@ def has_silent_copy(difference: Difference, key: str) -> bool:
 
 
 def has_deletion_evidence(difference: Difference, key: str) -> bool:
+    """Without a commit, each copy may have moved to a silent member, unless a Delta log has it."""
+    holders, replicas = difference.previous[key].holders, difference.replicas
+    return _is_absent_from_holders(difference, key) and (
+        len(replicas.silent_workers) < max(len(holders), difference.dataset.replica_count)
+        or any(replicas.inventories[x].table for x in replicas.workers.intersection(holders))
+    )
+
+
+def _is_absent_from_holders(difference: Difference, key: str) -> bool:
     """A silent holder, an empty disk and an unreadable path do not show a deletion."""
     block, replicas = difference.previous[key], difference.replicas
     holders = replicas.workers.intersection(block.holders)  # the others are silent or retired
@@ -62,7 +71,7 @@ def has_replacement_evidence(difference: Difference, key: str) -> bool:
     """Other content on a worker that never held the committed version may be an earlier one."""
     successor, holders = difference.find_successor(key) or "", difference.previous[key].holders
     return (
-        has_deletion_evidence(difference, key)
+        _is_absent_from_holders(difference, key)
         or difference.is_hash_listed(successor)
         or any(
             worker in holders

@@ -97,16 +97,18 @@ def _list_older_rewrites(difference: Difference) -> Iterator[HeldBlock]:
         ):
             for directory in directories:
                 added[directory].append(block)
+    for groups in (dropped, added):  # a rewrite within a directory is unrelated to other files
+        groups["."] = [x for x in groups["."] if _list_directories(x.path)[1] not in added]
     for directory, blocks in added.items():
-        latest_time = max(block.modified_at for block in dropped[directory])
+        latest_time = max((block.modified_at for block in dropped[directory]), default=0.0)
         older = [block for block in blocks if 0 < block.modified_at < latest_time]
         if _count_rows(dropped[directory]) in (_count_rows(blocks), _count_rows(older)):
             yield from older
 
 
 def _list_directories(path: str) -> list[str]:
-    """Return the ancestors of `path`. The dataset's directory counts only for its own files."""
-    return list(accumulate(dirname(path).split("/"), join))
+    """Return the ancestors of `path`. "." is the dataset, and "" its top-level files."""
+    return [".", *accumulate(dirname(path).split("/"), join)]
 
 
 def _count_rows(blocks: list[HeldBlock]) -> int:
@@ -159,9 +161,8 @@ def _check_omitted_files(difference: Difference) -> Iterator[Obstacle]:
     }
     omitted = {
         key
-        for key, worker, changed_at in replicas.iterate_copies(difference.tombstones)
-        if changed_at > difference.dataset.get_commit_time(worker)
-        and displaced.isdisjoint(difference.get_locations(key))
+        for key in difference.tombstones
+        if difference.has_recent_copy(key) and displaced.isdisjoint(difference.get_locations(key))
     }
     for key in subtract_keys(difference.kept, difference.superseded):
         if (block := replicas.whole.get(key)) and len(paths := replicas.list_paths(block)) > 1:

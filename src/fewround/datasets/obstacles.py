@@ -47,7 +47,8 @@ _MESSAGES: dict[ObstacleCode, str] = {
     ),
     "duplicate_files": (
         "These new files have the same bytes under different paths: {examples}. Delete all copies "
-        "but one, or have --files list only one of them."
+        "but one, or have --files list only one of them. If they are distinct records, write them "
+        "with Parquet metadata that differs, and add --allow-repeats GLOB."
     ),
     "linked_files": (
         "These new files are links to others, with other partition values: {examples}. Delete the "

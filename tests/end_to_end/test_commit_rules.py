@@ -1,4 +1,4 @@
-"""Known limits of the rules for commits of plain files, on real workers."""
+"""The rules for commits of plain files, on real workers."""
 
 import os
 import time
@@ -56,7 +56,6 @@ class Dataset:
         assert outcome["status"] == expected_status, (outcome["row_count"], outcome["obstacles"])
 
 
-@pytest.mark.xfail(strict=False, reason="A list with hashes ignores all temporary files.")
 @pytest.mark.parametrize(
     ("writer", "path"), [("rsync", ".m2.parquet.Xa81Zq"), ("spark", "m2/_temporary/0/part.parquet")]
 )
@@ -69,7 +68,35 @@ def test_incremental_list_skips_no_interrupted_copy(cluster, writer, path):
     dataset.assert_commit("refused", files=files, incremental=True)
 
 
-@pytest.mark.xfail(strict=False, reason="Unreadable paths are compared without their worker.")
+@pytest.mark.parametrize("history", ["retried", "later", "confirmed", "empty"])
+def test_incremental_list_accepts_temporary_files_that_hide_no_earlier_night(cluster, history):
+    dataset = Dataset(cluster, history)
+    dataset.write_month("m1.parquet", 1)
+    dataset.assert_commit()
+    if history == "empty":
+        dataset.get_path("_tmp").mkdir()
+    elif history != "later":
+        path = ".m2.parquet.Xa81Zq" if history == "retried" else "_temporary/part"
+        dataset.write_month(path, 2, is_truncated=True)
+    nights = [{f"m{x}.parquet": dataset.write_month(f"m{x}.parquet", x)} for x in (2, 3)]
+    if history == "later":
+        dataset.write_month(".m4.parquet.Xa81Zq", 4, is_truncated=True)
+    row_count = 2 * ROW_COUNT if history == "confirmed" else None
+    dataset.assert_commit(files=nights[0], incremental=True, expect_rows=row_count)
+    dataset.assert_commit(files=nights[1], incremental=True)
+
+
+@pytest.mark.parametrize("month", [1, 2], ids=["correction", "addition"])
+def test_incremental_list_skips_no_earlier_copy_that_is_still_running(cluster, month):
+    dataset, path = Dataset(cluster, f"running-{month}"), f".m{month}.parquet.Xa81Zq"
+    dataset.write_month("m1.parquet", 1)
+    dataset.assert_commit()
+    dataset.write_month(path, month, is_truncated=True)
+    files = {"m3.parquet": dataset.write_month("m3.parquet", 3)}
+    os.truncate(dataset.get_path(path), 2000)
+    dataset.assert_commit("refused", files=files, incremental=True)
+
+
 def test_incremental_list_skips_no_truncated_worker_local_file(cluster):
     dataset = Dataset(cluster, "truncated", worker_local_paths=True)
     dataset.write_month("part-1.parquet", 1)
@@ -80,7 +107,6 @@ def test_incremental_list_skips_no_truncated_worker_local_file(cluster):
     dataset.assert_commit("refused", files=files, incremental=True)
 
 
-@pytest.mark.xfail(strict=False, reason="The dataset's directory is not a common ancestor.")
 def test_older_top_level_directory_does_not_pass_its_row_count(cluster):
     dataset = Dataset(cluster, "rollback")
     dataset.write_month("run-2/part.parquet", 1, seed=2)
@@ -91,7 +117,6 @@ def test_older_top_level_directory_does_not_pass_its_row_count(cluster):
     dataset.assert_commit("refused", expect_rows=ROW_COUNT)
 
 
-@pytest.mark.xfail(strict=False, reason="A path without a worker selects any committed block.")
 def test_worker_local_list_keeps_no_version_with_another_hash(cluster):
     dataset = Dataset(cluster, "versions", worker_local_paths=True)
     files = {"m1.parquet": dataset.write_month("m1.parquet", 1)}
@@ -101,7 +126,6 @@ def test_worker_local_list_keeps_no_version_with_another_hash(cluster):
     dataset.assert_commit("refused", files=files)
 
 
-@pytest.mark.xfail(strict=False, reason="Any unreadable file counts as a skipped delivery.")
 def test_incremental_list_ignores_a_text_file_older_than_its_parent(cluster):
     dataset = Dataset(cluster, "text")
     dataset.get_path("README.txt").write_text("Monthly exports of claims.\n")
@@ -110,7 +134,6 @@ def test_incremental_list_ignores_a_text_file_older_than_its_parent(cluster):
     dataset.assert_commit(files=files, incremental=True)
 
 
-@pytest.mark.xfail(strict=False, reason="The repetition reinstates the block that it has removed.")
 def test_repeated_key_with_remove_and_reinstate_returns_its_snapshot(cluster):
     dataset = Dataset(cluster, "repetition")
     dataset.write_month("run-1.parquet", 1, seed=1)
