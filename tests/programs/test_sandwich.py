@@ -16,6 +16,7 @@ from fewround import Fit
 from fewround.errors import RefusalError
 from fewround.model import sketch
 from fewround.passes.inference.cluster_sketch import SketchRequest
+from fewround.passes.inference.sketch_buckets import add_to_segments
 from fewround.programs.inference import cluster_sketch
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.results import FitResult, RecomputationResult
@@ -133,9 +134,21 @@ def test_errors_of_levels_with_few_clusters_are_within_one_percent(cluster_count
     assert np.std(errors) == pytest.approx(0.002, rel=0.3)
 
 
-@pytest.mark.xfail(strict=True, reason="two clusters can collide in two segments of the sketch")
-def test_errors_of_levels_with_two_clusters_are_within_one_percent():
-    assert np.abs(measure_level_errors(2, 43)).max() < 0.01  # the first seed that fails
+@pytest.mark.parametrize(("cluster_count", "seed"), [(2, 43), (2, 0), (4, 0), (6, 0)])
+def test_errors_of_levels_with_very_few_clusters_are_within_one_percent(cluster_count, seed):
+    assert np.abs(measure_level_errors(cluster_count, seed)).max() < 0.01
+
+
+def test_errors_of_10000_levels_with_three_clusters_are_within_one_percent():
+    generator, errors = np.random.default_rng(0), []
+    scores = np.repeat(np.eye(16), 3, axis=0)
+    segment_count = sketch.TOTAL_BUCKET_COUNT // sketch.SEGMENT_BUCKET_COUNT
+    sums = np.zeros((segment_count, sketch.SEGMENT_BUCKET_COUNT, 16))
+    for _ in range(625):
+        sums.fill(0)
+        add_to_segments(scores, generator.integers(2**63, size=48, dtype=np.uint64), 1, sums)
+        errors.append(np.sqrt(np.einsum("ijk,ijk->k", sums, sums) / (3 * segment_count)) - 1)
+    assert np.abs(errors).max() < 0.01
 
 
 @pytest.mark.parametrize("count", [2, 60, 1000, 1500, 30_000, 60_000])
@@ -278,13 +291,13 @@ def test_reply_does_not_correlate_with_a_cluster_score_without_the_key(policy_co
     reply = compute_buckets(request, rows)[0]
 
     def estimate_scores(request, secret):
-        """Project `reply` on each cluster's direction under `secret`."""
+        """Regress `reply` on the clusters' directions under `secret`."""
         directions = [
             compute_buckets(request, policy_rows, secret)[0]
             for _, policy_rows in rows.groupby("policy")
         ]
         norms = np.linalg.norm(directions, axis=1)
-        return np.array(directions) @ reply / norms, norms
+        return np.linalg.lstsq(np.transpose(directions), reply)[0] * norms, norms
 
     np.testing.assert_allclose(*estimate_scores(request, b"test"))
     other_request = msgspec.structs.replace(request, estimate=request.estimate + 1e-12)
@@ -302,7 +315,7 @@ def test_reply_of_one_cluster_does_not_expose_its_score_on_another_worker():
     small, large, own = (
         compute_buckets(request, x)[0] for x in (PANEL[:1], PANEL[1:60], PANEL[1:6])
     )
-    assert abs(small @ large) / np.linalg.norm(small) != pytest.approx(np.linalg.norm(own))
+    assert abs(small @ large) / np.linalg.norm(small) != pytest.approx(np.linalg.norm(own), 0.05)
 
 
 def test_cluster_labels_match_across_types_and_a_filter_applies():

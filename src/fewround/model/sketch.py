@@ -10,9 +10,9 @@ from fewround.protocol.aggregate import FloatArray
 MINIMUM_BUCKET_COUNT = 2**10  # of a sketch in which each cluster has its own
 # With m buckets in all, a standard error has the relative deviation 1 / √(2m). 1% is five of those.
 TOTAL_BUCKET_COUNT = 2**17
-# A cluster has one bucket in each of 64 segments. One collision then changes a standard error by at
-# most 1 / 128, even if those two clusters alone determine it.
-SEGMENT_BUCKET_COUNT = 2**11
+# A cluster has one bucket in each of 256 segments. Even if two clusters alone determine a standard
+# error, 1% then takes six collisions of one sign, which are as rare as five deviations.
+SEGMENT_BUCKET_COUNT = 2**9
 _SKETCH_VALUE_LIMIT = 2**25  # of the one sketch that the coordinator holds at a time
 # A dataset with more rows has more workers, so its replies are shorter.
 _LARGE_ROW_COUNT = 2**30

@@ -29,6 +29,7 @@ from fewround.kernels.partition import compile_partition
 from fewround.node import limit_library_threads
 from fewround.passes.binding.quantiles import compile_quantiles
 from fewround.passes.histograms import compile_histograms
+from fewround.passes.inference.sketch_buckets import compile_sketch
 from fewround.passes.layouts.cells import compile_cell_order
 from fewround.resources import count_usable_cores
 from fewround.storage.compilation import compile_metadata_parsers, compile_page_decoders
@@ -48,6 +49,7 @@ _STEPS = (
     compile_partition,
     compile_duplicates,
     compile_cell_order,
+    compile_sketch,
 )
 _MAXIMUM_PROCESS_COUNT = 6
 _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}  # its idle threads spin after the import

@@ -8,18 +8,19 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fewround.columns.row_loops import mix_words
 from fewround.errors import RefusalError
 from fewround.model.design.design import Design, EncodedBatch
-from fewround.model.design.encoding import Encoder, limit_batch_rows
+from fewround.model.design.encoding import Encoder, limit_batch_rows, slice_batch
 from fewround.model.sketch import SEGMENT_BUCKET_COUNT, SketchKey, rotate_buckets
 from fewround.passes.inference.clusters import ClusterRequest
 from fewround.passes.inference.dense_sums import add_dense_group_scores, compute_dense_scores
+from fewround.passes.inference.sketch_buckets import add_to_segments
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.hash_samples import Hashes
 from fewround.protocol.rows import Batch
 
 _MINIMUM_KEY_LENGTH = 32
+_BATCH_VALUE_LIMIT = 2**21  # of the scores of a batch's clusters
 
 
 def read_sketch_key(path: str | None = None) -> SketchKey:
@@ -90,8 +91,8 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
         label = b"salt %d %d" % (self.is_recomputation, self.sketch_index)
         salt = int.from_bytes(self.key.derive_bytes(label, 7), "little")
         selected = _select_parameters(design, range(*self.parameter_range))
-        sums = np.zeros((len(selected.parameter_names) + 1, self.bucket_count))
-        segment_size = min(self.bucket_count, SEGMENT_BUCKET_COUNT)
+        size = len(selected.parameter_names)
+        buckets = np.zeros((self.bucket_count, size))
         retained: list[tuple[EncodedBatch, FloatArray, Hashes]] = []
 
         def add_batch(batch: Batch) -> None:
@@ -99,18 +100,26 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
                 return
             hashes = self.hash_clusters(batch, 0 if self.cluster_hashes else salt)
             scores = compute_scores(design, self.estimate, rows)
-            words = known_hashes[:-1].searchsorted(hashes) * 2 if len(known_hashes) else hashes
-            words = words.view(np.uint64)
-            for start in range(0, self.bucket_count, segment_size):
-                signed = (scores.view(np.uint64) ^ (words << np.uint64(63))).view(np.float64)
-                buckets = (words.astype(np.uint32) >> 1 & segment_size - 1) + np.uint32(start)
-                add_group_scores(selected, rows, signed, buckets, sums)
-                words = mix_words(words, salt)
+            clusters, indices = np.unique(hashes, return_inverse=True)
+            sums = np.zeros((size + 1, len(clusters)))
+            add_group_scores(selected, rows, scores, indices.astype(np.uint32), sums)
+            has_score = sums[:-1].any(axis=0)
+            clusters, sums = clusters[has_score], np.ascontiguousarray(sums[:-1].T[has_score])
+            if len(known_hashes):
+                buckets[known_hashes[:-1].searchsorted(clusters)] += sums
+            else:
+                add_to_segments(
+                    sums, clusters, salt, buckets.reshape(-1, SEGMENT_BUCKET_COUNT, size)
+                )
             result.task_count = 1
             if self.is_small:
                 retained.append((rows, scores, hashes))
 
-        yield limit_batch_rows(add_batch, encoder)
+        def add_slices(batch: Batch) -> None:
+            for part in slice_batch(batch, _BATCH_VALUE_LIMIT // size):
+                add_batch(part)
+
+        yield limit_batch_rows(add_slices, encoder)
         result.key_fingerprints.add(self.key.fingerprint)
         settings = (
             design.specification,
@@ -119,8 +128,9 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
             self.estimate.tolist(),
         )
         context = msgspec.msgpack.encode(settings, order="deterministic")
-        result.buckets = rotate_buckets(sums[:-1], self.key, context)
-        result.buckets *= (segment_size / self.bucket_count) ** 0.5
+        result.buckets = rotate_buckets(buckets.T, self.key, context)
+        if not len(known_hashes):
+            result.buckets *= (SEGMENT_BUCKET_COUNT / self.bucket_count) ** 0.5
         if retained:
             clusters = np.unique(np.concatenate([hashes for *_, hashes in retained]))
             sums = np.zeros((len(self.estimate) + 1, len(clusters)))
