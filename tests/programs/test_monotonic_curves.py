@@ -8,7 +8,8 @@ from scipy.optimize import LinearConstraint, minimize
 from scipy.signal import argrelmin
 
 import fewround
-from fewround.errors import RefusalError
+from tests.support.panels import recompute_panel
+from tests.support.rows import create_source
 
 ORACLE_PRECISION = 1e-3  # in standard errors: it constrains the slope only on a grid
 
@@ -121,11 +122,35 @@ def test_fold_without_the_largest_values_converges():
         assert fold.drift_bound <= 10 * fit.result.manifest.diagnostics.tolerance
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="only the constraints fix the curve")
-def test_spline_with_one_distant_value_is_fitted():
+@pytest.mark.parametrize("count", [0, 3])
+@pytest.mark.parametrize(("degree", "value"), [(3, 1e8), (3, 999_999_999), (3, 1e12), (4, 1e9)])
+def test_spline_with_one_distant_value_is_fitted(degree, value, count):
     generator = np.random.default_rng(0)
     x = generator.lognormal(9, 0.5, 20_000)
     y = generator.poisson(0.2 * (x / 8000) ** 0.1)
-    x[:20] = 999_999_999
-    fit = fewround.fit(pd.DataFrame({"x": x, "y": y}), "y ~ increasing(bs(x, df=5))")
+    x[:20], y[1:20] = value, count
+    frame = pd.DataFrame({"x": x, "y": y})
+    knots = np.quantile(x, [1 / 3, 2 / 3]).round().tolist()
+    fit = fewround.fit(frame, f"y ~ increasing(bs(x, knots={knots}, degree={degree}))")
     assert fit.verify() == []
+    assert recompute_panel([create_source(frame)], fit.document)["drift"] < 0.01
+    points = np.r_[np.linspace(x.min(), knots[1], 300), np.linspace(knots[1], value, 300)]
+    assert np.diff(fit.predict({"x": points})).min() > -1e-9
+    all_knots = np.pad([x.min(), *knots, value], degree, "edge")
+    curves = BSpline(all_knots, np.eye(degree + 3), degree)
+    slopes = curves(np.delete(points, 300), 1)
+    slopes /= np.linalg.norm(slopes, axis=1, keepdims=True)
+    expected, _ = fit_with_constraints(curves(x), y, "poisson", slopes, np.zeros(degree + 3))
+    assert -0.02 < fit.result.deviance / 2 - expected < 1e-3  # the reference can stop early
+
+
+def test_quintic_spline_with_a_long_flat_part_is_fitted():
+    generator = np.random.default_rng(0)
+    x = np.sort(generator.gamma(3, 4000, 3000))
+    y = generator.poisson(30 * np.exp(np.linspace(-1, 1, 3000) ** 2))
+    fit = fewround.fit({"x": x, "y": y}, "y ~ decreasing(bs(x, df=20, degree=5))")
+    knots = np.quantile(x, np.linspace(0, 1, 17))
+    curves = BSpline(np.pad(knots, 5, "edge"), np.eye(21), 5)
+    slopes = -1000 * curves(np.linspace(knots[:-1], knots[1:], 100).ravel(), 1)
+    expected, _ = fit_with_constraints(curves(x), y, "poisson", slopes, np.zeros(21))
+    assert fit.result.deviance / 2 == pytest.approx(expected, abs=0.02)

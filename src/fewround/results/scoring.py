@@ -202,6 +202,8 @@ class ExtrapolationCounter:
     def add_batch(self, batch: EncodedBatch) -> None:
         masks: dict[str, NDArray[np.bool_]] = {}
         for variable, column in zip(self._variables, batch.variables, strict=True):
+            if variable.expression.operator == "spline":  # its argument is a variable too
+                continue
             margin = _ROUNDING * max(abs(variable.minimum), abs(variable.maximum))
             lower, upper = variable.minimum - margin, variable.maximum + margin
             minimum, maximum = get_range(column)

@@ -30,6 +30,10 @@ class CurveConstraints:
         rows = np.vstack([self.polynomials[:, 0], self.polynomials.sum(axis=1), interior_rows])
         return np.asarray(rows[(np.abs(rows) >= CURVE_ROUNDING).any(axis=1)])
 
+    def is_feasible(self, values: FloatArray) -> bool:
+        margin = CURVE_ROUNDING * np.abs(values).max(initial=0.0)
+        return bool((self.list_critical_rows(values) @ values >= -margin).all())
+
     def evaluate_local_minima(self, values: FloatArray) -> list[FloatArray]:
         """Return the rows of the derivatives of order 0, 1 and 2 at each minimum within (0, 1)."""
         indices, positions = [], []

@@ -145,9 +145,7 @@ class Penalty:
 
     def _find_violations(self, point: FloatArray) -> Mask:
         """Return the coordinates of the wrong sign, except those of curves that are monotonic."""
-        values = point[self.is_curve]
-        margin = CURVE_ROUNDING * np.abs(values).max(initial=0.0)
-        is_monotonic = (self.curve_constraints.list_critical_rows(values) @ values >= -margin).all()
+        is_monotonic = self.curve_constraints.is_feasible(point[self.is_curve])
         return np.asarray((point * self.directions < 0) & ~(self.is_curve & is_monotonic))
 
     def violates_curves(self, estimate: FloatArray) -> bool:

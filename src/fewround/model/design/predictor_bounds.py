@@ -18,6 +18,8 @@ from fewround.protocol.aggregate import FloatArray
 
 IndexArray = NDArray[np.intp]
 
+SMALL_SPLINE_MAXIMUM = 0.01  # a smaller B-spline column has a tighter bound by itself
+
 
 @dataclass(frozen=True, slots=True)
 class PredictorBounds:
@@ -124,7 +126,8 @@ def _merge_b_splines(design: Design) -> list[tuple[Term, tuple[float, float]]]:
     merged: dict[object, tuple[Term, tuple[float, float]]] = {}
     for index, term in enumerate(design.terms):
         variable = None if term.variable_index is None else design.variables[term.variable_index]
-        if variable and variable.expression in bases and variable.center == 0:
+        is_basis = variable and variable.expression in bases and variable.center == 0
+        if variable and is_basis and variable.maximum > SMALL_SPLINE_MAXIMUM:
             key = bases[variable.expression], term.factor_indices, variable.scale
             earlier = merged[key][0].parameter_indices if key in merged else ()
             term = replace(term, parameter_indices=earlier + term.parameter_indices)

@@ -1,5 +1,6 @@
 """The columns of each numeric operand. Those of `poly`, `bs` and `cr` depend on the pooled rows."""
 
+import dataclasses
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -12,9 +13,15 @@ from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
 from fewround.expressions.splines import create_spline_expression, evaluate_spline, get_pieces
 from fewround.model.design.design import Design, Input, Spline, SplineOptions, Variable
+from fewround.model.design.predictor_bounds import SMALL_SPLINE_MAXIMUM
+from fewround.model.design.selection import create_selection_roles
 from fewround.model.formula.parser import Component
-from fewround.passes.binding.levels import MomentsRequest
-from fewround.programs.binding.column_statistics import ColumnStatistics, NumberSummary
+from fewround.passes.binding.levels import InputQuery, MomentsRequest
+from fewround.programs.binding.column_statistics import (
+    ColumnStatistics,
+    NumberSummary,
+    summarize_inputs,
+)
 from fewround.programs.binding.quantiles import QuantileQuery, find_quantiles
 from fewround.programs.binding.variables import create_orthogonal_polynomials, raise_to_power
 from fewround.protocol.aggregate import FloatArray
@@ -46,7 +53,29 @@ def fit_bases(
     polynomials = yield from _fit_polynomials(design, numeric, statistics, frozen)
     splines = yield from _fit_splines(design, numeric, statistics, known)
     design = replace(design, polynomials=polynomials, splines=splines)
-    return design, {item.name: _create_basis(item, design, statistics) for item in numeric}
+    bases = {item.name: _create_basis(item, design, statistics) for item in numeric}
+    if curves := [
+        bases[x.name] for x in numeric if x.direction and x.spline and x.spline.degree > 2
+    ]:
+        yield from _narrow_ranges(design, curves)
+    return design, bases
+
+
+def _narrow_ranges(design: Design, bases: Sequence[Basis]) -> Steps[None]:
+    """Narrow the range in `Basis.summaries` of each column that peaks in a gap between rows.
+
+    The certificate of a monotonic curve needs it, since that step is less exact than a free one.
+    """
+    queries = [InputQuery(item, "number") for basis in bases for item in basis.columns]
+    roles = create_selection_roles(design.roles)
+    statistics = yield from summarize_inputs(design.specification, roles, queries, "ranges")
+    for basis in bases:
+        for column, summary in basis.summaries.items():
+            if (found := statistics.numbers[column]).maximum < SMALL_SPLINE_MAXIMUM:
+                margin = _ROUNDING_MARGIN * max(found.maximum, -found.minimum)
+                basis.summaries[column] = dataclasses.replace(
+                    summary, minimum=found.minimum - margin, maximum=found.maximum + margin
+                )
 
 
 def list_spline_arguments(design: Design, statistics: ColumnStatistics) -> list[Variable]:

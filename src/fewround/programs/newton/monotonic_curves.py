@@ -5,6 +5,9 @@ each iteration projects the splines' Newton point on their constraints, in the n
 when the other active coordinates follow, and then solves for those coordinates.
 """
 
+import math
+from typing import NamedTuple
+
 import numpy as np
 from scipy.linalg import solve_triangular
 
@@ -18,47 +21,121 @@ _ITERATION_LIMIT, _PROJECTION_ITERATION_LIMIT = 30, 200
 _REFINEMENT_LIMIT = 6
 _TRIAL_LENGTHS = (1.0, 0.5, 0.25, 0.1, 0.03, 0.01, 0.001)
 _ROUNDING = 1e-12  # relative to the norm of the Newton point
-_MINIMUM_CURVATURE = 1e4  # in rounding errors of a slope; with less, its piece counts as flat
+# In rounding errors of a slope. A tangency with less curvature keeps its cutting planes, which
+# leave the curve within about the square root of that many rounding errors.
+_MINIMUM_CURVATURES = (1e4, 1e6, 1e8, 1e10, 1e12, 1e14)
+_RIDGE_SHARE = 1e-12  # of the information of a nearly dependent difference
+_SHIFT_SHARES = (0.0, 1e-6, 1e-4, 1e-3, 0.01, 0.1, 0.5, 2.0)  # of the rounding errors
+
+
+class _Projection(NamedTuple):
+    values: FloatArray
+    score: FloatArray  # that the constraints balance
+    residual: float  # the norm of the score that they do not balance
+    error: float  # of `values`, beyond `residual`, in the same norm
 
 
 def minimize_over_curves(
     penalty: Penalty, model: QuadraticModel, point: FloatArray
-) -> tuple[FloatArray, FloatArray]:
-    """Return the minimum from the feasible `point`, and the score that its constraints balance."""
+) -> tuple[FloatArray, FloatArray, float]:
+    """Return the minimum from the feasible `point`, and the score that its constraints balance.
+
+    The last value bounds the part of the minimum's error that the remaining score does not show.
+    """
     is_curve, matrix = penalty.is_curve, model.information + penalty.matrix
     balanced = np.zeros(len(point))
     for _ in range(_ITERATION_LIMIT):
-        is_active = is_curve | ~penalty.has_kink | (point != 0)
-        root = Decomposition(matrix[np.ix_(is_active, is_active)]).inverse_root[is_curve[is_active]]
+        is_active, ridge = is_curve | ~penalty.has_kink | (point != 0), np.zeros(len(point))
+        decomposition = Decomposition(matrix[np.ix_(is_active, is_active)])
+        root = decomposition.inverse_root[is_curve[is_active]]
+        if not decomposition.is_well_conditioned:
+            # Across a long gap between rows, only the constraints bound the single differences.
+            dependent = decomposition.find_dependent_columns(decomposition.condition_limit)
+            indices = np.flatnonzero(is_active)[dependent]
+            ridge[indices] = (_RIDGE_SHARE * matrix.diagonal() * is_curve)[indices]
+            if (inverse := model.invert_information(penalty, is_active, ridge)) is None:
+                break
+            root = inverse[0][is_curve]
         root = np.linalg.qr(root.T).R.T
         score = model.compute_score(penalty, point) - penalty.curve_slopes
-        newton_point = solve_triangular(root, point[is_curve], lower=True) + score[is_curve] @ root
+        newton_point = solve_triangular(root, point[is_curve], lower=True)
+        newton_point += (score - ridge * point)[is_curve] @ root
         if (projection := _project_on_constraints(penalty, root, newton_point)) is None:
             break
-        values, constraint_score = projection
+        if ridge.any():
+            projection = _allow_for_ridge(penalty, projection, ridge[is_curve], root, newton_point)
+        values = projection.values
         for length in _TRIAL_LENGTHS:
             trial = _follow_curves(
                 penalty, model, point, (1 - length) * point[is_curve] + length * values
             )
             if trial is None:
-                return point, balanced
+                return point, balanced, 0.0
             has_same_signs = (np.sign(trial) == np.sign(point))[penalty.has_kink & ~is_curve].all()
             if length == 1 and has_same_signs:  # the projection was in the exact norm
-                balanced[is_curve] = constraint_score
-                return trial, balanced
+                balanced[is_curve] = projection.score
+                if ridge.any():  # `error` is then the whole distance, which the score overstates
+                    balanced = model.compute_score(penalty, trial) - penalty.curve_slopes
+                return trial, balanced * is_curve, projection.error
             change, kink_change = trial - point, (np.abs(trial) - np.abs(point)) * ~is_curve
             if (matrix @ change / 2 - score) @ change + penalty.lasso_weights @ kink_change < 0:
                 point = trial
                 break
         else:
             break
-    return point, balanced
+    return point, balanced, 0.0
+
+
+def _allow_for_ridge(
+    penalty: Penalty,
+    projection: _Projection,
+    ridge: FloatArray,
+    root: FloatArray,
+    newton_point: FloatArray,
+) -> _Projection:
+    """Return feasible values, and as `error` their distance from the minimum without `ridge`.
+
+    Its square is at most the product of the two minima's norms under `ridge`. The differences of a
+    monotonic spline of degree k have a norm of at most k 2^k times their sum (Scherer and Shadrin).
+    """
+    values, directions = projection.values, penalty.directions[penalty.is_curve]
+    nearest = solve_triangular(root, values, lower=True)
+    error = projection.error + np.linalg.norm(nearest - newton_point + projection.score @ root)
+    degree = penalty.curve_constraints.polynomials.shape[1]
+    norm_bound = degree * 2**degree * abs(directions @ values) * math.sqrt(ridge.max())
+    error += math.sqrt(norm_bound * math.sqrt(ridge @ values**2))
+    return projection._replace(error=float(error))
+
+
+def _bound_rounding(root: FloatArray, newton_point: FloatArray) -> FloatArray:
+    """Return the rounding error of each value of a projection."""
+    size = float(np.linalg.norm(newton_point)) or 1.0
+    return np.asarray(_ROUNDING * size * np.linalg.norm(root, axis=1))
 
 
 def _project_on_constraints(
     penalty: Penalty, root: FloatArray, newton_point: FloatArray
-) -> tuple[FloatArray, FloatArray] | None:
-    """Return the feasible `root @ z` whose z is nearest to `newton_point`, and its score.
+) -> _Projection | None:
+    """Return the feasible `root @ z` whose z is nearest to `newton_point`.
+
+    Newton steps cannot locate a tangency whose curvature is small beside the rounding of `root`.
+    So each attempt refines fewer of them, until that can no longer lower the error.
+    """
+    best, least_error = None, math.inf
+    for curvature in _MINIMUM_CURVATURES:
+        error = _ROUNDING * math.sqrt(curvature) * float(np.linalg.norm(newton_point))
+        if error >= least_error:
+            break
+        result = _refine_projection(penalty, root, newton_point, curvature)
+        if result is not None and result[2] + error < least_error:
+            best, least_error = _Projection(*result, error), result[2] + error
+    return best
+
+
+def _refine_projection(
+    penalty: Penalty, root: FloatArray, newton_point: FloatArray, minimum_curvature: float
+) -> tuple[FloatArray, FloatArray, float] | None:
+    """Return the `values`, `score` and `residual` of a `_Projection`.
 
     Where a slope touches zero, cutting planes locate that tangency only to the square root of the
     rounding error, so Newton steps with the constraint's curvature follow. The score is always that
@@ -66,7 +143,7 @@ def _project_on_constraints(
     The result is None unless it is feasible, and complementary to the score, to rounding.
     """
     size = float(np.linalg.norm(newton_point)) or 1.0
-    errors = _ROUNDING * size * np.linalg.norm(root, axis=1)
+    errors = _bound_rounding(root, newton_point)
     rows, metric_root = root[:0], np.eye(len(root))
     for _ in range(_REFINEMENT_LIMIT):
         solution = _solve_by_cutting_planes(
@@ -75,17 +152,23 @@ def _project_on_constraints(
         if solution is None:
             return None
         values = root @ (nearest := metric_root @ solution[0])
-        rows, curvature_roots = _merge_tangent_rows(penalty, solution[1], values, errors)
+        rows, curvature_roots = _merge_tangent_rows(
+            penalty, solution[1], values, errors, minimum_curvature
+        )
         multipliers = _solve_multipliers(rows @ root, nearest - newton_point)
         score = -multipliers @ rows
-        residual = np.linalg.norm(nearest - newton_point + score @ root)
+        residual = float(np.linalg.norm(nearest - newton_point + score @ root))
         if not len(curvature_roots) or residual <= _ROUNDING * size:
             break
         weighted = np.sqrt(multipliers[: len(curvature_roots), None]) * curvature_roots @ root
         triangle = np.linalg.qr(np.vstack([weighted, np.eye(len(root))])).R
         metric_root = solve_triangular(triangle, np.eye(len(root)))
-    is_complementary = abs(score @ values) <= np.abs(score) @ errors
-    return (values * (np.abs(values) > errors), score) if is_complementary else None
+    if abs(score @ values) > np.abs(score) @ errors:
+        return None
+    # `errors` can exceed the violation that `Penalty.project_estimate` tolerates.
+    values, directions = values * (np.abs(values) > errors), penalty.directions[penalty.is_curve]
+    trials = (values + share * directions * errors for share in _SHIFT_SHARES)
+    return next(filter(penalty.curve_constraints.is_feasible, trials), values), score, residual
 
 
 def _solve_by_cutting_planes(
@@ -97,7 +180,9 @@ def _solve_by_cutting_planes(
     """
     for _ in range(_PROJECTION_ITERATION_LIMIT):
         multipliers = _solve_multipliers(normals := rows @ root, -target)
-        values = root @ (nearest := target + multipliers @ normals)
+        # `multipliers @ normals` would cancel if two of the normals are nearly opposite.
+        basis = np.linalg.qr(normals[multipliers > 0].T).Q
+        values = root @ (nearest := target - basis @ (target @ basis))
         rows, critical = rows[multipliers > 0], penalty.curve_constraints.list_critical_rows(values)
         if not (is_violated := critical @ values < -np.abs(critical) @ errors).any():
             return nearest, rows
@@ -117,7 +202,11 @@ def _solve_multipliers(normals: FloatArray, target: FloatArray) -> FloatArray:
 
 
 def _merge_tangent_rows(
-    penalty: Penalty, rows: FloatArray, values: FloatArray, errors: FloatArray
+    penalty: Penalty,
+    rows: FloatArray,
+    values: FloatArray,
+    errors: FloatArray,
+    minimum_curvature: float,
 ) -> tuple[FloatArray, FloatArray]:
     """Replace the active `rows` around each tangency of `values` by the constraint at it.
 
@@ -127,7 +216,7 @@ def _merge_tangent_rows(
         values
     )
     margins, curvatures = np.abs(tangents) @ errors, second_derivatives @ values
-    is_tangency = (tangents @ values < margins) & (curvatures > _MINIMUM_CURVATURE * margins)
+    is_tangency = (tangents @ values < margins) & (curvatures > minimum_curvature * margins)
     tangents, margins = tangents[is_tangency], margins[is_tangency]
     curvature_roots = derivatives[is_tangency] / np.sqrt(curvatures[is_tangency, None])
     # Within this distance of a tangency's row, the slope rises by at most eight margins.

@@ -9,7 +9,6 @@ from fewround.model.design.penalty import Mask
 from fewround.model.matrices import (
     MAXIMUM_CONDITION,
     compute_column_norms,
-    multiply_nearly_diagonal,
     transform_symmetric,
 )
 from fewround.programs.newton.certificate import Certificate
@@ -54,8 +53,8 @@ def certify_penalized_step(
             decomposition = _decompose_on_cone(step, is_free, signs * is_free) or decomposition
         if not decomposition.is_well_conditioned:
             break
-        root = multiply_nearly_diagonal(model.basis, decomposition.coordinate_root)
-        error = float(np.linalg.norm(residual @ decomposition.coordinate_root))
+        root = decomposition.compute_independent_root()
+        error = float(np.linalg.norm(residual @ decomposition.coordinate_root)) + step.curve_error
         certificate = certify_within_range(objective, sums, root, step.independent_step, error)
         if certificate is None:
             break

@@ -5,7 +5,7 @@ in working parameters, as a round returns them.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -34,6 +34,16 @@ class SubspaceDecomposition(Decomposition):
 
     def __init__(self, penalty: Penalty, model: QuadraticModel, is_included: Mask) -> None:
         self.is_included, self.indices = is_included, np.flatnonzero(is_included)
+        # A curve's differences can be nearly dependent although its coefficients are not.
+        if has_curves := penalty.is_curve.any() and is_included[penalty.is_curve].all():
+            is_block = np.outer(penalty.is_curve, penalty.is_curve)
+            differences = np.where(is_block, penalty.differences, np.eye(len(is_included)))
+            model = replace(model, basis=model.basis @ differences)
+            penalty = replace(
+                penalty,
+                to_parameters=penalty.to_parameters @ differences,
+                accumulation=penalty.accumulation @ differences,
+            )
         matrix = (model.information + penalty.matrix)[np.ix_(self.indices, self.indices)]
         super().__init__(matrix if len(matrix) else np.ones((1, 1)))
         self.coordinate_root = np.zeros((len(is_included), len(self.indices)))
@@ -48,6 +58,13 @@ class SubspaceDecomposition(Decomposition):
             if (condition := min(condition, self.condition_bound)) <= self.condition_limit:
                 self.coordinate_root, self.condition_bound = inverse[0], max(float(condition), 1.0)
         self.inverse_root = multiply_nearly_diagonal(penalty.to_parameters, self.coordinate_root)
+        self._basis, self._basis_root = model.basis, self.coordinate_root
+        if has_curves:
+            self.coordinate_root = multiply_nearly_diagonal(differences, self.coordinate_root)
+
+    def compute_independent_root(self) -> FloatArray:
+        """Return `inverse_root` in the parameters of the independent columns."""
+        return multiply_nearly_diagonal(self._basis, self._basis_root)
 
     def compute_condition_number(self) -> float:
         return min(super().compute_condition_number(), self.condition_bound)
@@ -64,6 +81,7 @@ class PenalizedStep:
     model: QuadraticModel
     point: FloatArray  # the minimum, in the penalty's coordinates, with exact zeros
     curve_score: FloatArray | float = 0.0  # the score that the constraints of curves balance
+    curve_error: float = 0.0  # see `minimize_over_curves`
 
     @cached_property
     def step(self) -> FloatArray:
@@ -130,8 +148,9 @@ def solve_penalized_step(
     if point is None:
         return None
     curve_score: FloatArray | float = 0.0
+    curve_error = 0.0
     if penalty.is_curve.any():
-        point, curve_score = minimize_over_curves(penalty, model, point)
+        point, curve_score, curve_error = minimize_over_curves(penalty, model, point)
     scores = np.abs(point) * (model.information.diagonal() + penalty.matrix.diagonal())
     point[scores < _NEGLIGIBLE_SHARE * penalty.lasso_weights] = 0.0
-    return PenalizedStep(penalty, model, point, curve_score)
+    return PenalizedStep(penalty, model, point, curve_score, curve_error)

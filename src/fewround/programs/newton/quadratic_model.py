@@ -61,19 +61,24 @@ class QuadraticModel:
         return self.score - self.multiply_information(point - self.origin) - penalty.matrix @ point
 
     def invert_information(
-        self, penalty: Penalty, is_included: Mask
+        self, penalty: Penalty, is_included: Mask, ridge: FloatArray | None = None
     ) -> tuple[FloatArray, float] | None:
         """Return a root of the penalized information's inverse and its log determinant, or None.
 
         The root has a column for each included coordinate, and rows of zeros for the others.
+        `ridge` is added to the diagonal.
         """
         matrix = (self.information + penalty.matrix)[np.ix_(is_included, is_included)]
+        if ridge is not None:
+            matrix += np.diag(ridge[is_included])
         if not (len(matrix) and (scales := compute_column_norms(matrix)).all()):
             return None
         factor, error_code = dpotrf(matrix / scales / scales[:, None])
         inverse = dtrtri(factor)[0]
         if error_code or not np.vdot(inverse, inverse) < SUM_INFLATION_LIMIT:
             ridge_root = penalty.accumulation.T * np.sqrt(penalty.ridge_weights)
+            if ridge is not None:
+                ridge_root = np.hstack([ridge_root, np.diag(np.sqrt(ridge))])
             roots = np.hstack([self._information_root, ridge_root])[is_included] / scales[:, None]
             factor = qr(roots.T, mode="r")[0][: len(matrix)]
             if not np.abs(factor.diagonal()).min() > 1e-12:
