@@ -103,11 +103,44 @@ def test_new_condition_does_not_inherit_the_reading_of_a_saved_holdout():
     assert bound.selected_row_count == read_fixture("decimal holdout")["fit"]["row_count"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a column has one reading in a fit")
 def test_new_condition_follows_the_order_of_a_column_that_a_saved_term_compares():
     saved, _ = load_model(read_fixture("comparison")["fit"])
     bound = bind_tables(MODELS["comparison"]["formula"], TABLE, frozen=saved, where="risk >= 'low'")
     assert bound.selected_row_count == len(TABLE)
+
+
+def test_saved_term_keeps_its_reading_beside_an_equal_new_condition():
+    saved, where = fewround.Fit(read_fixture("comparison")["fit"]), "risk >= 'medium'"
+    expected = fewround.fit(TABLE, "y ~ I(risk == 'medium')", where=where)
+    for _ in range(2):  # the second fit inherits both readings
+        saved = fewround.fit(TABLE, MODELS["comparison"]["formula"], design_from=saved, where=where)
+        assert saved.result.row_count == fewround.evaluate(saved, TABLE)["row_count"] == 80
+        assert list(saved.predict(TABLE)) == pytest.approx(list(expected.predict(TABLE)), rel=0.01)
+
+
+def test_new_term_follows_the_order_of_a_column_that_a_saved_term_compares():
+    saved = fewround.Fit(read_fixture("comparison")["fit"])
+    fit = fewround.fit(TABLE, "y ~ I(risk > 'low')", design_from=saved)
+    low, medium, high = fit.predict({"risk": ["low", "medium", "high"]})
+    assert low != medium == high
+
+
+def test_clusters_keep_the_digits_of_a_column_that_a_saved_holdout_hashes():
+    saved = fewround.Fit(read_fixture("decimal holdout")["fit"])
+    options = {**MODELS["decimal holdout"], "design_from": saved}
+    table = TABLE.append_column("index", [INDICES])
+    actual, expected = (fewround.fit(table, cluster=x, **options) for x in ("policy", "index"))
+    assert actual.result.row_count == saved.result.row_count
+    assert list(actual.bse) == pytest.approx(list(expected.bse), rel=0.01)
+
+
+@pytest.mark.parametrize("term", ["C(x, fallback='2.5')", "I(fillna(x, '2.5') == '{}')"])
+@pytest.mark.parametrize(("value", "label"), [(1.0, "1.0"), (0.5, "0.50"), (True, "True")])
+def test_only_the_value_of_a_noncanonical_directory_is_refused(term, value, label):
+    roles = create_partition_design(f"y ~ {term.format(label)}", [label, "2.5"]).roles
+    assert expand_column(interpret_column("x", convert_column(pa.array([2.5])), roles)) == ["2.5"]
+    with pytest.raises(ConversionError):
+        interpret_column("x", convert_column(pa.array([value])), roles)
 
 
 def create_legacy_fit(table, formula, **options):

@@ -13,6 +13,7 @@ from fewround.expressions.operands import EvaluationError
 from fewround.model.design.column_types import ConversionError, convert_to_type
 from fewround.protocol.schema import ColumnType
 from tests.support.blocks import expand_column
+from tests.support.designs import bind_tables
 from tests.support.expressions import evaluate_text
 
 IDENTIFIERS = [202_400_000_000_000_000 + index for index in range(40)]
@@ -88,11 +89,35 @@ def test_float64_is_not_taken_for_a_float32_of_many_digits():
     assert evaluate_text("x == 1048576.2", x=[1048576.25, 1048576.2]) == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="levels match up to six digits")
 def test_float32_of_seven_digits_is_the_level_of_its_decimal():
     columns = {"x": [1.0, 12345.67] * 50, "y": [1, 3] * 50}
     fit = fewround.fit(columns, "y ~ C(x, fallback=1)")
     assert list(fit.predict({"x": np.float32([12345.67])})) == pytest.approx([3], rel=0.01)
+
+
+def test_decimal_has_the_level_of_its_float32():
+    columns = {"x": [1.0, 12345.67] * 50, "y": [1, 3] * 50}
+    fit = fewround.fit({**columns, "x": np.float32(columns["x"])}, "y ~ C(x, fallback=1)")
+    prices = fit.predict({"x": [12345.67, float(np.float32(12345.67)), 12345.6701]})
+    assert list(prices) == pytest.approx([3, 3, 1], rel=0.01)
+    assert fewround.evaluate(fit, columns)["deviance"] == pytest.approx(0, abs=0.01)
+    assert not fewround.fit(columns, "y ~ C(x, fallback=1)", design_from=fit).result.merged_levels
+
+
+@pytest.mark.parametrize(
+    "term", ["C(x)", "C(x, levels=[1, 12345.67])", "C(x, Treatment(12345.67), fallback=1)"]
+)
+@pytest.mark.parametrize("dtypes", [["float32"], ["float32", "float64"]])
+def test_files_of_float32_and_float64_share_a_level(term, dtypes):
+    tables = [pa.table({"x": np.array([1, 12345.67], dtype), "y": [1, 3]}) for dtype in dtypes]
+    bound = bind_tables(f"y ~ {term}", *tables)
+    assert (len(bound.design.parameter_names), bound.merged_levels) == (2, [])
+
+
+def test_short_decimal_that_equals_a_float32_is_a_level_of_its_own():
+    fit = fewround.fit({"x": [1, 1048576.2] * 50, "y": [1, 3] * 50}, "y ~ C(x, fallback=1)")
+    assert list(fit.predict({"x": [1048576.25]})) == pytest.approx([1], rel=0.01)
+    assert list(fit.predict({"x": np.float32([1048576.2])})) == pytest.approx([3], rel=0.01)
 
 
 @pytest.mark.xfail(strict=True, raises=RefusalError, reason="the powers cannot be centred")

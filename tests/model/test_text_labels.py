@@ -145,8 +145,20 @@ def test_saved_periods_take_an_order_once_code_points_do_not_sort_them():
     assert second.result.row_count == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sorted periods save no order")
 def test_predict_orders_a_tenth_period_after_the_saved_ones():
     frame = create_risks([f"2024M{month}" for month in range(1, 10)])
     ninth, tenth = fewround.fit(frame, "y ~ I(x >= '2024M3')").predict({"x": ["2024M9", "2024M10"]})
     assert tenth == ninth
+
+
+@pytest.mark.parametrize("separator", ["M", "-W", "-"])
+@pytest.mark.parametrize(("limit", "row_count"), [("2024{}10", 9), ("2024{}03", 2), ("2025", 9)])
+def test_unpadded_periods_compare_with_any_period(separator, limit, row_count):
+    frame = create_risks([f"2024{separator}{number}" for number in range(1, 10)])
+    where = f"x < '{limit.format(separator)}'"
+    assert fewround.describe(frame, where=where)["row_count"] == row_count
+
+
+def test_columns_of_different_unpadded_periods_are_compared():
+    frame = create_risks(["2024M8", "2024M9"]).assign(end=create_risks(["2024M9", "2024M10"]).x)
+    assert fewround.describe(frame, where="x < end")["row_count"] == 2

@@ -50,7 +50,15 @@ def test_arrow_extract_has_the_types_of_its_dataset(tmp_path, term, parameter_co
     assert len(fewround.fit(table, f"y ~ {term}").params) == parameter_count
 
 
-@pytest.mark.xfail(strict=True, reason="the frame equals one with a deliberate categorical")
-def test_pandas_extract_has_the_types_of_its_dataset(tmp_path):
+def test_partition_column_of_a_pandas_extract_needs_an_explicit_term(tmp_path):
     YEARS.to_parquet(tmp_path, partition_cols=["year"])
-    assert len(fewround.fit(pd.read_parquet(tmp_path), "y ~ year").params) == 2
+    frame = pd.read_parquet(tmp_path)
+    pd.testing.assert_series_equal(frame.year, YEARS.year.astype("int32").astype("category"))
+    with pytest.raises(fewround.RefusalError, match="partition column"):
+        fewround.fit(frame, "y ~ year")
+    with pytest.raises(fewround.RefusalError, match="partition column"):
+        fewround.terms(fewround.fit(frame, "y ~ 1"), frame, add="year")
+    slope = fewround.fit(frame.astype({"year": int}), "y ~ year")
+    assert len(slope.params) == len(fewround.fit(frame, "y ~ year", design_from=slope).params) == 2
+    assert len(fewround.fit(frame, "y ~ C(year)").params) == 3
+    assert len(fewround.fit(YEARS.astype({"year": "category"}), "y ~ year").params) == 3

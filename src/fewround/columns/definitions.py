@@ -70,8 +70,7 @@ def describe_partition(text: str, written_kind: LogicalKind | None = None) -> Co
     canonical_text = text.lower() if text.lower() in ("true", "false") else text
     if ISO_TIME.fullmatch(text):
         with suppress(ValueError):
-            time = np.datetime64(datetime.fromisoformat(text).replace(tzinfo=None), "us")
-            canonical_text = _format_entry("timestamp", time)
+            canonical_text = _format_time(text)
             kind = "timestamp" if ":" in text else "date"
     return ColumnDefinition(
         ColumnType(kind),
@@ -79,6 +78,23 @@ def describe_partition(text: str, written_kind: LogicalKind | None = None) -> Co
         is_partition=True,
         has_noncanonical_text=text != canonical_text,
     )
+
+
+def get_canonical_text(text: str) -> str:
+    """Return the text to which the value of the partition directory `text` converts."""
+    definition = describe_partition(text)
+    if not definition.has_noncanonical_text:
+        return text
+    if definition.type.kind == "text":
+        return text.lower()
+    if definition.type.kind == "number":
+        return _format_entry("float", float(text))
+    return _format_time(text)
+
+
+def _format_time(text: str) -> str:
+    time = np.datetime64(datetime.fromisoformat(text).replace(tzinfo=None), "us")
+    return _format_entry("timestamp", time)
 
 
 def _format_entry(kind: ColumnKind, entry: object) -> str:

@@ -173,6 +173,18 @@ def find_float32_alias(constant: float, dtype: np.dtype[Any]) -> float | None:
     return alias if alias != constant and decimal == constant else None
 
 
+def shorten_float32(value: float, minimum_digit_count: int = 10) -> float:
+    """Return the shortest decimal of a float32, such as 12345.67 for 12345.669921875.
+
+    Return any other `value` as it is, and one of fewer digits, such as 1048576.25, which may be a
+    decimal of its own. No shortest decimal has more than nine.
+    """
+    if value.is_integer() or not abs(value) < 2**24 or float(np.float32(value)) != value:
+        return value
+    is_short = float(f"{value:.{minimum_digit_count - 1}g}") == value
+    return value if is_short else float(str(np.float32(value)))
+
+
 def _convert_float(value: float) -> int | float:
     """Return an integer if possible, and 0.1 for the float32 that is nearest to 0.1."""
     if value.is_integer() and abs(value) < 2**63:

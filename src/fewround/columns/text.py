@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from fewround.columns.operations import get_entries
+from fewround.columns.operations import get_entries, shorten_float32
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column
 
@@ -28,8 +28,15 @@ def compose_column(column: Column) -> Column:
     return replace(column, dictionary=np.array(list(map(compose_accents, labels)), object))
 
 
+def normalize_label(label: Label) -> Label:
+    """Return text in NFC, and a float32 as its shortest decimal."""
+    return shorten_float32(label) if isinstance(label, float) else compose_accents(label)
+
+
 def match_unicode_forms(labels: Iterable[Label], levels: Sequence[Label]) -> list[Label]:
-    """Return each label in its form in `levels`, which release 0.4.0 did not normalize."""
-    forms = {compose_accents(level): level for level in levels}
-    known = set(levels)
-    return [x if x in known else forms.get(compose_accents(x), x) for x in labels]
+    """Return each label in its form in `levels`, which may not be that of `normalize_label`."""
+    labels, known = list(labels), set(levels)
+    if known.issuperset(labels):
+        return labels
+    forms = {normalize_label(level): level for level in levels}
+    return [x if x in known else forms.get(normalize_label(x), x) for x in labels]

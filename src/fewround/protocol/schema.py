@@ -27,6 +27,8 @@ class ColumnType(Struct, frozen=True, omit_defaults=True):
     # Only in a model that applies `<` or `>` to the text: its labels, or () for code points.
     order: tuple[str, ...] | None = None
     stores_utc: bool = False  # a stored timestamp without a zone is UTC, not a local time
+    # Only in a model of 0.4.0 or earlier: texts to which no stored value of another kind converts.
+    ambiguous_texts: tuple[str, ...] = ()
 
     def has_same_values(self, other: "ColumnType") -> bool:
         return (self.kind, self.time_zone) == (other.kind, other.time_zone)

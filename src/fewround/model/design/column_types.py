@@ -85,15 +85,18 @@ def _mark_partition_nulls(column: Column) -> Column:
     return dataclasses.replace(column, nulls=nulls, is_dictionary_exact=False)
 
 
-def interpret_column(name: str, column: Column, roles: Roles) -> Column:
+def interpret_column(name: str, column: Column, roles: Roles, is_current: bool = False) -> Column:
     """Return the stored `column` with the type that it has in the model.
 
     Rows that no commit has checked raise `ConversionError` unless they convert to the type, or
-    expressions treat their own type alike.
+    expressions treat their own type alike. `is_current` overrides `roles.legacy_columns`.
     """
     column_type = next((item for key, item in roles.column_types if key == name), None)
     if name in roles.legacy_columns:
-        return _apply_type(name, restore_legacy_values(column), column_type, roles)
+        if not is_current:
+            return _apply_type(name, restore_legacy_values(column), column_type, roles)
+        if column.is_int96 and column_type == ColumnType("timestamp"):  # saved without its zone
+            column_type = ColumnType("timestamp", column.time_zone)
     column = compose_column(_apply_type(name, parse_decimals(column), column_type, roles))
     if column_type and column_type.order:
         return dataclasses.replace(column, order=column_type.order)
@@ -149,6 +152,8 @@ def copy_column_types(roles: Roles, source: Roles, names: Container[str] | None 
         column_types=types,
         ignores_logical_types=source.ignores_logical_types,
         legacy_columns=source.legacy_columns,
+        new_condition_nodes=source.new_condition_nodes,
+        new_value_nodes=source.new_value_nodes,
     )
 
 
@@ -215,11 +220,13 @@ def _convert_to_text(column: Column, column_type: ColumnType) -> Column:
         raise ConversionError
     if column.exact_texts is not None:
         return format_decimals(column)
+    ambiguous = set(() if column.is_partition else column_type.ambiguous_texts)
     column = index_column(convert_to_local_times(_COLUMN, column))
     labels: list[Any] = convert_to_labels(column.kind, get_entries(column))
     if column.kind == "boolean":
         labels = ["true" if label else "false" for label in labels]
-    return _replace_entries(column, "string", list(map(str, labels)), object)
+    texts = [None if text in ambiguous else text for text in map(str, labels)]
+    return _replace_entries(column, "string", texts, object)
 
 
 def _convert_to_date(column: Column, _: ColumnType) -> Column:

@@ -42,6 +42,10 @@ class Roles(Struct, frozen=True, kw_only=True):
     # value as an integer or text. It orders all text by code point.
     ignores_logical_types: bool = False
     legacy_columns: tuple[str, ...] = ()  # see `legacy_columns.py`
+    # The nodes that a later fit added to `where`, and to its other inputs. Their column arguments
+    # have the current reading although they are `legacy_columns`.
+    new_condition_nodes: tuple[Expression, ...] = ()
+    new_value_nodes: tuple[Expression, ...] = ()
 
 
 class Factor(Struct, frozen=True, kw_only=True):

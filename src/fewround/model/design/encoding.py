@@ -17,6 +17,7 @@ from fewround.columns.operations import (
     get_used_entries,
     index_column,
     is_entirely_null,
+    shorten_float32,
 )
 from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike
@@ -25,7 +26,7 @@ from fewround.model.design.design import Design, EncodedBatch, Factor, Input
 from fewround.model.design.periods import has_declared_fallback, map_later_periods
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import get_family
-from fewround.protocol.aggregate import DataError
+from fewround.protocol.aggregate import DataError, Label
 from fewround.protocol.rows import Batch, Column
 
 _NO_ROWS = Column("integer", np.zeros(0, np.uint8))
@@ -156,8 +157,10 @@ class _FactorEncoder:
             selection.check_labels(self._input, column)
         column = index_column(column)
         labels = convert_to_labels(column.kind, get_entries(column))
-        if column.kind == "string" and not self._indices.keys() >= set(labels):
+        if column.kind in ("string", "float") and not self._indices.keys() >= set(labels):
             labels = match_unicode_forms(labels, self._factor.levels)
+            if self._fallback_row_counts is not None and get_entries(column).dtype == np.float32:
+                labels = list(map(self._match_float32, labels))
         if selection.checks_values and not is_entirely_null(column):
             self._check_kind(selection, column)
         values = column.values
@@ -184,6 +187,12 @@ class _FactorEncoder:
         if indices == list(range(len(indices))):
             return Column("integer", values)
         return Column("integer", values, np.array(indices, self._index_type))
+
+    def _match_float32(self, label: Label) -> Label:
+        """The column's type shows that a `label` of few digits, such as 1048576.25, is rounded."""
+        if label in self._indices or not isinstance(label, float):
+            return label
+        return shorten_float32(label, minimum_digit_count=2)
 
     def _check_kind(self, selection: Selection, column: Column) -> None:
         """Keep the fallback from absorbing a whole column that was stored with another type."""

@@ -5,7 +5,7 @@ to float64, read INT96 in UTC, and matched a float32 only with a constant of up 
 holdouts and levels keep their rows only in that reading.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
 
@@ -13,12 +13,12 @@ import numpy as np
 from msgspec import structs
 
 from fewround.columns.decimals import MINIMUM_LONG_DECIMAL, parse_decimals
-from fewround.columns.definitions import describe_partition
+from fewround.columns.definitions import describe_partition, get_canonical_text
 from fewround.columns.logical_types import ISO_TIME
 from fewround.columns.operations import find_float32_alias, get_entries
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, list_columns
+from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import apply_function
 from fewround.expressions.orders import ORDERING_OPERATORS, find_ordered_columns
 from fewround.expressions.syntax import parse_expression
@@ -26,6 +26,7 @@ from fewround.model.design.design import Design, Factor
 from fewround.protocol.rows import Column
 from fewround.protocol.schema import ColumnType
 
+CURRENT_SUFFIX = "\0current"  # of the name under which a legacy column has its current reading
 _TIME_OPERATORS = ("date", "year", "month", "subtract", "cut")
 _MATCHING_OPERATORS = (*ORDERING_OPERATORS, "equal", "not_equal", "in", "cut", "group", "lookup")
 
@@ -51,6 +52,7 @@ def restrict_text_conversions(design: Design) -> tuple[tuple[str, ColumnType], .
     """Return `column_types`, without `is_declared` where a value's text could match no label.
 
     Those releases set it for directories such as `x=True`, although a boolean converts to `true`.
+    If only some labels are spelled so, their values become `ambiguous_texts`.
     """
     types = dict(design.roles.column_types)
     for name, column_type in types.items():
@@ -66,7 +68,23 @@ def restrict_text_conversions(design: Design) -> tuple[tuple[str, ColumnType], .
                 describe_partition(x).has_noncanonical_text for x in value_texts
             ):
                 types[name] = structs.replace(column_type, is_declared=False)
+            else:
+                texts = _list_ambiguous_texts(design, name)
+                types[name] = structs.replace(column_type, ambiguous_texts=texts)
     return tuple(types.items())
+
+
+def _list_ambiguous_texts(design: Design, name: str) -> tuple[str, ...]:
+    """Return the texts such as `1` that the model has only in another spelling, such as `1.0`."""
+    labels = {
+        x for item in design.factors if name in list_columns(item.expression) for x in item.levels
+    }
+    for node in _iterate_nodes(_list_expressions(design)):
+        if node.operator in _MATCHING_OPERATORS and name in list_columns(node):
+            labels.update(node.constants)
+            labels.update(x.constants[0] for x in node.arguments if x.operator == "constant")
+    texts = {get_canonical_text(label) for label in labels if isinstance(label, str)}
+    return tuple(sorted(texts.difference(labels)))
 
 
 def restore_legacy_values(column: Column) -> Column:
@@ -77,6 +95,32 @@ def restore_legacy_values(column: Column) -> Column:
     if column.kind == "float" and get_entries(column).dtype != np.float64:
         return apply_function("float", lambda entries: entries.astype(np.float64), [column])
     return column
+
+
+def list_reading_nodes(
+    expressions: Sequence[Expression], names: Container[str]
+) -> list[Expression]:
+    """Return the nodes with a column of `names` as an argument, and the roots that are one."""
+    nodes = [x for x in expressions if x.operator == "column" and x.constants[0] in names]
+    for node in _iterate_nodes(expressions):
+        if any(x.operator == "column" and x.constants[0] in names for x in node.arguments):
+            nodes.append(node)
+    return list(dict.fromkeys(nodes))
+
+
+def rename_current_columns(
+    expression: Expression, new_nodes: Container[Expression], names: Container[str]
+) -> Expression:
+    """Append `CURRENT_SUFFIX` to each of `names` that one of `new_nodes` reads."""
+
+    def rename_columns(node: Expression, reader: Expression) -> Expression:
+        if node.operator != "column":
+            arguments = tuple(rename_columns(argument, node) for argument in node.arguments)
+            return Expression(node.operator, arguments, node.constants)
+        is_current = node.constants[0] in names and reader in new_nodes
+        return create_column(f"{node.constants[0]}{CURRENT_SUFFIX}") if is_current else node
+
+    return rename_columns(expression, expression)
 
 
 def _list_expressions(design: Design) -> list[Expression]:

@@ -30,6 +30,7 @@ from fewround.expressions.orders import find_ordered_columns
 from fewround.expressions.times import convert_to_local_times
 from fewround.model.design.column_types import ConversionError, copy_column_types, interpret_column
 from fewround.model.design.design import Input, Roles
+from fewround.model.design.legacy_columns import CURRENT_SUFFIX, rename_current_columns
 from fewround.model.families.families import Family
 from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column
@@ -98,6 +99,7 @@ class Selection:
         self.row_count = batch.row_count
         self.checks_values = checks_values
         self._block_id = batch.block_id
+        self._roles = plan.roles
         self._columns: dict[str, Column] = {}
         self._unusable_names: set[str] = set()
         self.row_indices: RowIndices | None = None  # in the batch; None for all of its rows
@@ -144,10 +146,13 @@ class Selection:
     def _read_columns(
         self, batch: Batch, plan: ColumnPlan, names: Sequence[str]
     ) -> dict[str, Column]:
-        columns = {}
+        columns, roles = {}, plan.roles
+        has_new_nodes = roles.new_condition_nodes or roles.new_value_nodes
         for name in names:
             column = batch.columns.get(name)
             try:
+                if column and has_new_nodes and name in roles.legacy_columns:
+                    columns[name + CURRENT_SUFFIX] = interpret_column(name, column, roles, True)
                 column = column and interpret_column(name, column, plan.roles)
             except ConversionError as error:
                 self._unusable_names.add(name)
@@ -193,7 +198,7 @@ class Selection:
         return is_selected
 
     def _evaluate_condition(self, where: Input) -> NDArray[np.bool_]:
-        condition = self._evaluate_input(where)
+        condition = self._evaluate_input(where, is_condition=True)
         if (
             condition is not None
             and condition.kind != "boolean"
@@ -219,16 +224,19 @@ class Selection:
         if error not in self.errors:
             self.errors.append(error)
 
-    def _evaluate_input(self, item: Input) -> Column | None:
+    def _evaluate_input(self, item: Input, is_condition: bool = False) -> Column | None:
         if self._unusable_names and self._unusable_names.intersection(
             list_columns(item.expression)
         ):
             return None
+        expression, roles = item.expression, self._roles
+        if new_nodes := roles.new_condition_nodes if is_condition else roles.new_value_nodes:
+            expression = rename_current_columns(expression, new_nodes, roles.legacy_columns)
         try:
-            column = evaluate_expression(item.expression, self._columns, self.row_count)
+            column = evaluate_expression(expression, self._columns, self.row_count)
             return convert_to_local_times(item.expression, column)
         except EvaluationError as error:
-            names = list_columns(error.expression)
+            names = [x.removesuffix(CURRENT_SUFFIX) for x in list_columns(error.expression)]
             problem = f"In {item.name}, {error}."
             if not error.row_count and any(self._columns[name].is_partition for name in names):
                 problem += _PARTITION_NOTE

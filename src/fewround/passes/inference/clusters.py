@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 import numpy as np
+from msgspec.structs import replace
 
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
@@ -41,7 +42,10 @@ class ClusterRequest(ColumnRequest[Result], frozen=True):
         name = self.design.specification.cluster
         assert name is not None
         cluster = Input(name, create_column(name))
-        return cluster, ColumnPlan(create_selection_roles(self.design.roles), [cluster.expression])
+        roles = create_selection_roles(self.design.roles)
+        if name in roles.legacy_columns:  # no saved price or holdout depends on the clusters
+            roles = replace(roles, new_value_nodes=(*roles.new_value_nodes, cluster.expression))
+        return cluster, ColumnPlan(roles, [cluster.expression])
 
     def hash_clusters(self, batch: Batch, salt: int) -> Hashes:
         """Return the hash of each selected row's cluster."""

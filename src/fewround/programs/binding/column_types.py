@@ -7,10 +7,13 @@ from msgspec.structs import replace
 from fewround.columns.definitions import infer_definition
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression
+from fewround.expressions.orders import find_ordered_columns, find_period_separator
 from fewround.model.design.column_types import PERIOD_LABEL, add_column_types, copy_column_types
 from fewround.model.design.design import Design, Roles
-from fewround.model.design.legacy_columns import list_legacy_columns
-from fewround.model.formula.parser import parse_model
+from fewround.model.design.legacy_columns import list_legacy_columns, list_reading_nodes
+from fewround.model.design.selection import list_role_inputs
+from fewround.model.formula.parser import parse_model, parse_where
 from fewround.passes.binding.column_types import ColumnTypesRequest, decode_definitions
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema
@@ -33,8 +36,12 @@ def bind_column_types(
         categories = tuple(dict.fromkeys(map(compose_accents, definition.categories)))
         schema[name] = replace(definition, categories=categories)
     types = {name: _choose_model_type(item, roles) for name, item in schema.items()}
+    new_nodes = (x for x in (*roles.new_condition_nodes, *roles.new_value_nodes) if x.arguments)
+    unordered = set(roles.legacy_columns).difference(
+        *(find_ordered_columns(x, True) for x in new_nodes)
+    )
     for name in ordered_names:
-        if name in types and types[name].kind == "text" and name not in roles.legacy_columns:
+        if name in types and types[name].kind == "text" and name not in unordered:
             types[name] = replace(types[name], order=_choose_order(name, schema[name], roles))
     return add_column_types(roles, types), schema
 
@@ -46,6 +53,8 @@ def copy_frozen_types(roles: Roles, frozen: Design, specification: ModelSpecific
     """
     roles = copy_column_types(roles, frozen.roles)
     roles = replace(roles, legacy_columns=_inherit_legacy_columns(frozen, specification))
+    if roles.legacy_columns:
+        roles = _add_new_nodes(roles, frozen.specification, specification)
     if roles.ignores_logical_types:  # such a fit has no categoricals
         return roles
     factor_names = {factor.name for factor in frozen.factors}
@@ -72,8 +81,41 @@ def _inherit_legacy_columns(frozen: Design, specification: ModelSpecification) -
     return tuple(name for name in list_legacy_columns(design) if name in names)
 
 
+def _add_new_nodes(
+    roles: Roles, saved: ModelSpecification, specification: ModelSpecification
+) -> Roles:
+    """Confine the legacy reading to the nodes that `specification` repeats from `saved`."""
+
+    def select_nodes(
+        expressions: list[Expression], repeated: list[Expression], inherited: tuple[Expression, ...]
+    ) -> tuple[Expression, ...]:
+        legacy_nodes = set(list_reading_nodes(repeated, roles.legacy_columns)).difference(inherited)
+        nodes = list_reading_nodes(expressions, roles.legacy_columns)
+        return tuple(node for node in nodes if node not in legacy_nodes)
+
+    pairs = [(specification.where, saved.where), (specification.holdout, saved.holdout)]
+    conditions = [(x.expression, new == old) for new, old in pairs if (x := parse_where(new))]
+    return replace(
+        roles,
+        new_condition_nodes=select_nodes(
+            [item for item, _ in conditions],
+            [item for item, is_repeated in conditions if is_repeated],
+            roles.new_condition_nodes,
+        ),
+        new_value_nodes=select_nodes(
+            _list_values(specification), _list_values(saved), roles.new_value_nodes
+        ),
+    )
+
+
+def _list_values(specification: ModelSpecification) -> list[Expression]:
+    model = parse_model(specification)
+    expressions = [item.expression for item in list_role_inputs(model.roles)]
+    return expressions + [item.expression for item in model.list_components()]
+
+
 def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tuple[str, ...]:
-    """Ascending periods such as `2024-01` need no order, and so compare with any other period."""
+    """Ascending, padded periods such as `2024-01` need no order to compare with any other."""
     labels = [] if definition.is_unordered else list(map(str, definition.categories))
     has_saved_order = any(key == name and x.order is not None for key, x in roles.column_types)
     if definition.has_unstored_order and not (labels or has_saved_order):
@@ -83,7 +125,7 @@ def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tupl
         )
         raise RefusalError("invalid_model", message, [name])
     has_periods = labels == sorted(labels) and all(map(PERIOD_LABEL.match, labels))
-    return () if has_periods else tuple(labels)
+    return () if has_periods and find_period_separator(tuple(labels)) is None else tuple(labels)
 
 
 def _choose_model_type(definition: ColumnDefinition, roles: Roles) -> ColumnType:

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from fewround.columns.text import match_unicode_forms
+from fewround.columns.text import match_unicode_forms, normalize_label
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike, suggest_match
 from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import Design, Factor, Input
@@ -85,9 +85,11 @@ def choose_levels(
 ) -> Steps[tuple[tuple[Factor, ...], list[MergedLevel]]]:
     """Return the final factors of `observed`, and a record of each level merged into a fallback."""
     saved = {factor.name: _find_frozen_factor(factor, frozen) for factor in observed.factors}
-    observed = replace(
-        observed, factors=tuple(match_saved_forms(x, saved[x.name]) for x in observed.factors)
+    matched = (
+        match_saved_forms(x, saved[x.name] or _choose_forms(x, components[x.name]))
+        for x in observed.factors
     )
+    observed = replace(observed, factors=tuple(matched))
     counted = tuple(
         factor
         for factor in observed.factors
@@ -115,8 +117,17 @@ def choose_levels(
     return tuple(factors), merged_levels
 
 
+def _choose_forms(observed: Factor, component: Component) -> Factor:
+    """A float32 takes the form of its decimal if the data or the formula has that decimal."""
+    stated = (*(component.levels or ()), component.reference, component.fallback)
+    labels = {*observed.levels, *stated}
+    levels = [x for x in observed.levels if normalize_label(x) not in labels]
+    levels += [x for x in observed.levels if normalize_label(x) == x]
+    return replace(observed, levels=(*levels, *stated))
+
+
 def match_saved_forms(observed: Factor, saved: Factor | None) -> Factor:
-    """Return `observed` with each label in the Unicode form that it has in `saved`."""
+    """Return `observed` with each label in the form that it has in `saved`."""
     if saved is None:
         return observed
     missing_label, *levels = match_unicode_forms(

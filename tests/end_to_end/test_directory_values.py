@@ -1,4 +1,4 @@
-"""A known issue of fits that release 0.4.0 made from partition directories."""
+"""Predictions with fits that release 0.4.0 made from partition directories."""
 
 import json
 
@@ -20,16 +20,7 @@ def create_earlier_document(labels):
     return document
 
 
-@pytest.mark.parametrize(
-    "other_label",
-    [
-        "2.0",
-        pytest.param(
-            "2.5",
-            marks=pytest.mark.xfail(strict=False, reason="One canonical label allows conversion."),
-        ),
-    ],
-)
+@pytest.mark.parametrize("other_label", ["2.0", "2.5"])
 def test_number_gets_the_level_of_its_directory_or_is_refused(tmp_path, other_label):
     fit_path, input_path = tmp_path / "fit.json", tmp_path / "input.parquet"
     output_path = tmp_path / "output.parquet"
