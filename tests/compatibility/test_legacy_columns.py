@@ -104,9 +104,9 @@ def test_new_condition_does_not_inherit_the_reading_of_a_saved_holdout():
 
 
 def test_new_condition_follows_the_order_of_a_column_that_a_saved_term_compares():
-    saved, _ = load_model(read_fixture("comparison")["fit"])
-    bound = bind_tables(MODELS["comparison"]["formula"], TABLE, frozen=saved, where="risk >= 'low'")
-    assert bound.selected_row_count == len(TABLE)
+    saved = fewround.Fit(read_fixture("comparison")["fit"])
+    fit = fewround.fit(TABLE, **MODELS["comparison"], design_from=saved, where="risk >= 'low'")
+    assert fit.result.row_count == len(TABLE)
 
 
 def test_saved_term_keeps_its_reading_beside_an_equal_new_condition():

@@ -11,7 +11,7 @@ from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.hash_samples import HashSettings
-from fewround.protocol.schema import ColumnType, format_definition
+from fewround.protocol.schema import ColumnDefinition, ColumnType, format_definition
 from fewround.storage.split import split_block
 from fewround.store.changelog import create_entry
 from fewround.store.records import DatasetRecord
@@ -172,3 +172,21 @@ def test_declared_order_outlasts_the_replacement_of_every_file(history):
     history.commit(column_types={"size": "low<medium<high"})
     history.data.write_file("a", {"size": ["low", "high", "medium"]})
     assert history.commit().schema["size"].categories == ("low", "medium", "high")
+
+
+@pytest.mark.parametrize(
+    ("zones", "expected"),
+    [
+        (["Europe/Paris", "Europe/Paris"], "Europe/Paris"),
+        (["Europe/Paris", None], None),
+        ([None, "Europe/Paris"], None),
+        ([None, None], None),
+    ],
+)
+def test_int96_of_release_0_4_0_takes_the_zone_that_all_files_name(history, zones, expected):
+    first, second = (pa.array([i], pa.timestamp("s", zone)) for i, zone in enumerate(zones))
+    history.data.write_file("a", {"x": first}, flavor="spark")
+    history.commit().schema["x"] = ColumnDefinition(ColumnType("timestamp"))
+    history.data.write_file("b", {"x": second}, flavor="spark")
+    definition = history.commit().schema["x"]
+    assert (definition.type, definition.may_lack_zone) == (ColumnType("timestamp", expected), False)

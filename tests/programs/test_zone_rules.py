@@ -9,7 +9,11 @@ import pytest
 from fewround import RefusalError
 from fewround.coordinator.levels_cache import LevelsCache
 from fewround.expressions import time_zones
+from fewround.passes.layouts.row_layout import compute_layout_key
+from fewround.passes.zone_rules import add_zone_rules
 from fewround.programs.binding.binding import bind_design
+from fewround.programs.jobs import create_program
+from fewround.protocol.api import FitSubmission
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.specification import ModelSpecification
 from tests.programs.test_refit_sequences import Worker
@@ -76,3 +80,33 @@ def test_coordinator_keeps_no_levels_that_depend_on_rules():
     cache, snapshot, request = LevelsCache(), Snapshot("claims", "1", ()), exchanges[0].request
     cache.add_reply(snapshot, request, rows.compute_reply(request, source))
     assert cache.find_reply(snapshot, request) is None
+
+
+def test_rules_that_change_before_any_exchange_refuse_the_job(install_rules, monkeypatch):
+    def compute_reply(request, source, compute_original=rows.compute_reply):
+        requests.append(request)
+        install_rules(5 if len(requests) > unchanged_count else 6)
+        return add_zone_rules(compute_original(request, source), request)
+
+    def run_fit():
+        requests.clear()
+        submission = FitSubmission(dataset="claims", model=ModelSpecification(formula=FORMULA))
+        source = rows.create_source(pd.concat(FILES.values(), ignore_index=True))
+        return rows.run_program(create_program(submission, {}, None), [source])
+
+    monkeypatch.setattr(rows, "compute_reply", compute_reply)
+    requests, unchanged_count = [], 0
+    run_fit()
+    assert len(requests) > 3
+    for unchanged_count in range(2, len(requests)):  # noqa: B007  # 1 only finds the types
+        with pytest.raises(RefusalError, match=f"different rules for the time zone {ZONE}"):
+            run_fit()
+
+
+def test_stored_layout_of_earlier_rules_has_another_key(install_rules):
+    install_rules(6)
+    model = ModelSpecification(formula="claims ~ age", where="month(start) == 2")
+    design = rows.run_program(bind_design(model), [rows.create_source(FILES["2"])]).design
+    key = compute_layout_key(design)
+    install_rules(5)
+    assert compute_layout_key(design) != key

@@ -31,20 +31,13 @@ def test_integer_outside_its_type_is_refused(data, dtype, uses_dictionary):
         data.read_values(data.scan_files()["a"], "x")
 
 
-TRUNCATED_BY_ARROW = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="Arrow discards the excess bits"
-)
-
-
 @pytest.mark.parametrize(
     "options",
     [
         {},
         {"use_dictionary": False, "data_page_version": "2.0"},
-        pytest.param(
-            {"use_dictionary": False, "column_encoding": "DELTA_BINARY_PACKED"},
-            marks=TRUNCATED_BY_ARROW,
-        ),
+        {"use_dictionary": False, "column_encoding": "DELTA_BINARY_PACKED"},
+        {"use_dictionary": False, "column_encoding": "BYTE_STREAM_SPLIT"},
     ],
 )
 @pytest.mark.parametrize("compression", ["snappy", "zstd", "gzip", "brotli", "lz4"])
@@ -57,7 +50,6 @@ def test_int8_range_is_checked_with_each_codec(data, compression, options):
         data.read_values(data.scan_files()["a"], "x")
 
 
-@TRUNCATED_BY_ARROW
 def test_int8_range_is_checked_in_the_input_of_commands(data):
     file = write_int8_file(data, [1, 300])
     with pytest.raises(ValueError, match="outside the range of int8"):
@@ -80,7 +72,6 @@ def test_index_beyond_the_dictionary_page_is_refused(data, is_categorical):
         data.read_values(data.scan_files()["b"], "x")
 
 
-@pytest.mark.xfail(strict=True, raises=BlockUnavailableError, reason="Arrow rejects these deltas")
 @pytest.mark.parametrize("maximum", [0, 2**31 - 1])
 def test_int32_with_deltas_of_33_bits_as_duckdb_writes_them(data, maximum):
     values = [-(2**31), maximum] * 50
@@ -91,4 +82,5 @@ def test_int32_with_deltas_of_33_bits_as_duckdb_writes_them(data, maximum):
         content = content.replace(b"\x15\x04" + next_field, b"\x15\x02" + next_field)
     file.write_bytes(content)
     assert pq.read_metadata(file).row_group(0).column(0).physical_type == "INT32"
+    assert pa.concat_tables(iterate_parquet_tables(file, 1))["x"].to_pylist() == values
     assert data.read_values(data.scan_files()["a"], "x") == values

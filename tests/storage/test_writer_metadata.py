@@ -14,8 +14,7 @@ from deltalake import write_deltalake
 from fewround.cli.main import main
 from fewround.columns.construction import convert_column
 from fewround.errors import RefusalError
-from fewround.model.design.column_types import ConversionError, interpret_column
-from fewround.model.design.design import Roles
+from fewround.model.design.column_types import interpret_column
 from fewround.model.design.saved import load_model
 from fewround.notebook.functions import fit
 from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema
@@ -191,7 +190,6 @@ def test_predict_reads_partition_values_from_the_delta_log(tmp_path):
     assert pq.read_table(output)["prediction"].to_pylist() == pytest.approx([5], rel=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="times are rebased by whole days")
 def test_legacy_timestamp_of_spark_before_1900_has_local_mean_time(data):
     """Spark's legacy calendar puts this zone at -08:00, and its current one at -07:52:58."""
     metadata = {**SPARK_LEGACY_METADATA, "org.apache.spark.timeZone": "America/Los_Angeles"}
@@ -257,12 +255,3 @@ def test_category_named_none_is_a_label_in_a_partition_column(tmp_path):
     (path,) = tmp_path.rglob("*.parquet")
     expected = ColumnDefinition(ColumnType("text"), is_partition=True)
     assert read_definitions(path, ["x"]) == {"x": expected}
-
-
-@pytest.mark.xfail(strict=True, raises=ConversionError, reason="the zone must be declared once")
-def test_zoned_int96_is_readable_with_the_type_that_release_0_4_0_committed(tmp_path):
-    FRAME.to_parquet(path := tmp_path / "a.parquet", flavor="spark")
-    table = read_table(path)
-    column = convert_column(table["start"], table.field("start"))
-    roles = Roles(column_types=(("start", ColumnType("timestamp")),))
-    assert interpret_column("start", column, roles).time_zone == "Europe/Paris"

@@ -144,6 +144,18 @@ def extend_definition(
         any(item.has_noncanonical_text for item in items),
         all(item.has_only_nulls for item in items),
         any(item.has_unstored_order for item in items),
+        any(item.is_zone_checked for item in items),
+    )
+
+
+def restore_zone(
+    definition: ColumnDefinition, files: Iterable[ColumnDefinition]
+) -> ColumnDefinition:
+    """Return a `definition` that `may_lack_zone` with the zone, if all `files` name the same."""
+    zones = {item.type.time_zone for item in files if not item.has_only_nulls}
+    zone = zones.pop() if len(zones) == 1 and UTC_ZONE not in zones else None
+    return replace(
+        definition, type=replace(definition.type, time_zone=zone), is_zone_checked=zone is None
     )
 
 

@@ -10,6 +10,7 @@ from fewround.columns.definitions import (
     extend_definition,
     has_ambiguous_fractions,
     infer_definition,
+    restore_zone,
 )
 from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import create_obstacle
@@ -78,6 +79,7 @@ class SchemaChange:
                 if name in self.schema
                 else infer_definition(definitions)
             )
+        self._restore_zones()
         # Spark's INT96 has no zone, so only a Delta table's schema shows that these are instants.
         inventories = difference.replicas.inventories.values()
         for name in self.schema.keys() & {name for x in inventories for name in x.utc_columns}:
@@ -147,6 +149,23 @@ class SchemaChange:
             for name, item in stored.items()
             if item.type.is_declared
         }
+
+    def _restore_zones(self) -> None:
+        """Read the schemas of all files once, for the zones that release 0.4.0 did not record."""
+        difference, held = self._difference, self._difference.replicas.blocks
+        if not (names := [name for name in self._delivered if self.schema[name].may_lack_zone]):
+            return
+        has_earlier_files = not self._kept.keys().isdisjoint(names)
+        keys = (
+            [x for x in difference.latest if x not in difference.dropped]
+            if has_earlier_files
+            else []
+        )
+        if all(key in held for key in keys):
+            earlier = self._list_definitions((key, held[key]) for key in keys)
+            for name in names:
+                files = [*earlier[name], *self._delivered[name]]
+                self.schema[name] = restore_zone(self.schema[name], files)
 
     def _receives_first_values(self, name: str, kept: ColumnDefinition) -> bool:
         types = [item.type for item in self._delivered.get(name, ()) if not item.has_only_nulls]

@@ -33,7 +33,11 @@ def resume_program(
         raise describe_data_errors(merged.errors, snapshot)
     try:
         step = next(program) if merged is None else program.send(merged)
-        while isinstance(step.request, ColumnTypesRequest) and snapshot.schema is not None:
+        while (
+            isinstance(step.request, ColumnTypesRequest)
+            and step.request.uses_schema
+            and snapshot.schema is not None
+        ):
             step = program.send(pack_result(step.request.create_stored_result(snapshot.schema)))
         if isinstance(step.request, StoredLevelsRequest):
             request = replace(step.request, snapshot_row_count=snapshot.row_count)

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from typing import assert_never
 
 from fewround.model.design.legacy_bands import upgrade_condition, upgrade_conditions
+from fewround.passes.zone_rules import require_equal_zone_rules
 from fewround.programs.fit import fit_model
 from fewround.programs.inference.recomputation import recompute_fit
 from fewround.programs.refit.changes import Bounds
@@ -35,6 +36,17 @@ def create_program(
     severity_block_ids: frozenset[str] = frozenset(),
 ) -> Program:
     """`fits` has each fit of `list_fit_references`. `new_blocks` refer to the previous fit."""
+    return require_equal_zone_rules(
+        _select_program(submission, fits, new_blocks, severity_block_ids)
+    )
+
+
+def _select_program(
+    submission: AnySubmission,
+    fits: Mapping[str, SavedFit],
+    new_blocks: Sequence[Block] | None,
+    severity_block_ids: frozenset[str],
+) -> Program:
     match submission:
         case FitSubmission():
             start, design_from = fits.get("start"), fits.get("design_from")

@@ -48,6 +48,13 @@ class ColumnDefinition(Struct, frozen=True, omit_defaults=True):
     has_noncanonical_text: bool = False
     has_only_nulls: bool = False  # unless it is declared, `type` is then arbitrary
     has_unstored_order: bool = False  # a file marks the text as ordered, but lacks its categories
+    # The files are known to name no zone for these timestamps. Release 0.4.0 ignored that of INT96.
+    is_zone_checked: bool = False
+
+    @property
+    def may_lack_zone(self) -> bool:
+        is_local = self.type == ColumnType("timestamp", is_factor=self.type.is_factor)
+        return is_local and not (self.is_partition or self.is_zone_checked)
 
 
 ColumnTypes = dict[str, ColumnType]

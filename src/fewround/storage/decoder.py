@@ -6,7 +6,6 @@ from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column, create_unsupported_column
@@ -15,12 +14,14 @@ from fewround.columns.logical_types import get_unknown_extension
 from fewround.parquet.footer import ChunkLocation, list_row_groups, locate_chunks
 from fewround.parquet.page_formats import UnsupportedChunkError, ValueFormat, find_value_format
 from fewround.protocol.rows import Column
+from fewround.storage.checked_reader import CheckedReader
 from fewround.storage.checksums import VerifiedFile
 from fewround.storage.chunks import ChunkDecoder, ChunkSeries, has_mixed_text_pages
 from fewround.storage.records import (
     get_parquet_schema,
     list_row_group_boundaries,
     open_arrow_reader,
+    open_checked_reader,
     read_footer,
 )
 from fewround.storage.stored_times import list_julian_columns, restore_time_zones, restore_times
@@ -38,7 +39,7 @@ class FileSchema:
         self.metadata = read_footer(file)
         reader = open_arrow_reader(file, self.metadata)
         self._arrow_schema = restore_time_zones(reader.schema_arrow, self.metadata)
-        self.julian_names = list_julian_columns(self.metadata)
+        self.julian_zones = list_julian_columns(self.metadata)
         self.column_indices = {
             path[0]: index
             for index, path in enumerate(reader.column_paths)
@@ -52,7 +53,7 @@ class FileSchema:
         """Return None if the column needs Arrow."""
         if name not in self.column_indices or get_unknown_extension(self.get_field(name)):
             return None
-        if name in self.julian_names:
+        if name in self.julian_zones:
             return None
         column = get_parquet_schema(self.metadata).column(self.column_indices[name])
         return find_value_format(column, self.get_field(name).type)
@@ -134,8 +135,8 @@ class FileDecoder:
             self._dense_names.add(name)
             self._arrow_cursors.pop(name, None)
             table = self._get_cursor(name, group_index, stop - start).read_rows(start, stop)
-        field, is_julian = self._schema.get_field(name), name in self._schema.julian_names
-        return convert_column(restore_times(table.column(0), field, is_julian), field)
+        field, zone = self._schema.get_field(name), self._schema.julian_zones.get(name)
+        return convert_column(restore_times(table.column(0), field, zone), field)
 
     def _has_plain_fallback(self, name: str, group_index: int, stop: int) -> bool:
         """Arrow adds PLAIN text to its dictionary, in which a damaged index may then be valid."""
@@ -151,7 +152,7 @@ class FileDecoder:
             metadata = self._schema.metadata
             if not dictionary_columns and pa.types.is_dictionary(self._schema.get_field(name).type):
                 metadata = read_footer(self._file, uses_arrow_schema=False)
-            reader = open_arrow_reader(self._file, metadata, dictionary_columns)
+            reader = open_checked_reader(self._file, metadata, dictionary_columns)
             cursor = ArrowCursor(
                 reader, group_index, self._boundaries[group_index], column_indices, row_count
             )
@@ -211,7 +212,7 @@ class ArrowCursor:
 
     def __init__(
         self,
-        reader: pq.ParquetReader,
+        reader: CheckedReader,
         group_index: int,
         row: int,
         column_indices: list[int] | None,
@@ -222,10 +223,8 @@ class ArrowCursor:
         It decodes about `read_row_count` rows at once, since more long texts may exceed memory.
         """
         self.row = row  # the first row of `_pending`
-        self._reader = reader  # `_batches` is valid only while its reader exists
-        groups = range(group_index, reader.num_row_groups)
         batch_size = min(max(read_row_count, _MINIMUM_ARROW_BATCH_ROWS), _ARROW_BATCH_ROWS)
-        self._batches = reader.iter_batches(batch_size, groups, column_indices, False)
+        self._batches = reader.iterate_batches(batch_size, group_index, column_indices)
         self._pending: pa.RecordBatch | None = None
 
     def read_rows(self, start: int, stop: int) -> pa.Table:

@@ -6,7 +6,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Callable
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import accumulate, pairwise
 from pathlib import Path
 
@@ -27,6 +27,7 @@ from fewround.storage.categoricals import (
     list_unstored_orders,
     read_dictionaries,
 )
+from fewround.storage.checked_reader import CheckedReader
 from fewround.storage.checksums import (
     FileChangedError,
     Signature,
@@ -163,6 +164,13 @@ def open_arrow_reader(
         arrow_extensions_enabled=True,  # Parquet's UUID type
     )
     return reader
+
+
+def open_checked_reader(
+    file: VerifiedFile, metadata: pq.FileMetaData, dictionary_columns: list[int] | None
+) -> CheckedReader:
+    open_reader = partial(open_arrow_reader, file, dictionary_columns=dictionary_columns)
+    return CheckedReader(open_reader, metadata)
 
 
 def get_parquet_schema(metadata: pq.FileMetaData) -> pq.ParquetSchema:

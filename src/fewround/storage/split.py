@@ -21,7 +21,7 @@ from fewround.storage.file_partitions import (
     read_file_partitions,
 )
 from fewround.storage.pieces import LABEL_KEY, PieceLabel, write_checksum
-from fewround.storage.records import BlockFile, inspect_file, open_arrow_reader, read_footer
+from fewround.storage.records import BlockFile, inspect_file, open_checked_reader, read_footer
 from fewround.storage.table_restorer import TableRestorer
 
 
@@ -89,8 +89,10 @@ def _write_pieces(
         with open_regular_file(file) as descriptor:
             verified_file = VerifiedFile(descriptor, source.size, source.checksums)
             metadata = read_footer(verified_file)
-            reader = open_arrow_reader(verified_file, metadata, list_categorical_indices(metadata))
-            restorer = TableRestorer(reader)
+            reader = open_checked_reader(
+                verified_file, metadata, list_categorical_indices(metadata)
+            )
+            restorer = TableRestorer(reader.arrow_reader)
             cursor = ArrowCursor(reader, 0, source.start, None)
             for start, stop in pairwise(boundaries):
                 path = output_directory / f"piece-{source.block_id}-{start}-{stop}.parquet"

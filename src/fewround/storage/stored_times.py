@@ -1,6 +1,7 @@
 """The time zones and calendars that a footer records, and that Arrow's reader ignores."""
 
 import re
+from datetime import UTC, datetime, timedelta, tzinfo
 
 import numpy as np
 import pyarrow as pa
@@ -8,12 +9,14 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from fewround.columns.logical_types import INT96_KEY
+from fewround.expressions.time_zones import compute_instants, load_time_zone
 from fewround.storage.writer_metadata import read_written_fields
 
 SPARK_KEY_PREFIX = b"org.apache.spark."
 
 # In days since 1970.
 _FIRST_GREGORIAN_DAY = -141_427  # 1582-10-15
+_FIRST_ZONED_DAY = -25_567  # 1900-01-01, before which java.util.TimeZone has no transitions
 _JULIAN_MARCH_OF_YEAR_0 = -719_470
 _JULIAN_CENTURY_DAYS = 36_525
 
@@ -34,13 +37,16 @@ def restore_time_zones(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Schem
     return schema
 
 
-def list_julian_columns(metadata: pq.FileMetaData) -> set[str]:
-    """Return the columns in which Spark wrote the times before 1582 in the Julian calendar."""
+def list_julian_columns(metadata: pq.FileMetaData) -> dict[str, tzinfo]:
+    """Return the columns that Spark wrote in its legacy calendar, with the zone of its session.
+
+    A file that does not record the zone counts as written in UTC.
+    """
     entries = metadata.metadata or {}
     if not (
         match := re.match(rb"(\d{1,3})\.(\d)", entries.get(SPARK_KEY_PREFIX + b"version", b""))
     ):
-        return set()
+        return {}
     version, names = tuple(map(int, match.groups())), set()
     for column in pq.ParquetSchema(metadata):
         if column.physical_type == "INT96":
@@ -51,10 +57,13 @@ def list_julian_columns(metadata: pq.FileMetaData) -> set[str]:
             is_julian = False
         if is_julian:
             names.add(column.path)
-    return names
+    zone_name = entries.get(SPARK_KEY_PREFIX + b"timeZone", b"").decode(errors="replace")
+    return dict.fromkeys(names, load_time_zone(zone_name or "UTC") or UTC)
 
 
-def restore_times(array: pa.ChunkedArray, field: pa.Field, is_julian: bool) -> pa.ChunkedArray:
+def restore_times(
+    array: pa.ChunkedArray, field: pa.Field, julian_zone: tzinfo | None
+) -> pa.ChunkedArray:
     """Return `array` in the Gregorian calendar, with the zone of the restored `field`."""
     if pa.types.is_timestamp(field.type):
         array = array.cast(field.type)
@@ -63,17 +72,34 @@ def restore_times(array: pa.ChunkedArray, field: pa.Field, is_julian: bool) -> p
         day_ticks = 1
     else:
         return array
-    if not is_julian:
+    if julian_zone is None:
         return array
-    return pa.chunked_array([_rebase_array(x, day_ticks) for x in array.chunks if x], field.type)
+    return pa.chunked_array(
+        [_rebase_array(x, day_ticks, julian_zone) for x in array.chunks if x], field.type
+    )
 
 
-def _rebase_array(array: pa.Array, day_ticks: int) -> pa.Array:
+def _rebase_array(array: pa.Array, day_ticks: int, zone: tzinfo) -> pa.Array:
     validity, content = array.buffers()
     ticks = np.frombuffer(content, f"i{array.type.byte_width}", array.offset + len(array))
-    shifts = _compute_calendar_shifts(ticks.astype(np.int64) // day_ticks) * day_ticks
-    buffers = [validity, pa.py_buffer((ticks + shifts).astype(ticks.dtype))]
+    rebased = ticks.astype(np.int64)
+    if day_ticks == 1:
+        rebased += _compute_calendar_shifts(rebased)
+    elif (is_early := ticks < _FIRST_ZONED_DAY * day_ticks).any():
+        rebased[is_early] = _rebase_instants(rebased[is_early], day_ticks, zone)
+    buffers = [validity, pa.py_buffer(rebased.astype(ticks.dtype))]
     return pa.Array.from_buffers(array.type, len(array), buffers, offset=array.offset)
+
+
+def _rebase_instants(ticks: NDArray[np.int64], day_ticks: int, zone: tzinfo) -> NDArray[np.int64]:
+    """Keep each local time. The legacy calendar has today's standard offset, not the mean time."""
+    offset = min(zone.utcoffset(datetime(2037, month, 1)) or timedelta() for month in (1, 7))
+    second_ticks = day_ticks // 86_400
+    local_ticks = ticks + int(offset.total_seconds()) * second_ticks
+    local_ticks += _compute_calendar_shifts(local_ticks // day_ticks) * day_ticks
+    local_times = local_ticks // second_ticks * 10**6
+    offset_seconds = (local_times - compute_instants(local_times, zone)) // 10**6
+    return np.asarray(local_ticks - offset_seconds * second_ticks)
 
 
 def _compute_calendar_shifts(days: NDArray[np.int64]) -> NDArray[np.int64]:

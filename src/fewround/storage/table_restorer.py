@@ -44,14 +44,14 @@ class TableRestorer:
             if not key.startswith((LABEL_KEY, SPARK_KEY_PREFIX))
         }
         self.schema = pa.schema(fields, metadata or None)
-        self._julian_names = list_julian_columns(reader.metadata)
+        self._julian_zones = list_julian_columns(reader.metadata)
 
     def restore_table(self, table: pa.Table) -> pa.Table:
         """Return the reader's `table` with `schema`."""
         columns = []
         for field, column in zip(self.schema, table.columns, strict=True):
             check_dictionary_indices(column)
-            columns.append(restore_times(column, field, field.name in self._julian_names))
+            columns.append(restore_times(column, field, self._julian_zones.get(field.name)))
         return pa.Table.from_arrays(columns, schema=self.schema) if columns else table
 
 

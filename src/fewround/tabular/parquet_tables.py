@@ -7,19 +7,22 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fewround.storage.categoricals import list_categorical_indices
+from fewround.storage.checked_reader import CheckedReader
 from fewround.storage.table_restorer import TableRestorer
 
 
 def iterate_parquet_tables(source: Path | pa.NativeFile, row_count: int) -> Iterator[pa.Table]:
     """Yield tables of up to `row_count` rows, and one for an empty file."""
     file = _open_parquet(source)
-    if indices := list_categorical_indices(file.metadata):
-        file = _open_parquet(source, indices)
-    restorer = TableRestorer(file.reader)
+    indices = list_categorical_indices(file.metadata)
+    reader = CheckedReader(
+        lambda x: _open_parquet(source, indices, x).reader, file.metadata, uses_threads=True
+    )
+    restorer = TableRestorer(reader.arrow_reader)
     if not file.metadata.num_rows:
         yield restorer.schema.empty_table()
     read_row_count = 0
-    for batch in file.iter_batches(row_count):
+    for batch in reader.iterate_batches(row_count):
         read_row_count += len(batch)
         yield restorer.restore_table(pa.Table.from_batches([batch]))
     if read_row_count != file.metadata.num_rows:
@@ -30,10 +33,13 @@ def iterate_parquet_tables(source: Path | pa.NativeFile, row_count: int) -> Iter
 
 
 def _open_parquet(
-    source: Path | pa.NativeFile, dictionary_columns: Sequence[int] = ()
+    source: Path | pa.NativeFile,
+    dictionary_columns: Sequence[int] = (),
+    metadata: pq.FileMetaData | None = None,
 ) -> pq.ParquetFile:
     return pq.ParquetFile(
         source,
+        metadata=metadata,
         read_dictionary=dictionary_columns,
         buffer_size=2**20,  # without a buffer, Arrow reads a whole row group at once
         pre_buffer=False,

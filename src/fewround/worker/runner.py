@@ -20,6 +20,7 @@ from fewround.passes.inference.cluster_sketch import read_sketch_key
 from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.row_cache import RowCache
 from fewround.passes.shared_cache import SharedCache
+from fewround.passes.zone_rules import add_zone_rules
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
@@ -262,7 +263,10 @@ class TaskRunner:
             rows = replace(rows, check_interrupt=rows.entry.check_cancellation)
         try:
             rows.check_interrupt()
-            return self._layouts.run_request(request, rows.dataset, rows.ranges, rows, read_rows)
+            aggregate, saved_count = self._layouts.run_request(
+                request, rows.dataset, rows.ranges, rows, read_rows
+            )
+            return add_zone_rules(aggregate, request), saved_count
         finally:
             self._queue.reserve_core(rows.entry)
 

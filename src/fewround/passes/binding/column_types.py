@@ -17,9 +17,10 @@ EncodedDefinitions = dict[str, set[Label]]  # by column, each `ColumnDefinition`
 
 
 class ColumnTypesRequest(ColumnRequest[EncodedDefinitions], frozen=True):
-    """Workers receive it only for a snapshot that release 0.3.0 or an earlier one committed."""
+    """With `uses_schema`, workers receive it only for a snapshot of release 0.3.0 or earlier."""
 
     names: tuple[str, ...]
+    uses_schema: bool = True
 
     def create_result(self) -> EncodedDefinitions:
         return {}
@@ -36,6 +37,7 @@ class ColumnTypesRequest(ColumnRequest[EncodedDefinitions], frozen=True):
                     definition = ColumnDefinition(
                         column_type, categories.labels, is_unordered=not categories.is_ordered
                     )
+                definition = replace(definition, is_zone_checked=definition.may_lack_zone)
                 result.setdefault(name, set()).add(_encode_definition(definition))
 
     def create_stored_result(self, schema: Schema) -> EncodedDefinitions:

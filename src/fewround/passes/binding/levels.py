@@ -23,14 +23,14 @@ from fewround.columns.operations import (
 )
 from fewround.errors import abbreviate_names
 from fewround.expressions.nodes import list_columns, resolve_alternatives
-from fewround.expressions.time_zones import identify_zone_rules
 from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import EncodedBatch, Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import Family, get_family
 from fewround.passes.contract import ColumnRequest, DesignRequest
+from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import DataError, FloatArray, Label, Range
-from fewround.protocol.rows import UTC_ZONE, Batch, Column
+from fewround.protocol.rows import Batch, Column
 from fewround.protocol.specification import ModelSpecification
 
 _SAMPLE_ROW_COUNT = 256  # per batch, for `total` and `square_total`, which only centre and scale
@@ -47,12 +47,6 @@ class InputQuery(Struct, frozen=True):
     unknown_labels: tuple[Label, ...] = ()  # of a factor; their rows are errors
     unknown_label_hint: str = ""  # a sentence for their message
     level_limit: int | None = None  # a task stops evaluating the input once it has more levels
-
-
-def list_zone_rules(roles: Roles) -> list[str]:
-    """Identify the time zone rules on which the columns of a request depend."""
-    names = {item.time_zone for _, item in roles.column_types if item.time_zone}
-    return [identify_zone_rules(name) for name in sorted(names - {UTC_ZONE})]
 
 
 def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:

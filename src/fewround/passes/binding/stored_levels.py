@@ -17,7 +17,6 @@ from fewround.passes.binding.levels import (
     InputSummary,
     LevelsRequest,
     LevelsResult,
-    list_zone_rules,
     resolve_roles,
 )
 from fewround.passes.pilot.stored_rows import (
@@ -34,6 +33,7 @@ from fewround.passes.pilot.stored_sample import (
     iterate_parts,
 )
 from fewround.passes.shared_cache import SharedCache, compute_key
+from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result, unpack_result
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.rows import Batch, RowSource

@@ -14,6 +14,7 @@ from fewround.model.design.selection import restrict_column_types
 from fewround.passes.layouts.parts import LayoutPart, PartEncoder
 from fewround.passes.newton.sums import SumsRequest, Thinned
 from fewround.passes.shared_cache import compute_key
+from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result, unpack_result
 from fewround.protocol.messages import RowRange, count_rows
 
@@ -114,7 +115,8 @@ def is_linear_in_exposure(design: Design) -> bool:
 
 def compute_layout_key(design: Design) -> bytes:
     """Designs with one key share any layout that has their `list_predictor_columns`."""
-    return compute_key(restrict_column_types(design.roles), is_linear_in_exposure(design))
+    roles = restrict_column_types(design.roles)
+    return compute_key(roles, list_zone_rules(roles), is_linear_in_exposure(design))
 
 
 def list_predictor_columns(design: Design) -> frozenset[str]:

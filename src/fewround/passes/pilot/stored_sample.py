@@ -33,6 +33,7 @@ from fewround.passes.pilot.stored_rows import (
 )
 from fewround.passes.shared_cache import compute_key
 from fewround.passes.stored_results import BlockSource
+from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Batch, Column, RowSource
 from fewround.storage.disk_cache import DiskCache
@@ -86,7 +87,8 @@ class ThinnedPart:
 
     def __init__(self, part: StoredPart, design: Design, names: Iterable[str]) -> None:
         self._part, self.design, family = part, design, get_family(design.specification)
-        self._model_key = compute_key(restrict_column_types(design.roles), family.name).hex()
+        roles = restrict_column_types(design.roles)
+        self._model_key = compute_key(roles, list_zone_rules(roles), family.name).hex()
         self._key, required_names = self._model_key, set(names)
         self.heads = part.load_value(HEADS + self._key, list[StoredHead])
         # New entries keep the stored columns, so that alternating formulas do not replace them.

@@ -10,11 +10,12 @@ from msgspec.structs import replace
 from fewround.columns.text import match_unicode_forms
 from fewround.model.design.design import Design, Input
 from fewround.model.design.selection import create_selection_roles
-from fewround.passes.binding.levels import InputQuery, LevelsRequest, list_zone_rules
+from fewround.passes.binding.levels import InputQuery, LevelsRequest
 from fewround.passes.execution import run_request
 from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.passes.row_cache import RowCache
 from fewround.passes.stored_results import BlockRequest, ReadRows
+from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import (
     Aggregate,
     DataError,

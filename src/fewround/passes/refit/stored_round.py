@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from fewround.model.design.strata import Effects, SumsBasis
 from fewround.model.matrices import get_triangle_shape, pack_triangle, unpack_triangle
-from fewround.passes.binding.levels import LevelsRequest, LevelsResult, list_zone_rules
+from fewround.passes.binding.levels import LevelsRequest, LevelsResult
 from fewround.passes.encoded_rows import are_finite
 from fewround.passes.refit.stratum_sums import (
     ACTUAL,
@@ -23,6 +23,7 @@ from fewround.passes.refit.stratum_sums import (
     exceeds_memory_limit,
 )
 from fewround.passes.stored_results import BlockRequest, ReadRows
+from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import (
     Aggregate,
     FloatArray,

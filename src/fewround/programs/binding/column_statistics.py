@@ -1,7 +1,6 @@
 """The pooled summary of inputs: one exchange, and the checks that need every block's reply."""
 
 import math
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -19,6 +18,7 @@ from fewround.passes.binding.levels import (
     RowTotals,
     resolve_roles,
 )
+from fewround.passes.zone_rules import check_zone_rules
 from fewround.programs.binding.column_types import bind_column_types
 from fewround.protocol.aggregate import Label
 from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
@@ -102,7 +102,7 @@ def summarize_inputs(
     request, schema = yield from create_levels_request(specification, roles, queries)
     roles, queries = request.roles, request.queries
     result = yield from run(name, request)
-    _check_zone_rules(result.zone_rules)
+    check_zone_rules(result.zone_rules)
     if partial_names := sorted(map(str, result.present_columns & result.absent_columns)):
         message = (
             f"Column {abbreviate_names(map(repr, partial_names))} is in some blocks but not in"
@@ -150,16 +150,6 @@ def profile_inputs(roles: Roles, inputs: Sequence[Input]) -> Steps[LevelsResult]
     roles, _ = yield from bind_column_types(roles, plan.names, plan.find_ordered_names())
     queries = tuple(InputQuery(item, "inferred", allows_nulls=True) for item in inputs)
     return (yield from run_exchange("columns", LevelsRequest(None, roles, queries)))
-
-
-def _check_zone_rules(rules: set[Label]) -> None:
-    counts = Counter(str(item).rpartition(" ")[0] for item in rules)
-    if names := sorted(name for name, count in counts.items() if count > 1):
-        message = (
-            f"The workers have different rules for the time zone {abbreviate_names(names)}."
-            " Install one version of tzdata on all of them, and restart them."
-        )
-        raise RefusalError("invalid_configuration", message, names)
 
 
 def _check_spread(item: Input, summary: NumberSummary) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from fewround.columns.definitions import infer_definition
+from fewround.columns.definitions import infer_definition, restore_zone
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
@@ -35,6 +35,11 @@ def bind_column_types(
         definition = definitions[0] if len(definitions) == 1 else infer_definition(definitions)
         categories = tuple(dict.fromkeys(map(compose_accents, definition.categories)))
         schema[name] = replace(definition, categories=categories)
+    saved = dict(roles.column_types).keys() | roles.legacy_columns
+    unchecked = tuple(name for name, x in schema.items() if x.may_lack_zone and name not in saved)
+    if unchecked and not roles.ignores_logical_types:
+        found = yield from run_exchange("types", ColumnTypesRequest(unchecked, uses_schema=False))
+        schema |= {x: restore_zone(schema[x], decode_definitions(found[x])) for x in found}
     types = {name: _choose_model_type(item, roles) for name, item in schema.items()}
     new_nodes = (x for x in (*roles.new_condition_nodes, *roles.new_value_nodes) if x.arguments)
     unordered = set(roles.legacy_columns).difference(

@@ -101,7 +101,9 @@ def _merge_column_types(frequency: Design, severity: Design) -> Roles:
     names = set(ColumnPlan(severity.roles, expressions).value_names)
     own_names, other_names = (set(x.roles.legacy_columns) for x in (frequency, severity))
     own_types, other_types = (dict(x.roles.column_types) for x in (frequency, severity))
-    for name in sorted(names & (own_names ^ other_names) & own_types.keys() & other_types.keys()):
+    own_nodes, other_nodes = (x.roles.new_value_nodes for x in (frequency, severity))
+    differing = (own_names ^ other_names).union(list_columns(*set(own_nodes) ^ set(other_nodes)))
+    for name in sorted(names & differing & own_types.keys() & other_types.keys()):
         own, other = own_types[name], other_types[name]
         has_order = any(x.order and list(x.order) != sorted(x.order) for x in (own, other))
         if has_order or own.time_zone != other.time_zone:
@@ -112,6 +114,7 @@ def _merge_column_types(frequency: Design, severity: Design) -> Roles:
             )
             raise RefusalError("invalid_model", message, [model])
     roles = add_column_types(frequency.roles, other_types)
+    roles = replace(roles, new_value_nodes=tuple(dict.fromkeys(own_nodes + other_nodes)))
     return replace(roles, legacy_columns=tuple(sorted(own_names | (other_names & names))))
 
 
