@@ -4,7 +4,9 @@
 - **Symptom:** With the holdout `cut(...) >= 'medium'`, the refit of a 0.4.0 fit had 6,283 rows, not 12,396.
 - **Cause:** `refit`, `evaluate` and `terms` parse the saved text again, and the parser now orders bands.
 - **Fix:** Where the meaning differs, a saved `where` or `holdout` is rewritten with `in [...]`.
-- **Remains:** A term's text is also the name of its coefficients, so it is not rewritten. `refit` and `terms --add`
-  refuse such a comparison outside those two conditions. The script's two terms therefore still fail.
+  A term's text is also the name of its coefficients, so `refit` and `terms --add` put the saved comparison back into
+  the parsed model instead.
+- **Remains:** They refuse a term for which that does not give the saved expression: one that compares bands with text
+  that is no band, has decomposed accents, or is parsed like another term.
 - **Cost:** Not measured.
 - **Test:** `tests/compatibility/test_legacy_bands.py`, `tests/end_to_end/test_band_refits.py`.

@@ -5,8 +5,10 @@
   `public/spark_legacy_date_is_shifted`.
 - **Symptom:** INT96 and categorical timestamps were read in UTC. Spark's legacy date 0001-01-01 was read as 0000-12-30.
 - **Cause:** Arrow's reader restores neither.
-- **Fix:** `storage/stored_times.py` restores both, for workers and for commands. Timestamps move by whole days: the
-  minutes by which Java's two libraries disagree on a zone before 1900 remain.
+- **Fix:** `storage/stored_times.py` restores both, for workers and for commands. A timestamp before 1900 keeps its local
+  time in the zone of the key `org.apache.spark.timeZone`. Without that key, equal bytes can come from any zone, and UTC
+  is assumed. Nine times in each of 603 zones were compared with Java 17: 484 zones agreed. Most of the others are links
+  in Java's database, which have another mean time.
 - **Cost:** Legacy dates use the slower decoder; not measured.
 - **Test:** `test_categoricals_and_zones_are_kept` and `test_legacy_calendar_of_spark` in
   `tests/storage/test_writer_metadata.py`.

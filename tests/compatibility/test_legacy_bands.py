@@ -55,9 +55,10 @@ def check_saved_term(comparison):
     check_band_comparisons(extract_saved_fit(msgspec.convert(document, FitResult)))
 
 
-def test_term_whose_meaning_changed_is_refused():
+@pytest.mark.parametrize("comparison", [">= 'm'", f">= 'medium') + I({BANDS} not in ['low']"])
+def test_term_whose_meaning_cannot_be_restored_is_refused(comparison):
     with pytest.raises(RefusalError, match="by code point"):
-        check_saved_term(">= 'medium'")
+        check_saved_term(comparison)
 
 
 def test_term_with_sorted_labels_is_accepted():
@@ -65,6 +66,11 @@ def test_term_with_sorted_labels_is_accepted():
     assert check_band_comparisons(extract_saved_fit(msgspec.convert(document, FitResult))) is None
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="a term's text is also its name")
-def test_term_that_compares_bands_by_code_point_can_be_refitted():
-    check_saved_term(">= 'medium'")
+def test_terms_are_added_to_a_term_that_compares_bands_by_code_point():
+    def compute_changes(term):
+        fit = fewround.Fit(create_legacy_document(f"y ~ {term}"))
+        tests = fewround.terms(fit, TABLE, ["x", f"x:{term}"])["terms"]
+        return sorted(item["deviance_change"] for item in tests)
+
+    expected = compute_changes(f"I({BANDS} == 'medium')")
+    assert compute_changes(f"I({BANDS} >= 'medium')") == pytest.approx(expected)

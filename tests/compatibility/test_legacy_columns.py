@@ -123,6 +123,8 @@ def test_new_term_follows_the_order_of_a_column_that_a_saved_term_compares():
     fit = fewround.fit(TABLE, "y ~ I(risk > 'low')", design_from=saved)
     low, medium, high = fit.predict({"risk": ["low", "medium", "high"]})
     assert low != medium == high
+    (added,) = fewround.terms(saved, TABLE, "I(risk > 'low')")["terms"]
+    assert added["degrees_of_freedom"] == 1  # by code point, it equals the saved term
 
 
 def test_clusters_keep_the_digits_of_a_column_that_a_saved_holdout_hashes():

@@ -2,8 +2,11 @@
 
 import json
 
+import pyarrow.parquet as pq
 import pytest
 
+import fewround
+from tests.compatibility import test_legacy_bands as legacy
 from tests.end_to_end.portfolio import create_table, write_blocks
 from tests.support.cluster import run_cluster
 
@@ -27,3 +30,20 @@ def test_command_keeps_an_earlier_holdout_that_compares_bands(tmp_path, holdout,
         (tmp_path / "fit.json").write_text(text)
         expected = saved["row_count"] if command == "refit" else len(table) - saved["row_count"]
         assert cluster.run_json(command, tmp_path / "fit.json")["row_count"] == expected
+
+
+def test_term_that_compares_bands_by_code_point_can_be_refitted(tmp_path):
+    (directory := tmp_path / "data/w0/claims").mkdir(parents=True)
+    pq.write_table(legacy.TABLE, directory / "a.parquet")
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        for template in ("I({})", "C({})", "x + x:I({})", "offset(0.1 * ({}))"):
+            term = template.format(f"{legacy.BANDS} >= 'medium'")
+            document = legacy.create_legacy_document(f"y ~ {term}")
+            document["manifest"]["dataset"] = "claims"
+            saved = fewround.Fit(document)
+            for _ in range(3):  # the later refits use stored sums
+                (tmp_path / "fit.json").write_text(json.dumps(document))
+                fit = fewround.Fit(document := cluster.run_json("refit", tmp_path / "fit.json"))
+                assert list(fit.params.index) == list(saved.params.index)
+                expected = list(saved.predict(legacy.TABLE))
+                assert list(fit.predict(legacy.TABLE)) == pytest.approx(expected, rel=1e-3)

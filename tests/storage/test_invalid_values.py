@@ -50,6 +50,18 @@ def test_int8_range_is_checked_with_each_codec(data, compression, options):
         data.read_values(data.scan_files()["a"], "x")
 
 
+@pytest.mark.parametrize("name", ["x", "\u00e9" * 90, "a.(b"])
+@pytest.mark.parametrize("metadata", [None, {"PARQUET:field_id": "300"}])
+@pytest.mark.parametrize("dtype", ["int8", "uint16"])
+def test_narrow_integers_keep_their_field_and_values(data, name, metadata, dtype):
+    field = pa.field(name, dtype, nullable=metadata is None, metadata=metadata)
+    table = pa.table([[np.iinfo(dtype).min, np.iinfo(dtype).max]], schema=pa.schema([field]))
+    pq.write_table(table.append_column("nested", table.to_struct_array()), data.directory / "a")
+    assert list(iterate_parquet_tables(data.directory / "a", 2)) == [
+        pq.read_table(data.directory / "a")
+    ]
+
+
 def test_int8_range_is_checked_in_the_input_of_commands(data):
     file = write_int8_file(data, [1, 300])
     with pytest.raises(ValueError, match="outside the range of int8"):

@@ -255,3 +255,12 @@ def test_category_named_none_is_a_label_in_a_partition_column(tmp_path):
     (path,) = tmp_path.rglob("*.parquet")
     expected = ColumnDefinition(ColumnType("text"), is_partition=True)
     assert read_definitions(path, ["x"]) == {"x": expected}
+
+
+def test_ordered_partitions_of_calendar_and_fiscal_months_are_equal(tmp_path):
+    def write_partitions(order):
+        frame = pd.DataFrame({"x": pd.Categorical(sorted(order), order, ordered=True), "y": 1})
+        frame.to_parquet(tmp_path / order[0], partition_cols=["x"])
+        return {x.parent.name: x.read_bytes() for x in (tmp_path / order[0]).rglob("*.parquet")}
+
+    assert write_partitions(["01", "02", "12"]) == write_partitions(["12", "01", "02"]) != {}

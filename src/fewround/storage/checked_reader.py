@@ -111,11 +111,11 @@ def _widen_integers(metadata: pq.FileMetaData, bit_widths: dict[str, int]) -> pq
     def widen_type(suffix: bytes, match: re.Match[bytes]) -> bytes:
         return _TYPE_FIELDS[widths[match["text"]]] + match["fields"] + suffix
 
-    footer = stream.getvalue().to_pybytes()
+    footer = stream.getvalue().to_pybytes()[4:-8]  # without the magic numbers and the size
     for pattern, suffix in ((_ELEMENT, _ELEMENT_END), (_CHUNK_START, b"")):
         footer = re.sub(pattern % names, partial(widen_type, suffix), footer, flags=re.DOTALL)
     reader = pq.ParquetReader()
-    reader.open(pa.BufferReader(footer))
+    reader.open(pa.BufferReader(footer + len(footer).to_bytes(4, "little") + b"PAR1"))
     return reader.metadata
 
 

@@ -12,6 +12,8 @@ from fewround.errors import abbreviate_names
 TOTAL_LABELS = ("total", "totals", "grand total", "sum")  # also found without a matching sum
 SUBTOTAL_LABEL = r"(?i)total|\bsum\b|summe|somme|gesamt|ergebnis|^all$"  # anywhere in a cell
 ROUNDING_TOLERANCE = 1e-3  # relative: a spreadsheet adds the values before it rounds them
+EXACT_TOLERANCE = 1e-9
+MAXIMUM_TOTAL_SHARE = 0.45  # of a file's rows
 CONCLUSIVE_TERM_COUNT = 10  # so many nonzero values do not add up to the next one by chance
 
 
@@ -57,7 +59,10 @@ def has_label(columns: Iterable[pa.Array]) -> bool:
 
 
 def check_subtotals(columns: Mapping[str, pa.Array]) -> None:
-    """Raise ValueError if most rows with a label such as `Total`, or with a null, sum a group."""
+    """Raise ValueError if most rows with a label such as `Total`, or with a null, sum a group.
+
+    Wherever they are in the file, such rows must not add up to all the others either.
+    """
     numbers = {
         name: np.nan_to_num(np.asarray(column, np.float64), posinf=0, neginf=0)
         for name, column in columns.items()
@@ -69,6 +74,9 @@ def check_subtotals(columns: Mapping[str, pa.Array]) -> None:
             labels = column.unique()
             labels = labels.filter(pc.match_substring_regex(labels, SUBTOTAL_LABEL))
             candidates.append((pc.is_in(column, labels), 0))
+            exact = [x for x in labels.to_pylist() if x.lower().rstrip(":") in TOTAL_LABELS]
+            if 0 < len(exact) < len(labels):  # the others may be data, such as `Total loss`
+                candidates.append((pc.is_in(column, pa.array(exact)), 0))
         for is_candidate, minimum_term_count in candidates:
             rows = np.flatnonzero(is_candidate)
             for name, values in numbers.items() if len(rows) > 1 else ():
@@ -78,6 +86,48 @@ def check_subtotals(columns: Mapping[str, pa.Array]) -> None:
                         f" {label_name!r}, is the sum of a group of rows in {name!r}. Delete every"
                         " row of subtotals."
                     )
+            if names := list_totalled_columns(numbers, rows, len(column), minimum_term_count):
+                raise ValueError(
+                    f"the rows with {column[int(rows[0])].as_py() or ''!r} in column"
+                    f" {label_name!r}, first row {rows[0] + 2}, are totals of the other rows in"
+                    f" {abbreviate_names(map(repr, names))}. Delete every row of totals and"
+                    " subtotals."
+                )
+
+
+def list_totalled_columns(
+    numbers: Mapping[str, NDArray[np.float64]],
+    rows: NDArray[np.intp],
+    row_count: int,
+    minimum_term_count: int,
+) -> list[str]:
+    """Return the columns in which `rows` add up to the other rows, unless that may be chance."""
+    # Two halves of the data have equal sums too. `check_last_row` has an override.
+    if not 0 < len(rows) <= MAXIMUM_TOTAL_SHARE * row_count or rows[0] == row_count - 1:
+        return []
+    names, tested_count = [], 0
+    for name, values in numbers.items():
+        with np.errstate(all="ignore"):
+            totals = values[rows]
+            if not (total := totals.sum()):
+                continue
+            tested_count += 1
+            remainder = values.sum() - total
+            # Beside a grand total, each level of subtotals repeats the sum.
+            has_grand_total = np.isclose(totals, remainder, ROUNDING_TOLERANCE, 0).any()
+            level_count = np.clip(np.rint(total / remainder), 1, 8) if has_grand_total else 1
+            error = abs(total / (level_count * remainder) - 1)
+        if error <= ROUNDING_TOLERANCE:
+            terms = np.delete(values, rows)
+            distinct_count = np.count_nonzero(np.unique(terms))
+            if error <= EXACT_TOLERANCE and distinct_count >= CONCLUSIVE_TERM_COUNT:
+                return [name]
+            if np.count_nonzero(terms) >= max(
+                int(np.count_nonzero(totals)) + 1, minimum_term_count
+            ):
+                names.append(name)
+    is_conclusive = len(names) > 1 or (not minimum_term_count and len(rows) == 1)
+    return names if is_conclusive and 2 * len(names) > tested_count else []
 
 
 def find_subtotal(

@@ -5,10 +5,12 @@ A saved expression still has that meaning, but its text is now parsed with the o
 
 import ast
 import operator
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
 
 from msgspec.structs import replace
 
+from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
 from fewround.expressions.orders import ORDER_PRESERVING_OPERATORS, ORDERING_OPERATORS
@@ -18,6 +20,7 @@ from fewround.expressions.syntax import (
     parse_syntax,
     translate_node,
 )
+from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
 from fewround.model.design.selection import list_role_inputs
 from fewround.protocol.aggregate import Label
@@ -53,18 +56,48 @@ def upgrade_condition(fit: SavedFit | FitResult, text: str | None) -> str | None
 
 
 def check_band_comparisons(fit: SavedFit) -> None:
-    """Refuse a term or a role of `fit` that would change if its text were parsed again."""
-    design = load_model(fit)[0]
-    inputs = [(x.name, x.expression) for x in list_role_inputs(design.roles) if x]
-    inputs += [(x.name, x.expression) for x in design.factors]
-    inputs += [(x.name, x.expression) for x in design.variables]
+    """Refuse a term or a role of `fit` whose meaning `restore_band_comparisons` cannot restore."""
+    inputs = list_saved_inputs(load_model(fit)[0])
+    saved = map_saved_comparisons(expression for _, expression in inputs)
+    parsed = {comparison: key for key, comparison in saved.items()}
     for name, expression in inputs:
-        if _has_changed_comparison([expression]):
+        reparsed = replace_nodes(expression, parsed)
+        if _has_changed_comparison([reparsed]) or replace_nodes(reparsed, saved) != expression:
             message = (
                 f"The saved fit compares the bands in {name} by code point, but < and > now follow"
                 " the order of the bands. List the labels with `in [...]`, and run `fit`."
             )
             raise RefusalError("invalid_model", message, [name])
+
+
+def list_saved_inputs(design: Design) -> list[tuple[str, Expression]]:
+    inputs = [(x.name, x.expression) for x in list_role_inputs(design.roles)]
+    inputs += [(x.name, x.expression) for x in design.factors]
+    return inputs + [(x.name, x.expression) for x in design.variables]
+
+
+def map_saved_comparisons(expressions: Iterable[Expression]) -> dict[Expression, Expression]:
+    """Return each changed comparison, by the expression to which its text is now parsed."""
+    saved = {}
+    for item in expressions:
+        if not _create_legacy_test(item):
+            saved.update(map_saved_comparisons(item.arguments))
+        elif _has_composed_text(item):  # the parser composes it
+            with suppress(UnsupportedSyntaxError):
+                saved[order_bands(item)] = item
+    return saved
+
+
+def _has_composed_text(expression: Expression) -> bool:
+    is_composed = all(compose_accents(item) == item for item in expression.constants)
+    return is_composed and all(map(_has_composed_text, expression.arguments))
+
+
+def replace_nodes(expression: Expression, nodes: Mapping[Expression, Expression]) -> Expression:
+    if not nodes or expression in nodes:
+        return nodes.get(expression, expression)
+    arguments = tuple(replace_nodes(argument, nodes) for argument in expression.arguments)
+    return Expression(expression.operator, arguments, expression.constants)
 
 
 class _ComparisonRewriter(ast.NodeTransformer):

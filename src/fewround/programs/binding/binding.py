@@ -39,6 +39,7 @@ from fewround.programs.binding.levels import (
     match_saved_forms,
 )
 from fewround.programs.binding.monotonic_levels import order_monotonic_levels
+from fewround.programs.binding.saved_comparisons import restore_band_comparisons
 from fewround.programs.binding.variables import (
     VariablePlan,
     factorize_expression,
@@ -90,6 +91,8 @@ def bind_design(
     lacks. `run` runs the exchanges that a frozen design still needs.
     """
     model = parse_model(specification)
+    if frozen and follows_data:
+        model = restore_band_comparisons(model, frozen)
     operands = yield from bind_operands(
         specification, model, frozen, follows_data, pending_periods, run
     )
@@ -164,13 +167,15 @@ def create_validation_request(
     specification: ModelSpecification, frozen: Design
 ) -> Steps[LevelsRequest]:
     """Return the request with which `bind_design` validates the rows."""
-    roles, queries = _list_inputs(specification, parse_model(specification), frozen)
+    model = restore_band_comparisons(parse_model(specification), frozen)
+    roles, queries = _list_inputs(specification, model, frozen)
     return (yield from create_levels_request(specification, roles, queries))[0]
 
 
 def recreate_validation_request(design: Design) -> LevelsRequest:
     """Do the same without an exchange, for a design that `bind_design` has just returned."""
-    inputs = _list_inputs(design.specification, parse_model(design.specification), design)
+    model = restore_band_comparisons(parse_model(design.specification), design)
+    inputs = _list_inputs(design.specification, model, design)
     return create_typed_request(design.specification, *inputs)
 
 
@@ -182,7 +187,7 @@ def _list_inputs(
         InputQuery(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
         for name in model.removed_columns
     ]
-    return copy_frozen_types(model.roles, frozen, specification) if frozen else model.roles, queries
+    return copy_frozen_types(model, frozen, specification) if frozen else model.roles, queries
 
 
 def code_operands(

@@ -13,7 +13,7 @@ from fewround.model.design.column_types import PERIOD_LABEL, add_column_types, c
 from fewround.model.design.design import Design, Roles
 from fewround.model.design.legacy_columns import list_legacy_columns, list_reading_nodes
 from fewround.model.design.selection import list_role_inputs
-from fewround.model.formula.parser import parse_model, parse_where
+from fewround.model.formula.parser import ParsedModel, parse_model, parse_where
 from fewround.passes.binding.column_types import ColumnTypesRequest, decode_definitions
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema
@@ -51,15 +51,17 @@ def bind_column_types(
     return add_column_types(roles, types), schema
 
 
-def copy_frozen_types(roles: Roles, frozen: Design, specification: ModelSpecification) -> Roles:
-    """Return `roles` with the types of `frozen`, in which a column with a slope stays a number.
+def copy_frozen_types(
+    model: ParsedModel, frozen: Design, specification: ModelSpecification
+) -> Roles:
+    """Return `model.roles` with the types of `frozen`. A column with a slope stays a number.
 
     Release 0.3.0 saved no such type, and gave a slope to a categorical of numbers.
     """
-    roles = copy_column_types(roles, frozen.roles)
+    roles = copy_column_types(model.roles, frozen.roles)
     roles = replace(roles, legacy_columns=_inherit_legacy_columns(frozen, specification))
     if roles.legacy_columns:
-        roles = _add_new_nodes(roles, frozen.specification, specification)
+        roles = _add_new_nodes(roles, model, frozen.specification, specification)
     if roles.ignores_logical_types:  # such a fit has no categoricals
         return roles
     factor_names = {factor.name for factor in frozen.factors}
@@ -87,7 +89,7 @@ def _inherit_legacy_columns(frozen: Design, specification: ModelSpecification) -
 
 
 def _add_new_nodes(
-    roles: Roles, saved: ModelSpecification, specification: ModelSpecification
+    roles: Roles, model: ParsedModel, saved: ModelSpecification, specification: ModelSpecification
 ) -> Roles:
     """Confine the legacy reading to the nodes that `specification` repeats from `saved`."""
 
@@ -108,13 +110,12 @@ def _add_new_nodes(
             roles.new_condition_nodes,
         ),
         new_value_nodes=select_nodes(
-            _list_values(specification), _list_values(saved), roles.new_value_nodes
+            _list_values(model), _list_values(parse_model(saved)), roles.new_value_nodes
         ),
     )
 
 
-def _list_values(specification: ModelSpecification) -> list[Expression]:
-    model = parse_model(specification)
+def _list_values(model: ParsedModel) -> list[Expression]:
     expressions = [item.expression for item in list_role_inputs(model.roles)]
     return expressions + [item.expression for item in model.list_components()]
 

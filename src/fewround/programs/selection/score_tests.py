@@ -10,13 +10,14 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.syntax import refuse_text
 from fewround.model.design.column_types import add_column_types
-from fewround.model.design.design import Design, Factor, Input, Term, Variable
+from fewround.model.design.design import Design, Factor, Input, Roles, Term, Variable
 from fewround.model.formula.combinations import Feature, check_combination
 from fewround.model.formula.consistency import check_response_is_not_predictor
 from fewround.model.formula.parser import FormulaTerm, ParsedModel, parse_model
 from fewround.model.matrices import Decomposition, compute_column_norms
 from fewround.passes.newton.sums import Query
 from fewround.programs.binding.binding import BoundOperands, bind_operands, code_operands
+from fewround.programs.binding.saved_comparisons import restore_band_comparisons
 from fewround.programs.binding.variables import VariablePlan
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.round_sums import RoundSums
@@ -24,7 +25,6 @@ from fewround.programs.newton.rounding import bound_relative_error
 from fewround.programs.selection.submodels import run_queries
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
-from fewround.protocol.schema import ColumnTypes
 from fewround.protocol.specification import ModelSpecification
 
 MAXIMUM_CANDIDATE_COUNT = 200
@@ -51,7 +51,7 @@ class Candidate:
     name: str
     columns: list[_Columns]
     parameter_count: int
-    column_types: ColumnTypes
+    roles: Roles  # with the reading of its columns
 
 
 @dataclass(slots=True)
@@ -70,7 +70,7 @@ def bind_candidates(design: Design, texts: Sequence[str]) -> Steps[list[Candidat
         raise RefusalError("limit_exceeded", message, ["add"])
     if not texts:
         return []
-    model = parse_model(design.specification)
+    model = restore_band_comparisons(parse_model(design.specification), design)
     additions = {text: _parse_addition(design.specification, model, text) for text in texts}
     terms = (*model.terms, *(term for item in additions.values() for term in item))
     union = ParsedModel(model.roles, terms, (), model.features)
@@ -92,7 +92,14 @@ def _parse_addition(
     inputs = (Input(item.name, item.expression) for item in addition.list_components())
     check_response_is_not_predictor(model.roles.response, inputs)
     known = {frozenset(term.components) for term in model.terms}
-    return [term for term in addition.terms if frozenset(term.components) not in known]
+    # An operand of the model keeps its saved meaning.
+    saved = dict(
+        zip(parse_model(specification).list_components(), model.list_components(), strict=True)
+    )
+    terms = [
+        FormulaTerm(x.name, tuple(saved.get(y, y) for y in x.components)) for x in addition.terms
+    ]
+    return [term for term in terms if frozenset(term.components) not in known]
 
 
 def _code_candidate(
@@ -111,7 +118,7 @@ def _code_candidate(
         )
         for term, plan in pairs
     ]
-    return Candidate(name, columns, len(indices), dict(operands.design.roles.column_types))
+    return Candidate(name, columns, len(indices), operands.design.roles)
 
 
 def _create_variable(plan: VariablePlan, operands: BoundOperands) -> Variable:
@@ -203,7 +210,8 @@ def _extend_design(design: Design, candidates: Sequence[Candidate]) -> Design:
     terms, size = list(design.terms), len(design.parameter_names)
     roles = design.roles
     for candidate in candidates:
-        roles = add_column_types(roles, candidate.column_types)
+        roles = add_column_types(roles, dict(candidate.roles.column_types))
+        roles = replace(roles, new_value_nodes=candidate.roles.new_value_nodes)
         for columns in candidate.columns:
             factors += [factor for factor in columns.factors if factor not in factors]
             variables += [x for x in [columns.variable] if x and x not in variables]

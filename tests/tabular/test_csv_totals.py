@@ -1,0 +1,42 @@
+"""Rows of totals are refused at any position, and data with similar labels is not."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround.errors import RefusalError
+from fewround.tabular.table_files import read_table
+
+
+def create_cells(seed):
+    generator = np.random.default_rng(seed)
+    cells = pd.MultiIndex.from_product([list("ABC"), list("wxyz")], names=["region", "band"])
+    values = {"exposure": generator.uniform(5, 90, 12), "claims": generator.poisson(4, 12)}
+    return pd.DataFrame(values, cells).reset_index()
+
+
+@pytest.mark.parametrize("label", ["Total", "All", ""])
+@pytest.mark.parametrize(
+    "levels", [[["region", "band"]], [["band"]], [["region", "band"], ["band"]]]
+)
+@pytest.mark.parametrize("seed", range(3))
+def test_totals_are_refused_in_any_row_order(tmp_path, label, levels, seed):
+    parts = [cells := create_cells(seed)]
+    for names in levels:
+        labelled = cells.assign(**dict.fromkeys(names, label))
+        parts.append(labelled.groupby(["region", "band"], as_index=False).sum())
+    frame = pd.concat(parts[::-1]).round(2)
+    frame = frame.sample(frac=1, random_state=seed) if seed else frame
+    frame.to_csv(tmp_path / "a.csv", index=False)
+    with pytest.raises(RefusalError, match=r"totals|the last row"):
+        read_table(tmp_path / "a.csv")
+
+
+@pytest.mark.parametrize("label", ["Total", "Total loss", ""])
+@pytest.mark.parametrize("period", [2, 3, 4, 12])
+def test_observations_with_the_label_of_a_total_are_read(tmp_path, label, period):
+    for seed in range(30):
+        covers = np.where(np.arange(12) % period, "Partial", label)
+        frame = create_cells(seed).assign(cover=covers, year=2024, policies=1)
+        frame.to_csv(tmp_path / "a.csv", index=False)
+        assert len(read_table(tmp_path / "a.csv")) == len(frame)
