@@ -1,7 +1,7 @@
 """Requests that are repeated, delayed or cancelled, with a real store and no network."""
 
 import asyncio
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -16,7 +16,7 @@ from fewround.passes.inference.cluster_sketch import read_sketch_key
 from fewround.protocol.api import CommitRequest, DatasetCreation, RefitSubmission
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.messages import Registration
-from fewround.store.interface import ConflictError
+from fewround.store.interface import ConflictError, StoreFullError
 from fewround.store.repository import Repository
 from fewround.store.sqlite import SqliteStore
 from tests.coordinator.test_jobs import Connection, answer_scan, commit_files, run_leader
@@ -101,25 +101,43 @@ async def test_duplicate_of_a_refused_commit_is_refused(tmp_path):
         assert (await run_commit(leader, "claims", request, None)).status == "committed"
 
 
-@pytest.mark.parametrize(
-    "first_index",
-    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="Its record is overwritten."))],
-)
 @run_in_event_loop
-async def test_latest_refusals_survive_a_restart(tmp_path, monkeypatch, first_index):
+async def test_refusals_survive_a_restart(tmp_path, monkeypatch):
     monkeypatch.setattr("fewround.store.refusals._RETAINED_COUNT", 3)
-    requests = [CommitRequest(expect_rows=200, request_id=letter * 32) for letter in "abcd"]
+    requests = [CommitRequest(expect_rows=200, request_id=letter * 32) for letter in "abcdefg"]
     for request in requests:
         async with run_leader(SqliteStore(tmp_path)) as (leader, _):
             set_files(leader, worker="a")
             refusal = await run_commit(leader, "claims", request, None)
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         set_files(leader, worker="ab")
-        for request in requests[first_index:]:
+        for request in requests[:-3]:
+            with pytest.raises(ConflictError, match="was refused"):
+                await run_commit(leader, "claims", request, None)
+        for request in requests[-3:]:
             outcome = await run_commit(leader, "claims", request, None)
             assert outcome.status == "refused"
             assert [x.message for x in outcome.obstacles] == [x.message for x in refusal.obstacles]
         assert len(leader.repository.refusals.records) == 3
+
+
+@run_in_event_loop
+async def test_refusal_in_a_full_store_survives_a_restart(tmp_path):
+    request, store = CommitRequest(expect_rows=200, request_id=REQUEST_ID), SqliteStore(tmp_path)
+    write_values = store.write
+
+    async def write_to_reserve(*arguments, use_reserve=False):
+        if not use_reserve:
+            raise StoreFullError("The disk is full.")
+        await write_values(*arguments, use_reserve=True)
+
+    async with run_leader(store) as (leader, _):
+        set_files(leader, worker="a")
+        with patch.object(store, "write", write_to_reserve):
+            assert (await run_commit(leader, "claims", request, None)).status == "refused"
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader, worker="ab")
+        assert (await run_commit(leader, "claims", request, None)).status == "refused"
 
 
 @run_in_event_loop
@@ -132,7 +150,6 @@ async def test_duplicate_submission_does_not_restart_a_cancelled_job(tmp_path):
         assert repeated.job_id != cancelled.job_id
 
 
-@pytest.mark.xfail(strict=True, reason="a job records only its first request's request_id")
 @run_in_event_loop
 async def test_duplicate_of_a_second_submission_does_not_restart_a_cancelled_job(tmp_path):
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
@@ -141,6 +158,10 @@ async def test_duplicate_of_a_second_submission_does_not_restart_a_cancelled_job
         assert (await leader.jobs.submit_job(second)).job_id == job_id
         cancelled = await leader.jobs.cancel_job(job_id)
         assert await leader.jobs.submit_job(second) == cancelled
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        assert await leader.jobs.submit_job(second) == cancelled
+        await leader.jobs.delete_job(job_id)
+        assert not await leader.repository._store.read_records("requests/", str)
 
 
 @pytest.mark.parametrize("is_cancelled_first", [True, False])

@@ -131,13 +131,12 @@ def test_fit_omits_the_rows_that_a_committed_restore_removes(cluster):
 def test_fits_complete_after_a_commit_accepts_a_diverged_copy(cluster):
     _, replica = create_dataset(cluster, "diverged", 2, 1)
     write_batches(replica, 3, mode="overwrite")
-    with suppress(CommitRefusedError):
+    with pytest.raises(CommitRefusedError, match="copies of a Delta table differ"):
         cluster.client.commit_dataset("diverged")
-        cluster.client.commit_dataset("diverged", expect_rows=3 * ROW_COUNT)
-        assert count_fitted_rows(cluster, "diverged") == 3 * ROW_COUNT
+    cluster.client.commit_dataset("diverged", expect_rows=3 * ROW_COUNT)
+    assert count_fitted_rows(cluster, "diverged") == 3 * ROW_COUNT
 
 
-@pytest.mark.xfail(strict=False, reason="ignored_columns applies to all tables of a dataset")
 def test_dropped_column_is_still_compared_in_another_table(cluster):
     first, second = (cluster.data_root / worker / "dropped" for worker in WORKERS[:2])
 
@@ -153,3 +152,13 @@ def test_dropped_column_is_still_compared_in_another_table(cluster):
     cluster.client.commit_dataset("dropped")
     append_period(second, batch=2, period=2)
     cluster.client.commit_dataset("dropped", expect_rows=4 * ROW_COUNT)
+    write_batches(first, 1)
+    with pytest.raises(CommitRefusedError, match="repeat rows"):
+        cluster.client.commit_dataset("dropped")
+    DeltaTable(first).restore(1)
+    append_period(second, batch=2, period=3)
+    cluster.client.commit_dataset("dropped", expect_rows=5 * ROW_COUNT)
+    rows = create_batch(2).append_column("period", pa.repeat(3, ROW_COUNT))
+    write_deltalake(second, rows[::-1], mode="append")
+    with pytest.raises(CommitRefusedError, match="repeat rows"):
+        cluster.client.commit_dataset("dropped")

@@ -174,6 +174,9 @@ class JobService:
                 submission, snapshot_id = replace(submission, commit=commit), ""
             status = _create_status(submission, snapshot_id, submitter)
             if earlier := refused or await self._find_equivalent_job(status, submission):
+                # The key of a complete job always returns that job.
+                if status.request_id and earlier.status != "complete":
+                    await self._repository.save_request_id(earlier.job_id, status.request_id)
                 return self.get_status(earlier.job_id)
             fits = await catalog.load_fits(self._repository, submission)
             submission = embed_fits(submission, fits)
@@ -313,7 +316,7 @@ class JobService:
         key, earlier = status.idempotency_key, self._find_keyed_job(status)
         for job in list(self._repository.jobs.values()) if earlier and status.request_id else ():
             if (
-                job.request_id == status.request_id
+                self._repository.has_request_id(job, status.request_id or "")
                 and _get_scoped_key(job) == _get_scoped_key(status)
                 and await self._is_same_request(job, submission)
             ):

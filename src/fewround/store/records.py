@@ -22,6 +22,7 @@ DATASET_PREFIX = "datasets/"  # + name: DatasetRecord, without `snapshots`
 SNAPSHOT_PREFIX = "snapshots/"  # + name/sequence/: SnapshotRecord
 COMMIT_PREFIX = "commits/"  # + name/digest of the key/: KeyedCommit that made no snapshot
 REFUSAL_PREFIX = "refusals/"  # + name/index in a ring buffer/: RefusedCommit
+REQUEST_PREFIX = "requests/"  # + job id/digest/: a further `request_id` that has returned the job
 FAILURE_PREFIX = "failures/"  # + name/cause: the time of the last such failure
 ATTEMPT_PREFIX = "attempts/"  # + "jobs/": AttemptRecord
 
@@ -118,6 +119,7 @@ class RefusedCommit(Struct, frozen=True, array_like=True):
     sequence: int  # among the dataset's refusals
     request_id: str
     outcome: CommitOutcome
+    evicted_digests: tuple[int, ...] = ()  # of the `request_id` of each earlier record at its key
 
 
 class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -160,6 +162,7 @@ RECORD_TYPES: dict[str, type] = {
     SNAPSHOT_PREFIX: SnapshotRecord,
     COMMIT_PREFIX: KeyedCommit,
     REFUSAL_PREFIX: RefusedCommit,
+    REQUEST_PREFIX: str,
     FAILURE_PREFIX: float,
     ATTEMPT_PREFIX: AttemptRecord,
 }
@@ -168,6 +171,10 @@ ALL_PREFIXES = (*RECORD_TYPES, *BLOB_PREFIXES)
 
 def format_commit_key(name: str, idempotency_key: str) -> str:
     return f"{COMMIT_PREFIX}{name}/{xxhash.xxh3_128_hexdigest(idempotency_key.encode())}/"
+
+
+def format_request_key(job_id: str, request_id: str) -> str:
+    return f"{REQUEST_PREFIX}{job_id}/{xxhash.xxh3_128_hexdigest(request_id.encode())}/"
 
 
 def format_sequence_key(prefix: str, name: str, sequence: int) -> str:

@@ -48,6 +48,7 @@ from fewround.store.records import (
     IDENTITY_PREFIX,
     JOB_PREFIX,
     REFUSAL_PREFIX,
+    REQUEST_PREFIX,
     RESULT_PREFIX,
     SNAPSHOT_PREFIX,
     SUBMISSION_PREFIX,
@@ -58,9 +59,10 @@ from fewround.store.records import (
     RefusedCommit,
     SnapshotRecord,
     format_commit_key,
+    format_request_key,
     format_sequence_key,
 )
-from fewround.store.refusals import RefusalLog
+from fewround.store.refusals import RefusalLog, remove_messages
 from fewround.store.verification import attach_snapshots
 
 _CACHED_ASSIGNMENT_BYTES = 2**20
@@ -112,6 +114,7 @@ class Repository:
         self._failure_times: dict[str, float] = {}  # by dataset/cause
         self.attempts = AttemptRecord()
         self.refusals = RefusalLog({})
+        self._request_ids: dict[str, set[str]] = {}  # by job id, besides that of its status
         self._write_lock = asyncio.Lock()
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._blocks: dict[str, tuple[int, PackedBlocks[HeldBlock]]] = {}  # with their sequence
@@ -145,6 +148,7 @@ class Repository:
             fenced_store.read_records(ATTEMPT_PREFIX, AttemptRecord),
             fenced_store.read_records(REFUSAL_PREFIX, RefusedCommit),
         )
+        request_ids = await fenced_store.read_records(REQUEST_PREFIX, str)
         await fenced_store.confirm_leadership()  # no other leader wrote between the reads
         await fenced_store.add_checksums()
         jobs = {job.job_id: job for job in sorted(jobs.values(), key=lambda x: x.submitted_at)}
@@ -152,6 +156,8 @@ class Repository:
         repository = cls(fenced_store, datasets, jobs, commits, previous)
         repository._failure_times = failure_times
         repository.refusals = RefusalLog(refusals)
+        for key, request_id in request_ids.items():
+            repository._request_ids.setdefault(key.partition("/")[0], set()).add(request_id)
         repository.attempts = attempts.get("jobs/", AttemptRecord())
         return repository
 
@@ -266,8 +272,11 @@ class Repository:
     @_serialize_write
     async def save_refusal(self, request_id: str, outcome: CommitOutcome) -> None:
         key, record = self.refusals.create_record(request_id, outcome)
-        with suppress(StoreFullError):  # a full store also rejects the commit of a duplicate
+        try:
             await self._store.write({REFUSAL_PREFIX + key: record}, {})
+        except StoreFullError:
+            record = remove_messages(record)
+            await self._store.write({REFUSAL_PREFIX + key: record}, {}, use_reserve=True)
         self.refusals.records[key] = record
 
     def find_commit(self, name: str, idempotency_key: str) -> KeyedCommit | None:
@@ -435,6 +444,18 @@ class Repository:
             blobs[f"{SUBMISSION_PREFIX}{status.job_id}/"] = await compress_blob(content)
         await self._save_status(status, blobs)
 
+    def has_request_id(self, job: JobStatus, request_id: str) -> bool:
+        """Return whether a submission with `request_id` has returned `job`."""
+        return request_id == job.request_id or request_id in self._request_ids.get(job.job_id, ())
+
+    @_serialize_write
+    async def save_request_id(self, job_id: str, request_id: str) -> None:
+        """It may use the reserve, so that a repeated key returns its job from a full store too."""
+        if (job := self._jobs.get(job_id)) and not self.has_request_id(job, request_id):
+            key = format_request_key(job_id, request_id)
+            await self._store.write({key: request_id}, {}, use_reserve=True)
+            self._request_ids.setdefault(job_id, set()).add(request_id)
+
     @_serialize_write
     async def save_attempts(self, attempts: AttemptRecord) -> None:
         await self._store.write({f"{ATTEMPT_PREFIX}jobs/": attempts}, {})
@@ -491,8 +512,11 @@ class Repository:
         prefixes = [f"{key}{job_id}/" for key in (JOB_PREFIX, SUBMISSION_PREFIX, RESULT_PREFIX)]
         if log_id and sum(job.assignment_log == log_id for job in self._jobs.values()) == 1:
             prefixes.append(f"{ASSIGNMENT_PREFIX}{log_id}/")
+        if job_id in self._request_ids:
+            prefixes.append(f"{REQUEST_PREFIX}{job_id}/")
         await self._store.write({}, {}, prefixes)
         del self._jobs[job_id]
+        self._request_ids.pop(job_id, None)
 
     def _is_final(self, job_id: str) -> bool:
         return job_id in self._jobs and self._jobs[job_id].status in FINAL_STATES

@@ -141,7 +141,32 @@ class HashSampleCollector:
 
         `on_read` is called as each exchange for new blocks starts.
         """
-        compare = partial(self._compare_with_index, driver, store_id, difference, change, on_read)
+        versions = await asyncio.to_thread(compute_table_versions, difference)
+        next_dataset = replace(difference.dataset, table_versions=versions)
+        settings = create_hash_settings(store_id, next_dataset, change.schema)
+        compare = partial(self._compare_with_settings, driver, difference, change, on_read)
+        comparison = await compare(settings)
+        workers = (y for x in comparison.obstacles if x.code == "repeated_rows" for y in x.workers)
+        name_sets = {versions[x].dropped_columns if x in versions else () for x in workers}
+        if not settings.ignored_columns or settings.ignored_columns in name_sets:
+            return comparison
+        # The index omits each column that any table has dropped. Rows repeat only if they also
+        # match in all columns of the table of one of their files.
+        for names in sorted(name_sets):
+            comparison = await compare(replace(settings, ignored_columns=names))
+            if comparison.obstacles:
+                break
+        return comparison
+
+    async def _compare_with_settings(
+        self,
+        driver: Driver,
+        difference: Difference,
+        change: SchemaChange,
+        on_read: Callable[[], None],
+        settings: HashSettings,
+    ) -> RowComparison:
+        compare = partial(self._compare_with_index, driver, settings, difference, change, on_read)
         try:
             return await compare()
         except MappingCorruptionError as error:
@@ -152,7 +177,7 @@ class HashSampleCollector:
     async def _compare_with_index(
         self,
         driver: Driver,
-        store_id: str,
+        settings: HashSettings,
         difference: Difference,
         change: SchemaChange,
         on_read: Callable[[], None],
@@ -160,9 +185,6 @@ class HashSampleCollector:
         name, blocks = difference.dataset.name, difference.blocks
         if (idle_task := self._idle_tasks.get(name)) and idle_task.cancel():
             await asyncio.wait([idle_task])
-        versions = await asyncio.to_thread(compute_table_versions, difference)
-        next_dataset = replace(difference.dataset, table_versions=versions)
-        settings = create_hash_settings(store_id, next_dataset, change.schema)
         state = await self._cache.load_index(name, settings, difference.latest, blocks.row_count)
         request = _create_request(settings, state, blocks.row_count)
         # Without new blocks or types, the samples only prepare the index of a later commit.

@@ -1,0 +1,20 @@
+# A commit took the files of two versions of a Delta table
+
+- **Found by:** An independent tester (a model), on the fixes for Delta tables.
+- **Scripts:** `rebuilt_table_is_added_to_lagging_copy`, `early_commit_mixes_two_versions`, `reinstate_hides_restore`,
+  `later_replica_overrides_rollback`, `undone_delete_refuses_all_fits`, `accepted_fork_refuses_fits`.
+- **Symptom:** While a replica lacked a delete, a rebuild, a `RESTORE` or a rollback, a commit kept or added its old
+  rows, with effects of up to 34 standard errors. Fits stayed refused after an undone delete or an accepted divergence.
+- **Cause:** A snapshot is the union of all copies' live files, and no rule compared it with a version. Each worker's
+  version was saved separately, with a flag that only fits read and that little could reset.
+- **Fix:** `delta_copies.py` groups workers by table: by their committed version, or else by common history or files.
+  One copy must have all of the group's files in the snapshot, and its version is saved for the whole group. Otherwise
+  the commit is refused as `mixed_table_versions`. A replica that missed a rollback stays outdated until a copy that
+  did not miss it has its version.
+- **Tried:** Taking `--reinstate` with a stated result for a divergence split the replicas of a rolled-back table, as
+  the generator showed. Always preferring the latest copy was rejected: an overwritten copy that becomes a shard leaves
+  the same disks as an overwrite that a replica lacks. Only a stated result tells them apart.
+- **Limit:** Copies of an empty table may become shards. So may a table with another id on a worker for which no commit
+  has saved a version, so a rebuild that a replica lacks at the first commit looks like two shards.
+- **Cost:** One field of format 4. Copies that become separate tables need one stated result. Speed was not measured.
+- **Test:** `tests/coordinator/test_delta_histories.py` and `tests/end_to_end/test_delta_copies.py`.
