@@ -5,9 +5,9 @@
   completed, but with strengths ten times too large.
 - **Cause:** The strength alone separates a zone from its districts, so the condition number grows with the rows. The
   limit of 1e10 refused sums whose rounding error was provably small.
-- **Fix:** With credibility the limit is 1e12, and the certificate's bound on rounding decides below it.
-- **Remains:** The example fits with 22 million claims, and is refused with 74 million. Treating the nesting as an
-  exact alias needs a further exchange of exact cell counts, which was not tried.
-- **Cost:** Not measured.
-- **Test:** `test_credibility_of_slopes_that_are_nested_in_a_factor` in `tests/programs/test_rounding.py`; its largest
-  case is `xfail`.
+- **Fix:** With slopes by two factors, one exchange counts the rows of each pair of cells. A dependency that holds
+  exactly in those integers is an alias, like that of the levels and the intercept. For other cases with credibility the
+  limit is 1e12, and the certificate's bound on rounding decides below it.
+- **Tried:** The higher limit alone. It refused the example with 74 million claims.
+- **Cost:** One more pass for such a model; not measured.
+- **Test:** `test_credibility_of_slopes_that_are_nested_in_a_factor` in `tests/programs/test_rounding.py`.

@@ -9,7 +9,7 @@ from fewround.errors import RefusalError
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from tests.support.combinations import refit_on_sources
 from tests.support.extended_precision import fit_reference
-from tests.support.panels import fit_panel, get_column
+from tests.support.panels import fit_panel, get_column, recompute_panel
 from tests.support.rows import create_source
 
 ROW_COUNT = 3_000_000
@@ -83,32 +83,31 @@ def test_credibility_of_uncentred_slopes(strength, weight):
 
 
 @pytest.mark.parametrize(
-    "weight",
-    [
-        20_000,
-        pytest.param(
-            2_000_000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=RefusalError, reason="nesting in the rows gives no exact alias"
-            ),
-        ),
-    ],
+    ("weight", "nesting"),
+    [(20_000, "undetected"), (20_000, "inexact"), (2_000_000, "exact"), (10**7, "exact")],
 )
-def test_credibility_of_slopes_that_are_nested_in_a_factor(weight):
+def test_credibility_of_slopes_that_are_nested_in_a_factor(monkeypatch, weight, nesting):
+    if nesting == "undetected":
+        monkeypatch.setattr(
+            "fewround.programs.pilot.summary.create_indicator_design", lambda _: None
+        )
     generator = np.random.default_rng(0)
     district, year = generator.integers([12, 11], size=(1000, 2)).T
     year, y = year + 2015, generator.poisson(0.4, len(year))
-    frame = pd.DataFrame({"district": district, "zone": district % 4, "year": year, "y": y})
+    zone = district % 4
+    zone[0] = (zone[0] + (nesting == "inexact")) % 4
+    frame = pd.DataFrame({"district": district, "zone": zone, "year": year, "y": y})
     terms = "C(district, credibility=2500) * year + C(zone) * year"
     fit = fit_panel([create_source(frame.assign(weight=weight))], "y", terms, weights="weight")
     columns = {f"C(district, credibility=2500)[{i}]": district == i for i in range(12)}
-    columns |= {f"C(zone)[T.{i}]": district % 4 == i for i in range(1, 4)}
+    columns |= {f"C(zone)[T.{i}]": zone == i for i in range(1, 4)}
     columns |= {f"{name}:year": column * year for name, column in columns.items()}
     columns |= {"Intercept": np.ones(len(y)), "year": year}
     names = get_column(fit, "name")
     matrix = np.column_stack([columns[name] for name in names])
     ridge_weights = [2500 * ("district" in name) for name in names]
-    assert fit["manifest"]["diagnostics"]["condition_number"] > 1e10
+    assert (fit["manifest"]["diagnostics"]["condition_number"] > 1e10) == (nesting == "undetected")
+    assert recompute_panel([create_source(frame.assign(weight=weight))], fit)["drift"] < 0.01
     check_bounds(fit, fit_reference(matrix, y, np.full(len(y), 1.0 * weight), ridge_weights))
 
 

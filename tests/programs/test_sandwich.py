@@ -276,6 +276,14 @@ def test_reply_size_is_limited():
             assert size * bucket_count <= 2**25
 
 
+def test_replies_of_many_tasks_are_limited_together(monkeypatch):
+    monkeypatch.setattr(sketch, "_EXCHANGE_VALUE_LIMIT", 2**20, raising=False)
+    sources, exchanges = split_panel(PANEL, fractions=(0.2, 0.4, 0.6)), []
+    fit_panel(sources, exchanges=exchanges, **CLUSTERED)
+    requests = [x.request for x in exchanges if isinstance(x.request, SketchRequest)]
+    assert [len(sources) * x.create_result().buckets.size for x in requests] == [2**20] * 2
+
+
 def compute_buckets(request, rows, secret=b"test"):
     source = create_source(rows)
     source.sketch_key = sketch.SketchKey(secret)

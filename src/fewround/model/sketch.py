@@ -17,6 +17,7 @@ _SKETCH_VALUE_LIMIT = 2**25  # of the one sketch that the coordinator holds at a
 # A dataset with more rows has more workers, so its replies are shorter.
 _LARGE_ROW_COUNT = 2**30
 _VALUE_LIMIT, _LARGE_VALUE_LIMIT = 2**21, 2**18  # of the buckets in a reply
+_EXCHANGE_VALUE_LIMIT = 2**25  # of all replies, which the coordinator holds until the last arrives
 _ROTATION_ROUND_COUNT = 3
 
 
@@ -41,10 +42,11 @@ def choose_bucket_count(parameter_count: int) -> int:
 
 
 def split_parameters(
-    row_count: int, parameter_count: int, bucket_count: int
+    row_count: int, parameter_count: int, bucket_count: int, task_count: int = 1
 ) -> list[tuple[int, int]]:
     """Return the start and stop of the parameters whose buckets each exchange of a sketch sends."""
-    size = (_VALUE_LIMIT if row_count < _LARGE_ROW_COUNT else _LARGE_VALUE_LIMIT) // bucket_count
+    limit = _VALUE_LIMIT if row_count < _LARGE_ROW_COUNT else _LARGE_VALUE_LIMIT
+    size = max(min(limit, _EXCHANGE_VALUE_LIMIT // task_count), _LARGE_VALUE_LIMIT) // bucket_count
     return [(x, min(x + size, parameter_count)) for x in range(0, parameter_count, size)]
 
 

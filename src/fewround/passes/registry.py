@@ -13,7 +13,7 @@ from fewround.passes.binding.levels import LevelsRequest, MomentsRequest
 from fewround.passes.binding.quantiles import DistinctValuesRequest, WindowCountsRequest
 from fewround.passes.binding.stored_levels import StoredLevelsRequest
 from fewround.passes.group_totals import GroupTotalsRequest
-from fewround.passes.inference.cluster_sketch import SketchRequest
+from fewround.passes.inference.cluster_sketch import SketchRequest, TaskCountRequest
 from fewround.passes.inference.clusters import (
     ClusterHashesRequest,
     ClusterRegistersRequest,
@@ -63,6 +63,7 @@ AnyRequest = (
     | SeparationRequest
     | ShapeRequest
     | SketchRequest
+    | TaskCountRequest
     | StoredBindingRequest
     | StoredLevelsRequest
     | StoredRoundRequest

@@ -177,12 +177,17 @@ def is_penalized(design: Design) -> bool:
 
 
 def create_penalty(
-    design: Design, transform: FloatArray, weight_total: float, initial_strength: float = 1.0
+    design: Design,
+    transform: FloatArray,
+    weight_total: float,
+    initial_strength: float = 1.0,
+    shared_counts: FloatArray | None = None,
 ) -> Penalty:
     """Return the penalty of `design`. An estimated credibility starts at `initial_strength`.
 
     `transform` maps working parameters to coefficients, and `weight_total` is the sum of the
-    prior weights. For a path, `dataclasses.replace` the result's `alpha`.
+    prior weights. For a path, `dataclasses.replace` the result's `alpha`. See `find_aliases` for
+    `shared_counts`.
     """
     specification, size = design.specification, len(design.parameter_names)
     terms_by_name: dict[str, list[Term]] = {}
@@ -214,7 +219,7 @@ def create_penalty(
                 curves.append(terms)
     accumulation = np.asarray(np.linalg.inv(differences)) if directions.any() else differences
     is_curve, curve_constraints = _constrain_curves(design, curves, accumulation, directions)
-    aliases = find_aliases(design)
+    aliases = find_aliases(design, shared_counts)
     return Penalty(
         *_relate_coordinates(differences, is_restricted, transform),
         differences=differences,

@@ -12,6 +12,7 @@ from fewround.errors import RefusalError
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder, limit_batch_rows, slice_batch
 from fewround.model.sketch import SEGMENT_BUCKET_COUNT, SketchKey, rotate_buckets
+from fewround.passes.contract import ColumnRequest
 from fewround.passes.inference.clusters import ClusterRequest
 from fewround.passes.inference.dense_sums import add_dense_group_scores, compute_dense_scores
 from fewround.passes.inference.sketch_buckets import add_to_segments
@@ -49,6 +50,19 @@ class Sketch:
     products: FloatArray  # of the scores of each task's own clusters, if `is_small`
     task_count: int  # of those with selected rows
     key_fingerprints: set[Label]
+
+
+class TaskCountRequest(ColumnRequest[FloatArray], frozen=True):
+    """The number of results that an exchange adds up. It reads no column."""
+
+    def create_result(self) -> FloatArray:
+        return np.zeros(1)
+
+    def list_columns(self) -> list[str]:
+        return []
+
+    def add_batch(self, result: FloatArray, batch: Batch) -> None:
+        result[0] = 1
 
 
 class SketchRequest(ClusterRequest[Sketch], frozen=True):

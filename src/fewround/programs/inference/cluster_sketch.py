@@ -15,7 +15,7 @@ from fewround.model.sketch import (
     choose_bucket_count,
     split_parameters,
 )
-from fewround.passes.inference.cluster_sketch import Sketch, SketchRequest
+from fewround.passes.inference.cluster_sketch import Sketch, SketchRequest, TaskCountRequest
 from fewround.passes.inference.clusters import (
     RANK_LIMIT,
     REGISTER_BITS,
@@ -62,8 +62,9 @@ def _estimate_score_products(
     size, bucket_count = len(request.estimate), request.bucket_count
     sketch_count = 1 if request.cluster_hashes else TOTAL_BUCKET_COUNT // bucket_count
     products, buckets = np.zeros((size, size)), np.empty((size, bucket_count))
+    (task_count,) = yield from run_exchange("tasks", TaskCountRequest())
     for index in range(sketch_count):
-        for start, stop in split_parameters(row_count, size, bucket_count):
+        for start, stop in split_parameters(row_count, size, bucket_count, int(task_count)):
             request = structs.replace(request, parameter_range=(start, stop), sketch_index=index)
             sketch = yield from run_exchange("covariance", request)
             _check_keys(sketch)

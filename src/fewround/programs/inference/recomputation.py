@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from fewround.errors import RefusalError
+from fewround.model.design.aliases import create_indicator_design
 from fewround.model.design.design import Design, get_coefficient_transform
 from fewround.model.design.penalty import Penalty, create_penalty, is_penalized
 from fewround.model.design.saved import convert_to_working, load_model
@@ -43,8 +44,8 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
     check_family_is_supported(design.specification)
     reported_estimate = convert_to_working(design, reported)  # refuses a singular transform
     transform = get_coefficient_transform(design)
-    estimate, penalty = reported, _load_penalty(fit, design, transform)
     statistics = yield from summarize_inputs(design.specification, design.roles, [])
+    estimate, penalty = reported, (yield from _load_penalty(fit, design, transform))
     for _ in range(MAXIMUM_PASS_COUNT):
         request = DenseSumsRequest(design, convert_to_working(design, estimate))
         sums = yield from run_exchange("recompute", request)
@@ -123,13 +124,19 @@ def _invert_information(information: FloatArray) -> FloatArray:
     return inverse
 
 
-def _load_penalty(fit: dict[str, Any], design: Design, transform: FloatArray) -> Penalty | None:
+def _load_penalty(
+    fit: dict[str, Any], design: Design, transform: FloatArray
+) -> Steps[Penalty | None]:
     """Return the penalty of a saved fit, at the credibility that it reports."""
     if not is_penalized(design):
         return None
+    counts = None
+    if indicators := create_indicator_design(design):
+        request = DenseSumsRequest(indicators, np.zeros(len(transform)))
+        counts = (yield from run_exchange("cells", request)).observed
     try:
         summary = msgspec.convert(fit.get("penalty"), PenaltySummary)
-        penalty = create_penalty(design, transform, summary.weight_total)
+        penalty = create_penalty(design, transform, summary.weight_total, shared_counts=counts)
         return penalty.replace_strengths([entry.strength for entry in summary.credibility])
     except ValueError as error:
         message = f"The saved fit is damaged: its `penalty` is not that of its design ({error})."

@@ -7,11 +7,13 @@ import numpy as np
 from msgspec import structs
 
 from fewround.errors import RefusalError
+from fewround.model.design.aliases import create_indicator_design
 from fewround.model.design.design import Design
 from fewround.model.design.penalty import create_penalty, is_penalized, select_free_terms
 from fewround.model.families.families import Family, get_family
-from fewround.model.matrices import Decomposition
+from fewround.model.matrices import Decomposition, unpack_triangle
 from fewround.passes.binding.levels import RowTotals
+from fewround.passes.newton.diagnosis import DiagnosisRequest
 from fewround.passes.pilot.anchor import compute_anchor
 from fewround.passes.pilot.local_fits import PilotResult
 from fewround.passes.pilot.sample_sums import OFFSET_LIMIT, SampleSums
@@ -92,7 +94,11 @@ def bind_objective(
     objective = create_objective(design, family, summary.describe_responses(family, totals))
     if is_penalized(design):
         strength = _INITIAL_CREDIBILITY * objective.event_information
-        penalty = create_penalty(design, objective.transform, totals.weight_total, strength)
+        counts = None
+        if indicators := create_indicator_design(design):
+            diagnosis = yield from run_exchange("cells", DiagnosisRequest(indicators))
+            counts = unpack_triangle(diagnosis.gram)
+        penalty = create_penalty(design, objective.transform, totals.weight_total, strength, counts)
         objective = replace(objective, penalty=penalty)
     if objective.has_estimated_dispersion and totals.row_count <= len(free_indices):
         raise RefusalError(
