@@ -297,3 +297,19 @@ def test_verification_finds_flags_that_contradict_the_figures():
         edited = copy.deepcopy(document)
         edit(edited["changes"])
         assert list_limit_problems(edited), index
+
+
+@PATHS
+def test_rate_change_is_that_of_the_saved_coefficients(settings):
+    def create_rows(row_count, claim_counts):
+        claims = np.concatenate([np.arange(row_count) < count for count in claim_counts])
+        areas = np.repeat(["A", "B"], row_count)
+        return pd.DataFrame({"claims": claims.astype(int), "area": areas, "exposure": 1.0})
+
+    old = create_rows(10_000, [1000, 1000])
+    previous = fit_claims("area", old, **settings)
+    for excess in range(15, 22):
+        new = create_rows(1000, [100 + excess, 100 - excess])
+        document = run_night(previous, {"new": new}, old=old)
+        before, after = (Fit(x).predict(pd.concat([old, new])).sum() for x in (previous, document))
+        assert document["changes"]["rate_change"] == pytest.approx(after / before - 1, abs=1e-4)

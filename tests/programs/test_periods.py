@@ -37,6 +37,11 @@ CALENDARS = [
     ("code", [203011, 203012, 20311, 20312, 20313]),
     ("code", ["2031-W8", "2031-W9", "2031-W10", "2031-W11", "2031-W12"]),
     ("development_month", [22, 23, 24, 25, 26]),
+    ("month", ["112030", "122030", "012031", "022031", "032031"]),
+    ("month", [111998, 121998, 11999, 21999, 31999]),
+    ("month", ["1130", "1230", "0131", "0231", "0331"]),
+    ("quarter", ["Q32030", "Q42030", "Q12031", "Q22031", "Q32031"]),
+    ("development_month", [197, 198, 199, 200, 201]),
 ]
 
 
@@ -118,6 +123,18 @@ def test_period_without_a_claim_counts_as_the_latest(column, labels):
     assert document["design"]["factors"][0]["periods"] == labels[:3]
     document = refit_locally(document, pd.concat(frames[:3]), frames[3][:5].assign(claims=0))
     assert list_merges(document) == [(labels[3], labels[2])]
+
+
+def test_dates_that_end_with_the_year_are_ordered_as_refits_met_them():
+    labels = ["30122030", "31122030", "01012031"]
+    previous = create_factor("date", labels[:2])
+    assert order_periods(previous) == ()
+    previous = msgspec.structs.replace(previous, periods=tuple(labels[:2]))
+    assert list(order_periods(create_factor("date", labels), previous)) == labels
+
+
+def test_terms_in_months_are_no_dates():
+    assert order_periods(create_factor("month", [180, 240, 360])) == (180, 240, 360)
 
 
 def test_merged_period_does_not_make_other_labels_acceptable():

@@ -20,6 +20,9 @@ _MINIMUM_HORIZON = 12
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _TOKEN = re.compile(r"[0-9]+|[^\W\d_]+")
 _YEAR = re.compile(r"((?:19|20|21)\d\d)(\d{1,2}|\d{4})?")
+# Digits that end with the year: 012031 and 0131, and 15012031, whose month may be either field.
+_MONTH_AND_YEAR = re.compile(r"[A-Z]?(0?[1-9]|1[0-2])((?:19|20|21)\d\d|1[3-9]|[2-9]\d)")
+_DAY_AND_YEAR = re.compile(r"[0-3]?\d[0-3]\d(19|20|21)\d\d")
 
 # A label's position in time: its year, then its other fields. A label without a year, such as 11,
 # 'Nov' or 'Q4', has the key (0, number), and may recur.
@@ -136,8 +139,10 @@ def _parse_label(factor: Factor, label: Label) -> _Key | None:
     if factor.expression.operator == "cut":  # its bands ascend, and do not recur
         bands = factor.expression.constants[3::2]
         return (1, bands.index(label)) if label in bands else None
-    if isinstance(label, bool):
+    if isinstance(label, bool) or _DAY_AND_YEAR.fullmatch(str(label)):
         return None
+    if (match := _MONTH_AND_YEAR.fullmatch(str(label))) and _has_leading_months(factor):
+        return int(match[2]), int(match[1])
     if isinstance(label, int | float):
         if not _YEAR.fullmatch(whole := f"{label // 1:.0f}"):
             return (0, label)
@@ -149,6 +154,16 @@ def _parse_label(factor: Factor, label: Label) -> _Key | None:
     if fields and (year := _YEAR.fullmatch(fields[0])):
         return tuple(int(field) for field in (*year.groups(), *fields[1:]) if field)
     return (0, int(fields[0])) if len(fields) == 1 else None
+
+
+def _has_leading_months(factor: Factor) -> bool:
+    """Years of two digits need two consecutive months, since 180 and 360 are plain numbers."""
+    months = set()
+    for label in (x for x in factor.levels if x != factor.missing_label):
+        if not (match := _MONTH_AND_YEAR.fullmatch(str(label))):
+            return False
+        months.add(12 * int(match[2]) + int(match[1]))
+    return any(month > 12 * 1900 or month + 1 in months for month in months)
 
 
 def _get_cycle(factor: Factor, keys: Sequence[_Key]) -> int | None:

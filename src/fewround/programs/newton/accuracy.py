@@ -24,6 +24,7 @@ from fewround.protocol.aggregate import FloatArray
 MAXIMUM_LOG_ERROR = math.log(1.01)
 _RELATIVE_DEVIANCE_ERROR = 1e-5
 _ABSOLUTE_DEVIANCE_ERROR = 0.02
+_TOTAL_ERROR = 4e-5  # relative; a rate change is the ratio of two totals, and is within 1e-4
 _DRIFT_ROUNDING = 1e-6
 # The residuals of an exact fit are within this many rounding errors of the predictor: in working
 # parameters, and in the user's, whose uncentred terms can be larger.
@@ -48,6 +49,7 @@ class Solution:
     is_exact_fit: bool  # the residuals are rounding errors, so the standard errors are too
     penalized: PenalizedStep | None = None
     credibility_dispersion: float | None = None  # at which strengths were estimated
+    total_error: float = 0.0  # the relative second-order excess of the fitted total
 
     def is_accurate(self, tolerance: float, share: float = 1.0) -> bool:
         """Return whether each bound is within `share` of its limit."""
@@ -56,6 +58,7 @@ class Solution:
             self.drift_bound <= share * tolerance
             and self.log_standard_error_bound <= share * MAXIMUM_LOG_ERROR
             and self.deviance_error_bound <= share * deviance_tolerance
+            and self.total_error <= share * _TOTAL_ERROR
         )
 
 
@@ -139,6 +142,10 @@ def assess_step(newton: NewtonStep) -> Solution | None:
     credibility_dispersion = None
     if penalized and penalized.penalty.has_estimated_strength:
         credibility_dispersion = estimate_credibility_dispersion(objective, sums, penalized)
+    total_error = 0.0
+    if family.is_canonical and not is_quadratic:  # the other families sum their fitted means
+        total = objective.totals.mean_response * objective.totals.weight_total
+        total_error = decrement**2 / (2 * total)
     return Solution(
         estimate=newton.estimate,
         coefficients=newton.compute_coefficients(),
@@ -154,6 +161,7 @@ def assess_step(newton: NewtonStep) -> Solution | None:
         is_exact_fit=is_exact_fit,
         penalized=penalized,
         credibility_dispersion=credibility_dispersion,
+        total_error=total_error,
     )
 
 
