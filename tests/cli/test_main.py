@@ -151,3 +151,9 @@ def test_verification_imports_no_sparse_matrices():
     script = "import sys, fewround.results.verification; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert "scipy.sparse" not in modules
+
+
+@pytest.mark.parametrize("option", ["--where", "--offset", "--cluster"])
+def test_repeated_model_option_is_a_usage_error(capsys, option):
+    assert main(["fit", "claims", "--formula", "y ~ x", option, "a", f"{option}=b"]) == 2
+    assert f"{option} is given twice" in capsys.readouterr().err

@@ -74,3 +74,8 @@ def test_terms_are_added_to_a_term_that_compares_bands_by_code_point():
 
     expected = compute_changes(f"I({BANDS} == 'medium')")
     assert compute_changes(f"I({BANDS} >= 'medium')") == pytest.approx(expected)
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the term's text is no longer parsed")
+def test_term_that_compares_bands_with_other_text_can_be_refitted():
+    check_saved_term(">= 'm'")

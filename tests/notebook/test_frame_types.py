@@ -62,3 +62,18 @@ def test_partition_column_of_a_pandas_extract_needs_an_explicit_term(tmp_path):
     assert len(slope.params) == len(fewround.fit(frame, "y ~ year", design_from=slope).params) == 2
     assert len(fewround.fit(frame, "y ~ C(year)").params) == 3
     assert len(fewround.fit(YEARS.astype({"year": "category"}), "y ~ year").params) == 3
+
+
+def test_prediction_keeps_the_index_of_a_dictionary_of_series():
+    frame = YEARS.set_axis([7, 3, 5])
+    assert list(fewround.fit(frame, "y ~ year").predict({**frame, "z": 1}).index) == [7, 3, 5]
+
+
+def test_ordered_numbers_are_compared_only_if_they_ascend():
+    def count_rows(order):
+        frame = pd.DataFrame({"x": pd.Categorical(order, order, ordered=True)})
+        return fewround.describe(frame, where="x >= 12")["row_count"]
+
+    assert count_rows([1, 2, 11, 12]) == 1
+    with pytest.raises(fewround.RefusalError, match="do not ascend"):
+        count_rows([11, 12, 1, 2])

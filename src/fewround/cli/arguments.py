@@ -21,6 +21,18 @@ class UsageError(Exception):
     """The command line, or a file that it names, is invalid."""
 
 
+# A user may expect repeated values of these to combine, but argparse keeps only the last.
+_SINGLE_OPTIONS = (
+    "--where",
+    "--holdout",
+    "--offset",
+    "--exposure",
+    "--weights",
+    "--cluster",
+    "--fold-by",
+)
+
+
 class CommandParser(argparse.ArgumentParser):
     """A parser that raises `UsageError` and suggests the option nearest to an unknown one."""
 
@@ -35,6 +47,7 @@ class CommandParser(argparse.ArgumentParser):
 
     def parse_command(self, words: list[str]) -> argparse.Namespace:
         # Checked first, because argparse reports a mistyped required option as missing.
+        seen_options = set()
         for word in words[: words.index("--")] if "--" in words else words:
             option = word.partition("=")[0]
             if option.startswith("--") and option not in self._option_string_actions:
@@ -42,6 +55,9 @@ class CommandParser(argparse.ArgumentParser):
 
                 suggestion = suggest_match(option, self._option_string_actions)
                 self.error(f"unknown option {option}.{suggestion}")
+            if option in seen_options and option in _SINGLE_OPTIONS:
+                self.error(f"{option} is given twice. Pass one value or expression.")
+            seen_options.add(option)
         return self.parse_args(words)
 
     def error(self, message: str) -> NoReturn:

@@ -144,6 +144,8 @@ class Fit:
 
         from fewround.results.scoring import Scorer
 
+        if isinstance(frame, dict) and any(isinstance(x, pd.Series) for x in frame.values()):
+            frame = pd.DataFrame(frame)
         index = frame.index if isinstance(frame, pd.DataFrame) else None
         scorer = Scorer(self._verified_result)
         means = scorer.predict_frame(frame)

@@ -1,11 +1,13 @@
 """CSV in which a spreadsheet cannot mistake text for a formula."""
 
+import json
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
+from fewround.columns.logical_types import convert_extension, get_unknown_extension
 from fewround.errors import RefusalError
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.results.rating_tables import list_rating_rows
@@ -19,10 +21,11 @@ def format_csv(table: pa.Table, has_header: bool = True) -> bytes:
     """Return `table` as UTF-8, with an apostrophe before text that would start a formula."""
     names = escape_formulas(pa.array(table.column_names)).to_pylist()
     columns = []
-    for name, column in zip(table.column_names, table.columns, strict=True):
+    for field, column in zip(table.schema, table.columns, strict=True):
         try:
-            columns.append(escape_formulas(column))
-        except pa.ArrowException:
+            columns.append(escape_formulas(_format_extension(field, column)))
+        except (pa.ArrowException, KeyError, ValueError):
+            name = field.name
             message = f"CSV cannot hold the {column.type} column {name!r}. Write Parquet instead."
             raise RefusalError("invalid_value", message, [name]) from None
     stream = pa.BufferOutputStream()
@@ -30,6 +33,25 @@ def format_csv(table: pa.Table, has_header: bool = True) -> bytes:
         pa.table(columns, names), stream, pyarrow.csv.WriteOptions(include_header=has_header)
     )
     return bytes(stream.getvalue())
+
+
+def _format_extension(field: pa.Field, column: pa.ChunkedArray) -> Any:
+    """Return the values of an extension type, which its storage does not show."""
+    is_registered = isinstance(field.type, pa.BaseExtensionType)
+    if is_registered:
+        column = convert_extension(column.combine_chunks()) if len(column) else pa.nulls(0)
+    if get_unknown_extension(field) != "pandas.period":
+        return column
+    import pandas as pd
+
+    if is_registered:
+        frequency = field.type.freq
+    else:
+        frequency = json.loads(field.metadata[b"ARROW:extension:metadata"])["freq"]
+    ordinals = column.cast(pa.int64())
+    entries = ordinals.unique().drop_null()
+    texts = [str(pd.Period(ordinal=entry, freq=frequency)) for entry in entries.to_pylist()]
+    return pa.array(texts, pa.string()).take(pc.index_in(ordinals, entries))
 
 
 def escape_formulas(column: Any) -> Any:

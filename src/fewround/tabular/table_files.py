@@ -29,7 +29,7 @@ def read_table(
     `on_blank_rows` receives the number of rows of empty cells that a CSV file's table leaves out.
     """
     path = Path(path)
-    with pa.input_stream(path) as stream, refuse_unreadable_file(path):
+    with open_input(path) as stream, refuse_unreadable_file(path):
         if not is_parquet_file(path):
             file = read_csv(path, csv_format or CsvFormat())
             on_blank_rows(file.blank_row_count)
@@ -48,8 +48,15 @@ def refuse_unreadable_file(path: Path) -> Iterator[None]:
         raise RefusalError("invalid_value", f"Cannot read {path}: {error}", [str(path)]) from error
 
 
+def open_input(path: Path) -> pa.NativeFile:
+    """Decompress by extension, such as .csv.gz, unless it names the codec inside a Parquet file."""
+    with pa.input_stream(path, compression=None) as stream:
+        is_parquet = stream.read(4) == b"PAR1"
+    return pa.input_stream(path, compression=None if is_parquet else "detect")
+
+
 def is_parquet_file(path: Path) -> bool:
-    with pa.input_stream(path) as stream:  # decompresses by extension, such as .csv.gz
+    with open_input(path) as stream:
         prefix: bytes = stream.read(8)
     return prefix.startswith(b"PAR1") and not prefix.isalnum()
 

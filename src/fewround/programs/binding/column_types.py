@@ -48,6 +48,8 @@ def bind_column_types(
     for name in ordered_names:
         if name in types and types[name].kind == "text" and name not in unordered:
             types[name] = replace(types[name], order=_choose_order(name, schema[name], roles))
+        elif name in types and name not in saved:
+            _check_ascending_order(name, schema[name])
     return add_column_types(roles, types), schema
 
 
@@ -132,6 +134,17 @@ def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tupl
         raise RefusalError("invalid_model", message, [name])
     has_periods = labels == sorted(labels) and all(map(PERIOD_LABEL.match, labels))
     return () if has_periods and find_period_separator(tuple(labels)) is None else tuple(labels)
+
+
+def _check_ascending_order(name: str, definition: ColumnDefinition) -> None:
+    """Only a frame has the order of numbers or times, so a dataset compares their values."""
+    labels = list(definition.categories)
+    if not definition.is_unordered and labels != sorted(labels):
+        message = (
+            f"The categories of column {name!r} do not ascend, but < and > compare its values."
+            " List them with `in [...]`, or make the column plain or ordered text."
+        )
+        raise RefusalError("invalid_model", message, [name])
 
 
 def _choose_model_type(definition: ColumnDefinition, roles: Roles) -> ColumnType:
