@@ -5,8 +5,9 @@
 - **Cause:** `refit`, `evaluate` and `terms` parse the saved text again, and the parser now orders bands.
 - **Fix:** Where the meaning differs, a saved `where` or `holdout` is rewritten with `in [...]`.
   A term's text is also the name of its coefficients, so `refit` and `terms --add` put the saved comparison back into
-  the parsed model instead.
-- **Remains:** They refuse a term for which that does not give the saved expression: one that compares bands with text
-  that is no band, has decomposed accents, or is parsed like another term.
+  the parsed model instead. An operand that a new fit refuses, such as bands against other text, is parsed from its
+  rewritten text.
+- **Remains:** They refuse a term for which that does not give the saved expression: one that has decomposed accents,
+  or is parsed like another term. So is a named term or a role that a new fit refuses.
 - **Cost:** Not measured.
 - **Test:** `tests/compatibility/test_legacy_bands.py`, `tests/end_to_end/test_band_refits.py`.

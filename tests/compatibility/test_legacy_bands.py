@@ -55,10 +55,9 @@ def check_saved_term(comparison):
     check_band_comparisons(extract_saved_fit(msgspec.convert(document, FitResult)))
 
 
-@pytest.mark.parametrize("comparison", [">= 'm'", f">= 'medium') + I({BANDS} not in ['low']"])
-def test_term_whose_meaning_cannot_be_restored_is_refused(comparison):
+def test_term_whose_meaning_cannot_be_restored_is_refused():
     with pytest.raises(RefusalError, match="by code point"):
-        check_saved_term(comparison)
+        check_saved_term(f">= 'medium') + I({BANDS} not in ['low']")
 
 
 def test_term_with_sorted_labels_is_accepted():
@@ -76,6 +75,10 @@ def test_terms_are_added_to_a_term_that_compares_bands_by_code_point():
     assert compute_changes(f"I({BANDS} >= 'medium')") == pytest.approx(expected)
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the term's text is no longer parsed")
-def test_term_that_compares_bands_with_other_text_can_be_refitted():
-    check_saved_term(">= 'm'")
+def test_only_a_saved_term_compares_bands_with_other_text():
+    term = f"I({BANDS} >= 'm')"
+    with pytest.raises(RefusalError, match="one of their labels"):
+        fewround.fit(TABLE, f"y ~ {term}")
+    with pytest.raises(RefusalError, match="one of their labels"):
+        fewround.terms(fewround.fit(TABLE, "y ~ 1"), TABLE, term)
+    assert fewround.terms(fewround.Fit(create_legacy_document(f"y ~ {term}")), TABLE, "x")["terms"]

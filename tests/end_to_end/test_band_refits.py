@@ -36,7 +36,8 @@ def test_term_that_compares_bands_by_code_point_can_be_refitted(tmp_path):
     (directory := tmp_path / "data/w0/claims").mkdir(parents=True)
     pq.write_table(legacy.TABLE, directory / "a.parquet")
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        for template in ("I({})", "C({})", "x + x:I({})", "offset(0.1 * ({}))"):
+        invalid_term = f"I({legacy.BANDS} >= 'm')"  # for a new fit
+        for template in ("I({})", "C({})", "x + x:I({})", "offset(0.1 * ({}))", invalid_term):
             term = template.format(f"{legacy.BANDS} >= 'medium'")
             document = legacy.create_legacy_document(f"y ~ {term}")
             document["manifest"]["dataset"] = "claims"

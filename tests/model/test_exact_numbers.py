@@ -145,3 +145,10 @@ def test_long_run_of_zeros_is_no_number(suffix):
 def test_bands_of_a_long_decimal_are_labels():
     values = pa.array([Decimal("1000.50"), Decimal("99999999999999.99")], pa.decimal128(18, 2))
     assert evaluate_text("cut(x, [0, 5000, inf], labels=['a', 'b']) in ['b']", x=values) == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a level does not record its type")
+def test_decimal_has_the_level_of_a_float32_whose_exact_value_is_short():
+    columns = {"x": np.float32([1, 1048576.2] * 50), "y": [1, 3] * 50}
+    fit = fewround.fit(columns, "y ~ C(x, fallback=1)")
+    assert list(fit.predict({"x": [1048576.2]})) == pytest.approx([3], rel=0.01)

@@ -22,15 +22,7 @@ class UsageError(Exception):
 
 
 # A user may expect repeated values of these to combine, but argparse keeps only the last.
-_SINGLE_OPTIONS = (
-    "--where",
-    "--holdout",
-    "--offset",
-    "--exposure",
-    "--weights",
-    "--cluster",
-    "--fold-by",
-)
+_SINGLE_OPTIONS = ("--where", "--holdout", "--offset", "--weights", "--cluster", "--fold-by")
 
 
 class CommandParser(argparse.ArgumentParser):

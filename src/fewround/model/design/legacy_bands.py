@@ -47,6 +47,11 @@ def upgrade_condition(fit: SavedFit | FitResult, text: str | None) -> str | None
     roles = fit.design.get("roles")
     if text is None or not isinstance(roles, dict) or "legacy_columns" in roles:
         return text
+    return rewrite_comparisons(text)
+
+
+def rewrite_comparisons(text: str) -> str:
+    """Return `text` with `in [...]` for each comparison whose result by code point differs."""
     rewriter = _ComparisonRewriter()
     try:
         root = rewriter.visit(parse_syntax(text))
@@ -125,7 +130,14 @@ class _ComparisonRewriter(ast.NodeTransformer):
 
 
 def _has_changed_comparison(expressions: Iterable[Expression]) -> bool:
-    return any(_create_legacy_test(x) or _has_changed_comparison(x.arguments) for x in expressions)
+    """One that is no longer valid has no new meaning; see `ParsedModel.legacy_operands`."""
+    for item in expressions:
+        with suppress(UnsupportedSyntaxError):
+            if order_bands(item) is not item and _create_legacy_test(item):
+                return True
+        if _has_changed_comparison(item.arguments):
+            return True
+    return False
 
 
 def _create_legacy_test(comparison: Expression) -> tuple[int, dict[str, bool]] | None:

@@ -3,8 +3,8 @@
 import ast
 import functools
 from collections import Counter
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Container, Mapping
+from dataclasses import dataclass, field, replace
 from typing import Literal
 
 from fewround.errors import RefusalError
@@ -25,6 +25,7 @@ from fewround.expressions.syntax import (
 )
 from fewround.limits import MAXIMUM_FORMULA_LENGTH, MAXIMUM_PARAMETER_COUNT
 from fewround.model.design.design import Input, Roles, SplineOptions
+from fewround.model.design.legacy_bands import rewrite_comparisons
 from fewround.model.families.families import get_family
 from fewround.model.formula.combinations import (
     Feature,
@@ -88,6 +89,13 @@ class ParsedModel:
     terms: tuple[FormulaTerm, ...]
     removed_columns: tuple[str, ...]  # of operands that `-` removes; they must still exist
     features: Feature
+    # By its text, the refusal of each operand that only a fit of release 0.4.0 or earlier may have.
+    legacy_operands: Mapping[str, str] = field(default_factory=dict)
+
+    def refuse_legacy_operands(self, saved: Container[str] = ()) -> None:
+        for text, message in self.legacy_operands.items():
+            if text not in saved:
+                raise RefusalError("invalid_model", message, [text])
 
     def list_components(self) -> list[Component]:
         return list(dict.fromkeys(item for term in self.terms for item in term.components))
@@ -95,7 +103,7 @@ class ParsedModel:
 
 def check_specification(specification: ModelSpecification) -> None:
     """Raise `RefusalError` if the model is invalid whatever the data."""
-    parse_model(specification)
+    parse_model(specification).refuse_legacy_operands()
 
 
 @functools.lru_cache(maxsize=64)  # a job parses its model again when it starts and ends
@@ -109,10 +117,17 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
         problem = "the left of ~ must be one response; write arithmetic inside I()"
         raise refuse_text(specification.formula, problem)
     definitions = _parse_definitions(specification.terms or {})
+    legacy_operands = {}
 
     @functools.cache
     def parse_operand(operand: Operand) -> Component:
-        return definitions.get(operand) or _parse_operand(operand)
+        try:
+            return definitions.get(operand) or _parse_operand(operand)
+        except RefusalError as error:
+            if (text := rewrite_comparisons(operand.text)) == operand.text:
+                raise
+            legacy_operands[operand.text] = error.reason.message
+        return replace(_parse_operand(Operand(text, False)), name=operand.text)
 
     response = parse_operand(left[0][0])
     if response.kind != "inferred" or response.direction:
@@ -136,7 +151,7 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     removed_columns = list_columns(*(parse_operand(operand).expression for operand in removed))
     is_monotonic = any(item.direction for term in terms for item in term.components)
     features = collect_features(specification, (term.credibility for term in terms), is_monotonic)
-    model = ParsedModel(roles, tuple(terms), tuple(removed_columns), features)
+    model = ParsedModel(roles, tuple(terms), tuple(removed_columns), features, legacy_operands)
     check_folds(specification)
     check_combination(features)
     check_exposure_is_not_offset(roles.exposure, roles.offset)

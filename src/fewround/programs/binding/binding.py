@@ -93,6 +93,8 @@ def bind_design(
     model = parse_model(specification)
     if frozen and follows_data:
         model = restore_band_comparisons(model, frozen)
+    else:
+        model.refuse_legacy_operands()
     operands = yield from bind_operands(
         specification, model, frozen, follows_data, pending_periods, run
     )

@@ -48,7 +48,7 @@ def bind_column_types(
     for name in ordered_names:
         if name in types and types[name].kind == "text" and name not in unordered:
             types[name] = replace(types[name], order=_choose_order(name, schema[name], roles))
-        elif name in types and name not in saved:
+        elif name in types and types[name].kind != "text":
             _check_ascending_order(name, schema[name])
     return add_column_types(roles, types), schema
 

@@ -85,6 +85,7 @@ def _parse_addition(
         raise refuse_text(text, "an added term is written as on the right of ~, such as C(a):b")
     formula = f"`(response)` ~ 0 + {text}"
     addition = parse_model(ModelSpecification(formula=formula, terms=specification.terms))
+    addition.refuse_legacy_operands(model.legacy_operands)
     check_combination(addition.features | Feature.TERMS_COMMAND)
     if addition.roles.offset or addition.removed_columns:
         raise refuse_text(text, "an added term has no offset() and removes no term")
