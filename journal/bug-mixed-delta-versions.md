@@ -14,7 +14,7 @@
 - **Tried:** Taking `--reinstate` with a stated result for a divergence split the replicas of a rolled-back table, as
   the generator showed. Always preferring the latest copy was rejected: an overwritten copy that becomes a shard leaves
   the same disks as an overwrite that a replica lacks. Only a stated result tells them apart.
-- **Limit:** Copies of an empty table may become shards. So may a table with another id on a worker for which no commit
-  has saved a version, so a rebuild that a replica lacks at the first commit looks like two shards.
+- **Limit:** Copies of an empty table may become shards. So may a table with another id on a new worker,
+  so a rebuild that a replica lacks at a dataset's first commit looks like two shards.
 - **Cost:** One field of format 4. Copies that become separate tables need one stated result. Speed was not measured.
 - **Test:** `tests/coordinator/test_delta_histories.py` and `tests/end_to_end/test_delta_copies.py`.

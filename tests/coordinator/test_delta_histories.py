@@ -4,6 +4,7 @@ import math
 from pprint import pformat
 
 import pytest
+from msgspec.structs import replace
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.file_check import FileCheck
@@ -16,12 +17,12 @@ from tests.support.fuzzing import scale_count
 
 
 class HistoryChecker:
-    def __init__(self, dataset, seed):
+    def __init__(self, dataset, seed, replica_count=None):
         self.history = history = DeltaHistory(seed)
         choose = history.generator.choice
         dataset.create(
             len(history.directories),
-            replica_count=choose([1, 1, 2]),
+            replica_count=replica_count or choose([1, 1, 2]),
             worker_local_paths=choose([False, False, True]),
         )
         self.run, self.repository = dataset.run, dataset.open_repository()
@@ -124,3 +125,36 @@ def test_snapshot_has_one_version_of_each_table(dataset, seed):
         if generator.random() < 0.15:
             checker.commit_after_copy()
     checker.commit_after_copy()
+
+
+def create_committed_table(dataset):
+    """Return a checker and a table whose replicas may lag."""
+    checker = HistoryChecker(dataset, 0, replica_count=1)
+    checker.commit_after_copy()
+    return checker, checker.history.tables[0]
+
+
+@pytest.mark.parametrize("operation", ["overwrite", "rebuild"])
+def test_versions_do_not_mix_before_a_commit_has_saved_one(dataset, operation):
+    checker, table = create_committed_table(dataset)
+    checker.repository.datasets["claims"].table_versions.clear()  # as release 0.4.0 left it
+    checker.history.apply_operation(table, operation)
+    assert checker.commit_tables() == {"mixed_table_versions"}
+    checker.commit_after_copy()
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_saved_partial_version_is_not_committed(dataset, is_undone):
+    checker, table = create_committed_table(dataset)
+    history, primary = checker.history, table.workers[0]
+    history.apply_operation(table, "delete")
+    version = replace(history.create_inventory(primary).table, is_partial=True)
+    checker.repository.datasets["claims"].table_versions[primary] = version
+    assert checker.has_uncommitted_changes()
+    if is_undone:
+        table.states.append(table.states[0])
+    history.update_replicas()
+    assert checker.has_uncommitted_changes() != is_undone
+    for _ in range(3):
+        history.apply_operation(table, "append")
+        checker.commit_after_copy()

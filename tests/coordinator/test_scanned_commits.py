@@ -158,6 +158,19 @@ def test_commit_before_a_replica_has_a_delete_does_not_hide_it(workers, is_vacuu
     assert not workers.has_uncommitted_changes("ab")
 
 
+def test_emptied_copy_on_a_new_worker_refuses_no_fit(workers):
+    workers.write_month(1)
+    assert workers.commit_files() == 1
+    workers.copy_directory("a", "b")
+    workers.open_table("b").delete()
+    for _ in range(2):
+        assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (1, False)
+    workers.write_month(2, name="b")
+    assert workers.commit_files("ab", expect_rows=2) == 2
+    workers.write_month(3)
+    assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (3, False)
+
+
 def test_overwritten_copy_does_not_hide_its_original(workers):
     workers.write_month(1)
     assert workers.commit_files() == 1

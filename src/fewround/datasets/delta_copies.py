@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator, Set
 from functools import cached_property
+from itertools import permutations
 
 from msgspec.structs import replace
 
@@ -90,25 +91,39 @@ class TableCopies:
         replaced.update(tables.outdated.values())
         for worker in sorted(tables.tables, key=self._get_precedence, reverse=True):
             version = self._committed_versions[worker]
-            if version and (version.paths_digest or version in replaced):
-                by_version[version].append(worker)
-            elif self._is_template(worker):
+            if version not in replaced and self._is_template(worker):
                 templates.append([worker])
+            elif version and (version.paths_digest or version in replaced):
+                by_version[version].append(worker)
             else:  # copies of an empty table may each get rows of their own
                 new_workers.append(worker)
-        groups = list(by_version.values())
+        groups, replica_pairs = list(by_version.values()), self._list_replica_pairs()
         for worker in new_workers:
             related = (
                 group
                 for group in groups
                 for x in group
-                if tables.has_common_files(worker, x) or tables.has_common_files(x, worker)
+                if tables.has_common_files(worker, x)
+                or tables.has_common_files(x, worker)
+                or (x, worker) in replica_pairs
             )
             if group := next(related, None):
                 group.append(worker)
             else:
                 groups.append([worker])
         return [(group, self._select_sources(group)) for group in groups + templates]
+
+    def _list_replica_pairs(self) -> set[tuple[str, ...]]:
+        """Until a commit saves versions, the holders of a changed block count as replicas."""
+        difference = self._difference
+        if self._tables.committed or not self._tables.tables:
+            return set()
+        holder_sets = {
+            block.holders
+            for key, block in difference.previous.items()
+            if block.row_count and key not in difference.replicas.pieces
+        }
+        return {pair for holders in holder_sets for pair in permutations(holders, 2)}
 
     def _is_template(self, worker: str) -> bool:
         """Return whether `worker` has an empty table, and has deleted no committed file."""

@@ -99,6 +99,7 @@ class DeltaTables:
         self.committed = _resolve_versions(versions)
         self.tables = {worker: x.table for worker, x in inventories.items() if x.table}
         self.inventories = inventories
+        self._path_hashes: dict[str, tuple[Set[int], Set[int]]] = {}
         abandoned = {worker: x for worker, x in versions.items() if x.is_rolled_back}
         others = [x for worker, x in self.tables.items() if worker not in abandoned]
         # By replica that has missed a rollback, the undone version, until its own is a valid one.
@@ -179,8 +180,16 @@ class DeltaTables:
             return False
         if has_version(other_table, table):
             return True
-        paths = _list_live_paths(self.inventories[worker])
-        return _list_unknown_paths(self.inventories[other], paths) != paths
+        return not self._hash_paths(worker)[0].isdisjoint(self._hash_paths(other)[1])
+
+    def _hash_paths(self, worker: str) -> tuple[Set[int], Set[int]]:
+        """Return `hash_removed_path` of the table's live paths, and of all that it has had."""
+        if worker not in self._path_hashes:
+            inventory = self.inventories[worker]
+            is_live = {hash_removed_path(file.path): file.is_live for file in inventory.files}
+            live = set(filter(is_live.get, is_live))
+            self._path_hashes[worker] = live, inventory.removed_path_hashes.union(is_live)
+        return self._path_hashes[worker]
 
     def _is_independent(self, worker: str, version: TableVersion) -> bool:
         """Return whether `worker` has diverged from the table of `version`, and shares no file."""
@@ -212,7 +221,7 @@ class DeltaTables:
             for version in (x for x in others if x.version > table.version):
                 if (other := self.find_follower(version)) and is_ahead(self.tables[other], table):
                     return version
-        if any(follows_version(table, x) for x in others):
+        if has_same_id or any(follows_version(table, x) for x in others):
             return None
         if own and was_created_before(table, own):
             return own
