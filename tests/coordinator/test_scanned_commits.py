@@ -442,16 +442,24 @@ def test_partition_column_with_an_underscore_commits_if_it_is_known_or_declared(
     assert workers.commit_files(column_types={"_run": "number"}) == 3
 
 
-@pytest.mark.xfail(strict=True, reason="The scan takes it for an unfinished write.")
 @pytest.mark.parametrize("name", ["_temp_band", "_tmp_band"])
 def test_partition_column_with_a_temporary_prefix_commits_once_it_is_declared(workers, name):
     workers.data["a"].write_file(f"{name}=1/a", {"x": [1]})
-    assert workers.commit_files() == {"hidden_partitions"}
+    assert workers.commit_files() == {"temporary_files"}
     assert workers.commit_files(column_types={name: "number"}) == 1
     workers.data["a"].write_file(f"{name}=2/a", {"x": [2]})
+    assert workers.has_uncommitted_changes()
     assert workers.commit_files() == 2
     workers.data["a"].write_file(f"{name}=3.tmp/a", {"x": [3]})
     assert workers.commit_files() == {"temporary_files"}
+
+
+def test_first_staged_partition_of_a_worker_refuses_no_fit(workers):
+    workers.data["a"].write_file("month=1/a", {"x": [1]})
+    assert workers.commit_files("ab") == 1
+    workers.data["b"].write_file("_tmp_month=2/a", {"x": [2]})
+    assert not workers.has_uncommitted_changes("ab")
+    assert "temporary_files" in workers.commit_files("ab", expect_rows=2)
 
 
 def test_staging_directory_of_a_partition_is_temporary(workers):

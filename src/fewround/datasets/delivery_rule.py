@@ -73,8 +73,8 @@ def _list_temporary_files(difference: Difference) -> Iterator[tuple[str, str]]:
         items = difference.latest.entries.iterate_items(prefix)
         return any(block.path.startswith(prefix) for _, block in items)
 
-    for worker, inventory in replicas.inventories.items():
-        yield from ((path, worker) for path in inventory.temporary_paths)
+    for worker in replicas.inventories:
+        yield from ((path, worker) for path in difference.list_temporary_paths(worker))
     yield from ((x.path, x.worker) for x in replicas.unreadable if _TEMPORARY_PATH.search(x.path))
     for key, held in replicas.blocks.select_items(difference.held):
         block = replicas.whole.get(key) if key in replicas.pieces else held

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
-from itertools import chain
+from itertools import chain, filterfalse
 
 import msgspec
 
@@ -17,6 +17,7 @@ from fewround.datasets.settled import SettledBlocks
 from fewround.datasets.tombstone_paths import find_rewritten
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
+from fewround.storage.partitions import list_staged_columns
 from fewround.store.changelog import BlockTable, pack_blocks
 from fewround.store.records import DatasetRecord, HeldBlock
 
@@ -171,6 +172,22 @@ class Difference:
             file.changed_at > self.dataset.get_commit_time(worker)
             for worker, file in self.replicas.iterate_files(key)
         )
+
+    def list_temporary_paths(self, worker: str) -> list[str]:
+        """Omit the scanned partitions of a known or declared column such as `_temp_band`."""
+        dataset, files = self.dataset, self.replicas.copies.files[worker]
+
+        def is_partition(path: str) -> bool:
+            return any(
+                (
+                    name in self.request.column_types
+                    or name in (dataset.get_schema(dataset.latest_snapshot) or ())
+                )
+                and files.list_prefixed_files(f"{path}/")
+                for name in list_staged_columns(f"{path.rpartition('/')[2]}/")
+            )
+
+        return list(filterfalse(is_partition, self.replicas.inventories[worker].temporary_paths))
 
     def get_locations(self, key: str) -> tuple[str, ...]:
         """Return the locations of the block's whole copies."""

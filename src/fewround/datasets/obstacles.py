@@ -171,7 +171,8 @@ _MESSAGES: dict[ObstacleCode, str] = {
     "temporary_files": (
         "A writer's temporary files exist, so a delivery is running or has failed: {examples}. "
         "Wait for the writer. If it has failed, repeat the delivery to its end, and then delete "
-        "what remains of these. If they are finished, rename them."
+        "what remains of these. If they are finished, rename them, or declare a partition column "
+        "such as _temp_band with --column-type NAME=TYPE."
     ),
     "incomplete_pieces": (
         "These pieces from `fewround block split` cover only part of a file that is not "

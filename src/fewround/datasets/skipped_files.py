@@ -104,7 +104,8 @@ class _Delivery:
         """Yield those of an interrupted copy. Without all hashes, they are `temporary_files`."""
         inventories = self._replicas.inventories if self._difference.has_all_hashes else {}
         for worker, inventory in inventories.items():
-            for path in inventory.temporary_times.keys() & inventory.temporary_paths:
+            paths = self._difference.list_temporary_paths(worker)
+            for path in inventory.temporary_times.keys() & paths:
                 created_at = inventory.temporary_times[path]
                 if not (
                     self.precedes_time(worker, created_at)

@@ -3,7 +3,7 @@
 import os
 import re
 import stat
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
@@ -13,6 +13,7 @@ from fewround.protocol.datasets import FileProblem, IncompleteJob
 from fewround.storage.checksums import Signature, get_signature
 from fewround.storage.delta_log import LOG_DIRECTORY, DeltaLog
 from fewround.storage.job_markers import JobFiles, classify_job_files
+from fewround.storage.partitions import list_staged_columns
 
 _TABLE_MARKERS = {
     LOG_DIRECTORY: "a Delta",
@@ -47,6 +48,8 @@ _TEMPORARY_NAME = re.compile(
     re.VERBOSE,
 )
 
+_Directory = tuple[str, frozenset[tuple[int, int]]]  # a path, and its ancestors' devices and inodes
+
 
 @dataclass(slots=True)
 class Listing:
@@ -73,10 +76,11 @@ def list_files(
     A file is unchanged if it has its signature in `signatures`. `log` is that of `root`.
     """
     listing = Listing()
-    pending: list[tuple[str, frozenset[tuple[int, int]]]] = [(".", frozenset())]
+    pending: list[_Directory] = [(".", frozenset())]
     root_name = str(root)
     table_formats: dict[str, str | None] = {}  # of the directories above the targets of links
-    while pending:
+    staged: list[_Directory] = []
+    while pending or (pending := _pop_partitions(staged, listing, signatures)):
         path, ancestors = pending.pop()
         on_progress()
         full_path = f"{root_name}/{path}" if ancestors else root_name
@@ -111,6 +115,8 @@ def list_files(
             listing.temporary_paths += [_escape_path(prefix + name) for name in jobs.unfinished]
             for name, created_at in _list_creation_times(full_path, jobs.unfinished):
                 listing.temporary_times[_escape_path(prefix + name)] = created_at
+            names = (x for x in jobs.unfinished if not log and list_staged_columns(f"{x}/"))
+            staged += [(prefix + x, child_ancestors) for x in names if Path(full_path, x).is_dir()]
             listing.incomplete_jobs += jobs.incomplete_jobs
             listing.removed_paths.update(prefix + name for name in jobs.removed)
             if ancestors and not visible_names:
@@ -128,6 +134,22 @@ def list_files(
             message = str(error)
         listing.problems.append(FileProblem(path, message, changed_at))
     return _select_table_files(root, listing, signatures, log) if log else listing
+
+
+def _pop_partitions(
+    staged: list[_Directory], listing: Listing, known_paths: Iterable[str]
+) -> list[_Directory]:
+    """Empty `staged`, and return its items if their temporary prefix may be part of a column.
+
+    That requires that no other Parquet file exists, or that the previous scan has read them.
+    They remain among the `temporary_paths`, so that a commit decides.
+    """
+    directories, staged[:] = staged[:], []
+    paths = chain(listing.files, listing.unchanged_paths) if directories else ()
+    if any(("=" in x or x.endswith(".parquet")) and not list_staged_columns(x) for x in paths):
+        columns = {name for path in known_paths for name in list_staged_columns(path)}
+        return [x for x in directories if columns.issuperset(list_staged_columns(f"{x[0]}/"))]
+    return directories
 
 
 def _list_creation_times(directory: str, names: set[str]) -> Iterator[tuple[str, float]]:

@@ -19,6 +19,7 @@ from fewround.protocol.rows import Column
 Partitions = tuple[tuple[str, str | None], ...]
 
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+_STAGED_PARTITION = re.compile(r"(?:^|/)(_te?mp(?:_[^/=]*)?)=(?=[^/]*/)")
 _PARTITION_TIME = re.compile(
     r"(?P<local>\d{4}(-\d\d(-\d\d([ T]\d\d(:\d\d(:\d\d(\.\d{1,6})?)?)?)?)?)?)"
     rf"(?(4)\d*(?P<offset>{TIME_OFFSET})?)"
@@ -42,6 +43,11 @@ def parse_partitions(path: str) -> Partitions:
         if values.setdefault(name, value) != value:
             raise ValueError(f"its path gives two values for partition column {name!r}")
     return tuple(sorted(values.items()))
+
+
+def list_staged_columns(path: str) -> list[str]:
+    """Return the columns of directories such as `_tmp_month=1`, which a writer may still rename."""
+    return list(map(unquote, _STAGED_PARTITION.findall(path)))
 
 
 def create_partition_column(text: str | None, row_count: int) -> Column:

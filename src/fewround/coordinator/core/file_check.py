@@ -10,6 +10,7 @@ from fewround.coordinator.core.work_budget import FILES_PER_BLOCK, Work, WorkBud
 from fewround.datasets.delta_tables import DeltaTables, follows_version, was_created_before
 from fewround.datasets.tombstone_paths import is_rewritten
 from fewround.protocol.datasets import FileEntry, Inventory, Snapshot, TableVersion
+from fewround.storage.partitions import list_staged_columns
 from fewround.store.records import HeldBlock
 
 # A search for one path reads the snapshot's table as text, about 50 times faster than decoding it.
@@ -106,6 +107,9 @@ class FileCheck:
         for path in sorted(suspects - paths):
             if not (yield from self._is_committed_path(worker, path)):
                 paths.add(path)
+        if inventory.temporary_paths and not table:
+            columns = set(self._snapshot.schema or ())
+            paths = {path for path in paths if columns.issuperset(list_staged_columns(path))}
         # `VACUUM` may have deleted a removed file, of which another worker has a copy or pieces.
         if (
             not paths
