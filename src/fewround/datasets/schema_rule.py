@@ -110,6 +110,8 @@ class SchemaChange:
                 items = self._difference.replicas.blocks.select_items(self._difference.added)
                 keys = [key for key, x in items if self._find_file_schema(key, x) in schemas]
                 yield self._create_obstacle(name, keys)
+            elif name not in self._declared and (keys := self._list_relabelled_blocks(name)):
+                yield self._create_obstacle(name, keys)
 
     def check_conversions(self, mistyped: Mapping[str, Sequence[str]]) -> list[Obstacle]:
         """`mistyped` has, by block, the columns whose values do not convert to `schema`."""
@@ -185,6 +187,30 @@ class SchemaChange:
                     return False
                 has_null_file = True
         return has_null_file
+
+    def _list_relabelled_blocks(self, name: str) -> list[str]:
+        """Return the new files whose Delta table has a type for a text column with labels like 01.
+
+        A typed value loses that spelling. A declared type accepts it, except at a committed path.
+        """
+        difference, column_type = self._difference, self.schema[name].type
+        stored = (self._stored or {}).get(name) or self._kept.get(name)
+        has_spelling = stored and (stored.has_padded_integer or stored.has_noncanonical_text)
+        schemas = {
+            content
+            for item, contents in self._delivered[name].items()
+            if item.is_partition and item.type.kind != "text"
+            for content in contents
+        }
+        if not (has_spelling and schemas and column_type.kind == "text"):
+            return []
+        keys = difference.predecessors.keys() if column_type.is_declared else difference.added
+        return [
+            key
+            for key, block in difference.replicas.blocks.select_items(keys)
+            if any(difference.replicas.inventories[worker].table for worker in block.holders)
+            and self._find_file_schema(key, block) in schemas
+        ]
 
     def _find_conflicts(self, name: str) -> list[ColumnDefinition]:
         definition, delivered = self.schema[name], self._delivered[name]
