@@ -155,6 +155,7 @@ def test_one_large_claim_does_not_break_its_part():
         (range(365), [0, 1], False),
         (range(1, 366), [1, 2], False),
         (range(1, 366), [1], False),
+        (np.arange(365) / 365, [0, 1 / 365], False),
         (range(5000, 25_000), [0], True),
     ],
 )
@@ -170,3 +171,11 @@ def test_unit_is_not_judged_on_a_few_selected_rows():
     new["age"] = np.where(new.policy < 3, 50, 20)
     previous = fit_claims("area + density", where="age > 30")
     assert list_broken_names(run_night(previous, {"new": new}, BOUNDS)) == []
+
+
+def test_unit_is_judged_by_the_scale_of_the_latest_refit():
+    mileage = np.random.default_rng(0).uniform(5000, 25_000, len(OLD))
+    first, old = OLD.assign(mileage=mileage * (OLD.policy % 100 == 0)), OLD.assign(mileage=mileage)
+    previous = run_night(fit_claims("area + mileage", first), {}, BOUNDS, old=old)
+    new = create_policies(1500, 1).assign(mileage=mileage[:1500] / 1000)
+    assert list_broken_names(run_night(previous, {"new": new}, BOUNDS, old=old))

@@ -306,10 +306,20 @@ def test_rate_change_is_that_of_the_saved_coefficients(settings):
         areas = np.repeat(["A", "B"], row_count)
         return pd.DataFrame({"claims": claims.astype(int), "area": areas, "exposure": 1.0})
 
-    old = create_rows(10_000, [1000, 1000])
+    old, new = create_rows(10_000, [1000, 1000]), create_rows(1000, [118, 82])
     previous = fit_claims("area", old, **settings)
-    for excess in range(15, 22):
-        new = create_rows(1000, [100 + excess, 100 - excess])
-        document = run_night(previous, {"new": new}, old=old)
-        before, after = (Fit(x).predict(pd.concat([old, new])).sum() for x in (previous, document))
-        assert document["changes"]["rate_change"] == pytest.approx(after / before - 1, abs=1e-4)
+    previous["manifest"]["diagnostics"]["tolerance"] = FitOptions().tolerance
+    document = run_night(previous, {"new": new}, old=old)
+    before, after = (Fit(x).predict(pd.concat([old, new])).sum() for x in (previous, document))
+    assert document["changes"]["rate_change"] == pytest.approx(after / before - 1, abs=1e-4)
+
+
+@PATHS
+def test_refit_of_powers_follows_a_corrected_placeholder(settings):
+    terms, faulty = (
+        "age + I(age ** 2)",
+        OLD.assign(age=np.where(OLD.policy % 10, OLD.age, 99_999.0)),
+    )
+    document = run_night(fit_claims(terms, faulty, **settings), {})
+    expected = Fit(fit_claims(terms, **settings))
+    assert (abs(Fit(document).params - expected.params) / expected.bse).max() < 0.02

@@ -50,6 +50,7 @@ from fewround.protocol.results import MergedLevel
 from fewround.protocol.specification import ModelSpecification
 
 _OFFSET_ROUNDING = 1e-3  # relative; a stored logarithm may have been rounded
+_MAXIMUM_SHIFT = 3.0  # in standard deviations from the mean
 # These pass on a null, and do not limit the effect of their argument.
 _UNBOUNDED_OPERATORS = frozenset(
     {"abs", "negative", "add", "subtract", "multiply", "sqrt", "log", "log2", "log10", "log1p"}
@@ -110,10 +111,10 @@ def bind_design(
         for operand in _list_operands(item.expression)
         if item.name not in statistics.factors
     }
-    ranges = tuple(
+    ranges = tuple(  # a variable may keep the scale of an earlier fit, so columns are repeated
         statistics.numbers[operand].create_variable(Input(name, operand), False)
         for operand, name in names.items()
-        if operand in statistics.numbers and operand not in known
+        if operand in statistics.numbers and (operand not in known or operand.operator == "column")
     )
     return dataclasses.replace(bound, operand_ranges=ranges)
 
@@ -337,9 +338,13 @@ def _check_offset_values(
 
 
 def _keep_shifts(statistics: ColumnStatistics, frozen: Design) -> None:
-    """Reuse each `Power.shift` of `frozen`, so that stored sums keep their keys."""
+    """Reuse each `Power.shift` of `frozen`, so that stored sums keep their keys.
+
+    A shift that is far from the present values would make the powers ill-conditioned.
+    """
     for power in (power for variable in frozen.variables for power in variable.powers):
-        if power.shift and (summary := statistics.numbers.get(power.expression)):
+        summary = statistics.numbers.get(power.expression) if power.shift else None
+        if summary and abs(power.shift - summary.mean) <= _MAXIMUM_SHIFT * summary.deviation:
             statistics.numbers[power.expression] = dataclasses.replace(summary, mean=power.shift)
 
 

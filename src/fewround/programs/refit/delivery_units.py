@@ -17,10 +17,11 @@ _MINIMUM_UNIT_ROW_COUNT = 1000  # fewer values of a skewed column may all be sma
 
 def select_unit_columns(design: Design) -> dict[int, str]:
     """Return the column name of each variable that has the unit of a column, by its index."""
+    indices = {variable.expression: index for index, variable in enumerate(design.variables)}
     return {
         index: str(argument.constants[0])
-        for index, variable in enumerate(design.variables)
-        if (argument := find_innermost_argument(variable.expression, _CLIPS)).operator == "column"
+        for expression, index in indices.items()  # the last one, which has the latest scale
+        if (argument := find_innermost_argument(expression, _CLIPS)).operator == "column"
     }
 
 
@@ -41,7 +42,7 @@ def find_rescaled_columns(
 def _has_other_unit(variable: Variable, extremes: Range) -> bool:
     """Return whether all of `extremes` is far below the fitted values, or part of it far above."""
     largest, fitted = (max(-x.minimum, x.maximum) for x in (extremes, variable))
-    is_ordinary = extremes.minimum == extremes.maximum or largest in _COUNTER_VALUES
+    is_ordinary = extremes.minimum == extremes.maximum or largest <= max(_COUNTER_VALUES)
     is_counter = extremes.minimum >= 1 and largest in _COUNTER_VALUES
     if is_counter or (is_ordinary and variable.minimum <= extremes.maximum <= variable.maximum):
         return False
