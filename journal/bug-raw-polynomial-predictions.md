@@ -8,3 +8,6 @@
   overflows is refused too.
 - **Cost:** Those models are refused. Their saved results of earlier releases keep their wrong predictions.
 - **Test:** `tests/programs/test_uncentred_terms.py`.
+- **Open:** `C(a):poly(year, 2, raw=True)` without main effects is `ill_conditioned`, as in 0.4.0: its condition number is
+  5.7e12. The model lacks each level's constant, so its powers cannot be shifted. By arithmetic, `year * (year - mean)`
+  would still reproduce the intercept to a relative 2e-6, which exceeds the limit too.

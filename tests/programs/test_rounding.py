@@ -140,3 +140,14 @@ def test_residuals_of_500_rounding_errors_are_no_exact_fit():
     x, noise = np.random.default_rng(0).normal(size=(2, 5000))
     with pytest.raises(RefusalError, match="centre a response"):
         fewround.fit(pd.DataFrame({"x": x, "y": 1e13 + x + noise}), "y ~ x", family="gaussian")
+
+
+@pytest.mark.parametrize("shape", [2, 10])
+def test_deviance_at_an_estimated_shape_is_that_of_the_exact_one(shape):
+    generator = np.random.default_rng(0)
+    columns = {"x": generator.normal(size=6000), "y": generator.negative_binomial(shape, 0.9, 6000)}
+    exact, *fits = (
+        fewround.fit(columns, "y ~ x", family="negative_binomial", shape="auto", **options).result
+        for options in ({"tolerance": 1e-5}, {}, {"start": fewround.fit(columns, "I(2 * y) ~ x")})
+    )
+    assert [fit.deviance for fit in fits] == pytest.approx([exact.deviance] * 2, rel=1e-5)

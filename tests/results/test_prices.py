@@ -247,3 +247,35 @@ def test_comparison_holds_a_column_at_one_value():
     first, second = (fit_terms(f"{x} * fuel") for x in ("age", "cut(age, [0, 25, inf])"))
     page = first.render_comparison(second)
     assert read_cards(page) == []
+
+
+def test_factors_of_one_column_are_compared_separately():
+    terms = "C(region) + C(region, levels=['A', 'B'], fallback='A'):age"
+    first, second = fit_terms(terms), fit_terms(terms, ROWS[:4000])
+    changes = {x["name"]: x["difference"] for x in first.compare(second)["coefficients"]}
+    assert changes == pytest.approx(dict(second.params - first.params))
+
+
+@pytest.mark.parametrize("terms", ["poly(age / 10, 2)", "bs(age, df=4)"])
+def test_intercept_has_no_shift_between_polynomial_bases(terms):
+    comparison = fit_terms("poly(age, 2)").compare(fit_terms(terms, ROWS[:4000]))
+    assert comparison["coefficients"][0]["shift"] is None
+
+
+def test_spellings_of_one_offset_are_no_difference():
+    first, second = (fit_terms(f"fuel + offset({name}(age))") for name in ("log", "np.log"))
+    assert "different offsets" not in first.render_comparison(second)
+    assert "different offsets" in first.render_comparison(fit_terms("fuel"))
+
+
+def test_float32_on_a_knot_has_the_price_of_its_decimal():
+    decimals = (ROWS.age // 3 / 10).to_numpy()
+    rows = ROWS.assign(size=decimals.astype(np.float32))
+    fit = fit_terms("bs(size, df=6, degree=0)", rows)
+    np.testing.assert_array_equal(fit.predict(rows), fit.predict({"size": decimals}))
+
+
+def test_nulls_that_count_as_a_level_have_their_own_group():
+    rows = ROWS.assign(broker=ROWS.region.where(~ROWS.is_rare))
+    evaluation = fewround.evaluate(fit_terms("C(broker, missing='A')", rows), rows, by="broker")
+    assert "(null)" in [group["label"] for group in evaluation["tables"][-1]["groups"]]

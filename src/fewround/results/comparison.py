@@ -7,7 +7,7 @@ factor outside its term. Both fits evaluate the same contrasts, whatever their o
 
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -17,7 +17,7 @@ import numpy as np
 from numpy.polynomial import Polynomial
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression
+from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.design.design import Design, Factor, Term, Variable
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import Label
@@ -56,8 +56,8 @@ class _Contrast:
 class _IndexedFit:
     """One fit, indexed for the evaluation of contrasts."""
 
-    def __init__(self, fit: FitResult, basis: Design | None = None) -> None:
-        self.design, self.coefficients = load_model(fit)
+    def __init__(self, fit: FitResult, design: Design, basis: Design | None = None) -> None:
+        self.design, self.coefficients = design, np.array([x.estimate for x in fit.coefficients])
         self.covariance = None if fit.covariance is None else np.array(fit.covariance, float)
         self.substitutions = _relate_polynomials(self.design, basis) if basis else {}
         self.level_indices = {
@@ -139,8 +139,9 @@ class _IndexedFit:
 
 def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
     """Return the changes from `first` to `second`, with shifts in standard errors of `first`."""
-    before = _IndexedFit(first)
-    after = _IndexedFit(second, basis=before.design)
+    old_design, new_design = load_model(first)[0], load_model(second)[0]
+    before = _IndexedFit(first, _number_repeated_factors(old_design, new_design))
+    after = _IndexedFit(second, _number_repeated_factors(new_design, old_design), old_design)
     factors, references = _find_common_factors(before, after)
     names: dict[_Contrast, str] = {}
     for contrast, name in itertools.chain(*(s.list_contrasts(factors) for s in (before, after))):
@@ -174,12 +175,28 @@ def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
             for key in old_model | new_model
             if old_model.get(key) != new_model.get(key)
         },
-        deviance_test=compute_deviance_test((first, before.design), (second, after.design)),
+        deviance_test=compute_deviance_test((first, old_design), (second, new_design)),
         references=references,
         coefficients=coefficients,
         blocks=blocks,
         directories=directories,
     )
+
+
+def _number_repeated_factors(design: Design, other: Design) -> Design:
+    """Give each factor an `expression` that only it and its counterpart in `other` have.
+
+    Factors with one expression can have other levels. They correspond by name, and then in order.
+    """
+    names = {(factor.name, factor.expression) for factor in other.factors}
+    counts, numbered = Counter[Expression](), {}
+    for factor in sorted(
+        design.factors, key=lambda x: (0, x.name) if (x.name, x.expression) in names else (1, "")
+    ):
+        expression = Expression("factor", (factor.expression,), (counts[factor.expression],))
+        numbered[factor.name] = msgspec.structs.replace(factor, expression=expression)
+        counts[factor.expression] += 1
+    return msgspec.structs.replace(design, factors=tuple(numbered[x.name] for x in design.factors))
 
 
 def _find_committed_changes(first: FitResult, second: FitResult) -> BlockComparison | None:
@@ -310,19 +327,22 @@ def _find_common_factors(
 def _list_rebased_terms(
     fit: _IndexedFit, other: Design
 ) -> Iterator[tuple[set[Expression], set[tuple[Expression, int]]]]:
-    """Yield the factors and other powers of each term whose spline has another basis in `other`.
+    """Yield the factors and other powers of each term whose curve has another basis in `other`.
 
     The two bases are zero at different points, which the intercept and those inputs absorb.
     """
     columns = {x for spline in other.splines.values() for x in spline.columns}
-    arguments = {x.arguments for x in columns}
+    columns.update(*other.polynomials.values())
+    names = {frozenset(list_columns(x)) for x in columns}
+    related = {x.arguments for x in columns if x.operator == "polynomial"}  # `_relate_polynomials`
     for term in fit.design.terms:
         variable = fit.get_variable(term)
         powers = variable.powers if variable else ()
         for column in (power.expression for power in powers):
             if (
-                column.operator == "spline"
-                and column.arguments in arguments
+                column.operator in ("spline", "polynomial")
+                and (column.operator == "spline" or column.arguments not in related)
+                and frozenset(list_columns(column)) in names
                 and column not in columns
             ):
                 factors = {fit.design.factors[index].expression for index in term.factor_indices}

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.polynomial.polynomial import polyder, polyroots
 
+from fewround.columns.row_loops import narrow_short_decimals
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
 from fewround.expressions.splines import create_spline_expression, evaluate_spline, get_pieces
@@ -201,7 +202,12 @@ def _create_spline(
     # A knot at `lower` or `upper`, or repeated more than `counts`, would add a dependent column.
     values, counts = np.unique(inner_knots, return_counts=True)
     counts = np.minimum(counts, options.degree + 1 if options.function == "bs" else 1)
-    knots = np.r_[lower, np.repeat(values, counts * (lower < values) * (values < upper)), upper]
+    counts *= (lower < values) & (values < upper)
+    if options.quantile_count:  # a float32 and its decimal must be on one side of a jump
+        decimals = np.array([float(f"{value:.6g}") for value in values])
+        is_jump = (counts > options.degree) & (narrow_short_decimals(decimals.copy()) == values)
+        values = np.where(is_jump, np.minimum(values, decimals), values)
+    knots = np.r_[lower, np.repeat(values, counts), upper]
     columns = _create_spline_columns(variable.expression, options, knots)
     if options.is_centered:
         variables = tuple(replace(variable, expression=x, center=0.0, scale=1.0) for x in columns)

@@ -23,6 +23,9 @@ ALTERNATION_LIMIT = 20
 _STEP_COUNT_LIMIT = 60
 _STEP_LIMIT = 2.0  # of the logarithm of the shape
 _MINIMUM_MOMENT_STEP = 1e-6
+# The deviance changes by a smaller share than the shape, and must be within a relative 1e-5.
+_PRECISE_STEP = 5e-6
+_PRECISE_ITERATION_LIMIT = 8  # after it, the remaining steps are rounding errors
 # Relative to a mean response of at least 1. Beyond it, the variance is Poisson's within 0.01%.
 _MAXIMUM_SHAPE = 1e4
 
@@ -36,10 +39,10 @@ def estimate_shape(
         raise RefusalError("not_converged", message, ["shape"])
     rounds: list[RoundOutcome] = []
     convergence = None
-    for _ in range(ALTERNATION_LIMIT):
-        shape = objective.family.parameter
+    for index in range(ALTERNATION_LIMIT):
+        shape, is_precise = objective.family.parameter, 0 < index < _PRECISE_ITERATION_LIMIT
         objective, result = yield from maximize_shape_likelihood(
-            objective, estimate, tolerance, is_first=convergence is None
+            objective, estimate, tolerance, is_first=convergence is None, is_precise=is_precise
         )
         if convergence is not None and objective.family.parameter == shape:
             if result is None:
@@ -61,6 +64,7 @@ def maximize_shape_likelihood(
     tolerance: float,
     *,
     is_first: bool,
+    is_precise: bool = False,
     folds: tuple[int, ...] | None = None,
 ) -> Steps[tuple[Objective, ShapeEstimate | None]]:
     """Take Newton steps in log(shape) at fixed means. None means that the shape is at its limit."""
@@ -89,7 +93,9 @@ def maximize_shape_likelihood(
         elif information > 0:
             step = min(max(slope / information, -_STEP_LIMIT), _STEP_LIMIT)
             drift = abs(slope) / math.sqrt(information)
-            if drift <= tolerance and abs(step) <= tolerance and sums.curvature < 0:
+            is_refined = is_precise and index < _PRECISE_ITERATION_LIMIT
+            step_limit = min(tolerance, _PRECISE_STEP) if is_refined else tolerance
+            if drift <= tolerance and abs(step) <= step_limit and sums.curvature < 0:
                 error = 1 / math.sqrt(-sums.curvature)
                 return objective, ShapeEstimate(standard_error=error, estimated_drift=drift)
         if sums.excess_total > 0:

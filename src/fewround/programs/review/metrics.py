@@ -150,7 +150,9 @@ def choose_groupings(
     """Return the bandings and the extra factors for the numeric columns of `design` and `by`."""
     names = list_columns(*(variable.expression for variable in design.variables))
     inputs = {create_column(name): Input(name, create_column(name)) for name in names}
-    known = {factor.expression for factor in design.factors if factor.fallback_index is None}
+    known = {
+        x.expression for x in design.factors if x.fallback_index is None and x.missing_label is None
+    }
     factors = {factor.name: factor.expression for factor in design.factors}
     categorical = []
     for text in dict.fromkeys(by):

@@ -148,7 +148,8 @@ def _describe_effects(first: FittedModel, second: FittedModel) -> Section:
         if (axis.is_numeric, model.get_expression(name)) not in charted
     ]:
         note += f" See the coefficients for {', '.join(dict.fromkeys(omitted))}."
-    if first.design.roles.offset != second.design.roles.offset:
+    offsets = (first.design.roles.offset, second.design.roles.offset)
+    if len({offset and offset.expression for offset in offsets}) > 1:
         note += " The fits have different offsets, which no chart includes."
     cards.sort(key=lambda card: card.line_chart is None)
     return Section("relativities", "Effects", note, cards)
@@ -183,10 +184,12 @@ def _compare_axes(first: FittedModel, second: FittedModel) -> Iterator[Card]:
 
 
 def _find_matching_axis(model: FittedModel, axis: Axis, other: FittedModel) -> Axis | None:
-    """Return the axis of `other` that has the expression of `axis`, and if possible its kind."""
+    """Return `other`'s axis with the expression of `axis`, and if possible its kind and name."""
     expression = model.get_expression(axis.name)
     matches = (x for x in other.axes.values() if other.get_expression(x.name) == expression)
-    return min(matches, key=lambda x: x.is_numeric != axis.is_numeric, default=None)
+    return min(
+        matches, key=lambda x: (x.is_numeric != axis.is_numeric, x.name != axis.name), default=None
+    )
 
 
 def _choose_held_values(
