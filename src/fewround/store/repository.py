@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Coroutine, Mapping, Set
 from contextlib import nullcontext, suppress
 from functools import partial, wraps
+from itertools import islice
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import msgspec
@@ -68,6 +69,8 @@ from fewround.store.verification import attach_snapshots
 _CACHED_ASSIGNMENT_BYTES = 2**20
 _CACHED_SNAPSHOT_COUNT = 8
 _CACHED_BLOCK_COUNT = 2**21  # of snapshots that were replayed, and so may share no memory
+# This many changed blocks replace a fifth of the buckets that two block tables share.
+_LARGE_CHANGE_COUNT = 2**14
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -121,6 +124,7 @@ class Repository:
         self._committed_ids: dict[str, IdentitySet] = {}
         self._snapshots = LruCache[tuple[str, str], Snapshot](_CACHED_SNAPSHOT_COUNT)
         self._replayed = LruCache[tuple[str, str], Snapshot](_CACHED_BLOCK_COUNT, _compute_size)
+        self._large_change_sequences: dict[str, int] = {}  # by dataset, of the last such commit
         # Entries of assignment logs by key, so that a new job's full manifest needs no read.
         self._assignments = LruCache[str, bytes](_CACHED_ASSIGNMENT_BYTES, len)
         # What an earlier object had loaded, with its sequence. Only later entries are replayed.
@@ -395,6 +399,8 @@ class Repository:
                 self._commits |= commits
             return expected
         committed_ids = await self._load_identity_set(name)
+        self._evict_unshared_snapshots(expected)
+        is_large_change = await asyncio.to_thread(_is_large_change, previous, blocks)
         entry = await asyncio.to_thread(
             create_entry,
             dataset,
@@ -421,6 +427,8 @@ class Repository:
             await self._save_entry(entry, blocks, commits, job)
         if expected.latest_snapshot:  # a refit compares the new snapshot with it
             self._cache_snapshot(expected, expected.latest_snapshot, previous)
+        if is_large_change:
+            self._large_change_sequences[name] = entry.dataset.sequence
         self._committed_ids[name] = committed_ids
         return entry.dataset
 
@@ -596,6 +604,14 @@ class Repository:
             self._snapshots.put_value((dataset.name, snapshot_id), snapshot)
         return snapshot
 
+    def _evict_unshared_snapshots(self, dataset: DatasetRecord) -> None:
+        """Each snapshot that precedes a large change holds its own copy of the block table."""
+        first_sequence = self._large_change_sequences.get(dataset.name, 0)
+        for name, snapshot_id in self._snapshots.list_keys():
+            record = dataset.snapshots.get(snapshot_id)
+            if name == dataset.name and record and record.sequence < first_sequence:
+                self._snapshots.pop_value((name, snapshot_id))
+
     async def _load_identity_set(self, name: str) -> IdentitySet:
         async with self._cache_locks[IDENTITY_PREFIX + name]:
             if name not in self._committed_ids:
@@ -622,6 +638,10 @@ def _check_blocks(
     if (len(blocks), blocks.row_count) != expected:
         cause = f"it does not give the blocks and rows of snapshot {snapshot_id}"
         raise StoreCorruptionError(CHANGE_PREFIX + dataset.name, cause)
+
+
+def _is_large_change(previous: PackedBlocks[HeldBlock], blocks: PackedBlocks[HeldBlock]) -> bool:
+    return any(islice(blocks.entries.compare_entries(previous.entries), _LARGE_CHANGE_COUNT, None))
 
 
 def _compute_size(snapshot: Snapshot) -> int:
