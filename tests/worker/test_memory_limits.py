@@ -88,9 +88,6 @@ def test_layout_build_beside_a_full_cache_fits_the_allowance_of_its_core():
     assert 3 * LayoutCache(reader)._part_bytes < 200 * 2**20
 
 
-@pytest.mark.xfail(
-    reason="a core's budgets add up to over 200 MiB", raises=AssertionError, strict=False
-)
 def test_large_interaction_fits_the_allowance_of_its_core(tmp_path):
     (tmp_path / "data/w0/claims").mkdir(parents=True)
     create_frame(200_000).to_parquet(tmp_path / "data/w0/claims/a.parquet")

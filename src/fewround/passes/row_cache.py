@@ -78,7 +78,9 @@ class RowCache:
                 yield item
             return
         encoder = Encoder(design, checks_values=False)
-        retained: _EncodedRows | None = _EncodedRows()
+        # Slices, their sample and their matrices leave no memory for retained rows.
+        is_sliced = source.row_count > (encoder.row_limit or source.row_count)
+        retained = None if is_sliced else _EncodedRows()
         for batch, encoded in self._encode_batches(source, encoder, keeps_zero_rows):
             item = compute_seed(batch), encoded
             is_filtered = design.roles.where or encoded.row_count < batch.row_count
@@ -156,7 +158,7 @@ class RowCache:
         add_batch: Callable[[EncodedBatch], None] | None,
     ) -> Sample:
         """Without `add_batch`, only the batches whose sample the shared cache lacks are read."""
-        shared = self.shared
+        shared = None if compute_row_limit(design) else self.shared  # it would double the sample
         if shared is None or add_batch:
             sampler = Sampler(design, sampling, source.row_count, shared)
             for seed, encoded in self.iterate_encoded_batches(source, design):

@@ -33,7 +33,7 @@ _NO_ROWS = Column("integer", np.zeros(0, np.uint8))
 _MINIMUM_DEFERRED_ROW_COUNT = 2**14  # for fewer, lowering a spline costs more than its columns
 # A design with more computed variables is encoded in slices of at most `_SLICE_VALUE_COUNT` values.
 _MAXIMUM_UNSLICED_VARIABLE_COUNT = 32
-_SLICE_VALUE_COUNT = 2**23
+_SLICE_VALUE_COUNT = 2**22
 
 
 class Encoder:

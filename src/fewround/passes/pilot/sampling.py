@@ -35,8 +35,9 @@ from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.rows import Column
 
 MAXIMUM_SAMPLE_BYTES = 160 * 2**20
-# Events and the tails of many products can each add as many rows as are drawn.
-_WIDE_DESIGN_FACTOR = 3
+# Events and the tails of many products can each add as many rows as are drawn, and the slices
+# and matrices of such a design take two thirds of a core's memory.
+_WIDE_DESIGN_FACTOR = 10
 # Events are all kept up to this pooled count and share, because a rare level has few of them.
 _POOLED_EVENT_COUNT = 2_000_000
 _EVENT_SHARE = 0.1
