@@ -430,6 +430,17 @@ class JobService:
         request = replace(request, idempotency_key=key, request_id=status.job_id)
         if status.snapshot:  # the commit is done, so files that have arrived since do not matter
             request = replace(request, parent=None)
+        elif (
+            job.may_resume.is_set()
+            and self._repository.is_restored_since(status.submitted_at)
+            and request.expect_rows is None
+            and request.files is None
+        ):
+            message = (
+                "The store was restored after this job's submission, so its commit may have run "
+                "already, on other files. Submit it again with --expect-rows or --files."
+            )
+            raise RefusalError("commit_refused", message)
         commit = partial(
             self._run_commit, status.dataset, request, status.submitter, early.start_job
         )

@@ -203,6 +203,9 @@ class Repository:
         """Return whether this store has developed from that state, without a restore."""
         return self._store.has_revision(store_revision)
 
+    def is_restored_since(self, unix_time: float) -> bool:
+        return self._store.head.is_restored and self._store.head.created_at > unix_time
+
     async def confirm_leadership(self) -> None:
         """Return only if this object's state was current at some time during the call."""
         await self._store.confirm_leadership()
