@@ -42,6 +42,7 @@ class EmulatedCluster(contextlib.ExitStack):
             Server(f"etcd-{index}", "127.0.0.1", (next(ports), next(ports)))
             for index in range(3 if uses_etcd else 0)
         ]
+        self.directory.mkdir(mode=0o700, exist_ok=True)
         create_deployment(self.directory, list(self._servers.values()), self._members)
         for name in self._servers if relay_count is not None else ():
             with (self.directory / name / "coordinator.toml").open("a") as file:
