@@ -10,6 +10,7 @@
 - **Cost:** Such designs use no merged rows and no stored sample; not timed.
 - **Sample:** Slices alone left the worker above 1.5 GiB, since events and tails tripled the pilot's sample. It is now a third as
   large. That fit then took 8 rounds and 125 s on one core, against 4 rounds and 68 s with the whole sample.
-- **Remains:** The worker still grows from 308 to 1,045 MiB, which exceeds the documented 200 MiB per core. The sample, the
-  shared cache, the encoded rows and the matrices have separate budgets. An `xfail` test shows this.
+- **Budgets:** The worker still grew by 507 MiB on 200,000 rows, against the documented 200 for a core. The shared cache had a
+  second copy of the sample, and slices were retained until they overflowed their budget. Without both, it grew by 342. With
+  slices of 32 MiB and a tenth of the usual sample, it grew by 233, and took 5 rounds and 35 s instead of 7 and 51.
 - **Test:** `tests/worker/test_memory_limits.py`.
