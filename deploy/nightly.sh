@@ -17,6 +17,7 @@
 # The records of a night in OUTPUT_DIRECTORY:
 #   .NIGHT.attempts  A line for each --idempotency-key: its digest, the key of its commit and, once
 #                    they are known, the snapshot and the digest of the options. The last is current.
+#                    It is empty after a usage error: the night is due, but has committed nothing.
 #   .NIGHT.json      The latest result, until it is published.
 #   .NIGHT.inputs    The digest of DATASET, MODEL.toml and DESIGN_FROM for that result.
 set -euo pipefail
@@ -156,7 +157,7 @@ while IFS= read -r name; do
         [[ ! -e $output_directory/$name.json ]] || previous=$name
     else
         for path in "$output_directory/.$name".{inputs,attempts,commit}; do
-            [[ ! -e $path ]] || { later_nights+=("$name") && break; }
+            [[ ! -s $path ]] || { later_nights+=("$name") && break; }
         done
         [[ $later_published || ! -e $output_directory/$name.json ]] || later_published=$name
     fi
@@ -190,7 +191,7 @@ fi
 
 attempt=$(echo "$explicit_key" | compute_digest)
 superseded_attempts=() commit_key='' snapshot='' committed_request=''
-if [[ -e $records.attempts ]]; then
+if [[ -s $records.attempts ]]; then
     mapfile -t superseded_attempts <"$records.attempts"
     if [[ ${superseded_attempts[-1]} == "$attempt "* ]]; then
         read -r _ commit_key snapshot committed_request <<<"${superseded_attempts[-1]}"
@@ -214,7 +215,7 @@ conflict="reused_key: $night is committed with other options or another --files 
 if [[ ${ACCEPT_JOB:-} ]]; then
     reviewed=$(query_json "$pending" 'document["status"] == "complete" and
         document["job_id"] == sys.argv[2] and document["manifest"]["snapshot"]' "$ACCEPT_JOB")
-    if [[ $reviewed && ($reviewed == "$snapshot" || (! -e $records.attempts && ($is_retry || ! $explicit_key))) ]]; then
+    if [[ $reviewed && ($reviewed == "$snapshot" || (! -s $records.attempts && ($is_retry || ! $explicit_key))) ]]; then
         echo "ACCEPT_JOB accepts the broken limits of job $ACCEPT_JOB" >&2
         [[ -e $records.inputs ]] || write_record "$records.inputs" "$inputs"
         publish_result
@@ -228,6 +229,7 @@ record_attempt() {
 refuse_commit() {
     # A correction that has certainly not committed supersedes nothing.
     [[ $is_retry ]] || ((!${#superseded_attempts[@]})) || write_record "$records.attempts" "${superseded_attempts[@]}"
+    [[ $is_retry ]] || ((${#superseded_attempts[@]} || $1 != 2)) || : >"$records.attempts"
     exit_with "$1" "$result is not published. $parent_notice"
 }
 
@@ -263,6 +265,7 @@ if [[ ! $snapshot && ! $parent ]]; then
         done
         parent=${base:-none}
         parent_notice="A delayed night cannot follow a later commit, unless you pass --parent."
+        parent_notice+=${later_nights[0]:+" $output_directory has records of the later night ${later_nights[0]}."}
     elif $is_incremental && ! $has_row_count && grep -q '[^[:space:]]' "$file_list"; then
         # If the list of a first night is already committed, it must be the last commit's.
         fetch_snapshot_ids
@@ -327,8 +330,7 @@ fi
 # New files may be the next delivery. Any other change may correct this one.
 if [[ $is_committed ]]; then
     send_commit --dry-run --json
-    has_only_additions=$(query_json "$outcome" '{x["kind"] for x in document["changes"]} == {"added"}
-        if document["changes"] else all(x["code"] != "reused_key" for x in document["obstacles"])')
+    has_only_additions=$(query_json "$outcome" 'all(x["kind"] == "added" for x in document["changes"])')
     if [[ ! $has_only_additions ]]; then
         cat "$outcome.log" >&2
         exit_with 3 "reused_key: committed files of $night were replaced or removed. $new_key_remedy"

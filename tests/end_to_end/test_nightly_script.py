@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from deltalake import DeltaTable, write_deltalake
 
 from tests.support.cluster import create_environment, run_cluster
 from tests.support.fits import create_policies
@@ -159,6 +160,46 @@ def test_call_that_no_repetition_can_publish_is_a_usage_error(nights):
     (nights.root / "model.toml").unlink()
     nights.run_night(2, exit_code=2)
     assert nights.count_committed_rows() == ROW_COUNT
+
+
+def test_usage_error_does_not_make_other_nights_delayed(nights):
+    nights.run_night(99, "--unknown=1", exit_code=2)
+    nights.deliver_file(2)
+    nights.cluster.client.commit_dataset(nights.dataset)
+    nights.deliver_file(3)
+    assert nights.run_night(3)["row_count"] == 3 * ROW_COUNT
+    nights.run_night(4, "--unknown=1", exit_code=2)
+    nights.deliver_file(4)
+    assert "run that night first" in nights.run_night(5, "--incremental", listed=[4], exit_code=3)
+    assert nights.run_night(4)["row_count"] == 4 * ROW_COUNT
+
+
+def test_absent_volume_is_no_correction_of_a_committed_night(nights):
+    nights.deliver_file(2)
+    nights.run_night(2, exit_code=3, **STRICT_LIMIT)
+    shutil.move(nights.cluster.data_root / "worker" / nights.dataset, nights.root / "unmounted")
+    assert "ACCEPT_JOB" in nights.run_night(2, exit_code=3, **STRICT_LIMIT)
+
+
+@pytest.mark.parametrize("has_deletion", [False, True])
+def test_delta_compaction_is_no_correction_of_a_committed_night(cluster, tmp_path, has_deletion):
+    class DeltaNights(Nights):
+        def deliver_file(self, night):
+            rows = create_policies(ROW_COUNT, seed=night)[["claims", "area", "age", "exposure"]]
+            write_deltalake(directory, rows.astype({"area": str}), mode="append")
+
+    directory = cluster.data_root / "worker" / tmp_path.name
+    nights = DeltaNights(cluster, tmp_path)
+    nights.deliver_file(2)
+    nights.run_night(2, exit_code=3, **STRICT_LIMIT)
+    DeltaTable(directory).optimize.compact()
+    if has_deletion:
+        DeltaTable(directory).delete("claims > 0")
+    nights.deliver_file(3)
+    if has_deletion:
+        assert "reused_key" in nights.run_night(2, exit_code=3)
+    else:
+        assert nights.run_night(2)["row_count"] == 2 * ROW_COUNT
 
 
 def test_accepted_job_does_not_replace_a_correction(nights):

@@ -23,6 +23,7 @@ from fewround.datasets.outcome import (
 )
 from fewround.datasets.parent_rule import check_changes_since_parent, needs_parent_comparison
 from fewround.datasets.partition_spellings import check_partition_spellings
+from fewround.datasets.removals import omit_unproven_removals
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.replication import (
     count_under_replicated,
@@ -284,4 +285,4 @@ def _check_reused_key(difference: Difference, earlier: SnapshotRecord) -> Commit
     if not (paths := list(dict.fromkeys(paths))):
         return _create_repeated_outcome(difference.dataset.name, earlier)
     obstacle = create_obstacle("reused_key", paths=paths, examples=paths, found=earlier.summary.id)
-    return create_outcome(difference, [obstacle])
+    return omit_unproven_removals(create_outcome(difference, [obstacle]), difference)

@@ -77,6 +77,7 @@ class TableVersion(Struct, frozen=True, array_like=True):
     is_partial: bool = False  # a delete that only some copies had; commits no longer set it
     is_rolled_back: bool = False  # a commit has undone it, and its worker may still have it
     current_worker: str = ""  # with `is_rolled_back`, a worker whose saved version replaces it
+    last_deletion_version: int | None = None  # if known; all later ones only append or compact
 
 
 class IncompleteJob(Struct, frozen=True, order=True, array_like=True):

@@ -32,6 +32,7 @@ class FileAction(Struct, rename="camel", gc=False):
     path: str  # a URI
     partition_values: dict[str, str | None] | None = None
     stats: str | None = None
+    data_change: bool | None = None  # False in a compaction
 
 
 class TableMetadata(Struct, rename="camel", frozen=True):
@@ -70,6 +71,7 @@ class History:
     metadata: dict[str, TableMetadata] = field(default_factory=dict)
     checkpoint_removals: list[str] = field(default_factory=list)  # unless `is_complete`
     checksums: tuple[int, ...] = ()  # as in `TableVersion`
+    last_deletion_version: int | None = None  # as in `TableVersion`
     is_complete: bool = False  # whether it begins with version 0
 
 
@@ -82,7 +84,7 @@ def read_history(
     """
     matches = (_CHECKPOINT_NAME.fullmatch(name) for name, size in sizes.items() if size)
     checkpoint_version = max((int(match[1]) for match in matches if match), default=-1)
-    history, later_actions = History(), list[_Action]()
+    history, later_actions = History(last_deletion_version=latest_version), list[_Action]()
     removed_uris: list[str] = []  # those without an entry in `history.metadata`
     for version in range(latest_version, -1, -1):
         if (name := f"{version:020}.json") not in sizes:
@@ -109,6 +111,9 @@ def read_history(
             history.is_live.setdefault(file.path, is_live)
             if file.partition_values:
                 history.partition_values.setdefault(file.path, file.partition_values)
+        has_deletion = any(x.remove and x.remove.data_change is not False for x in actions)
+        if history.last_deletion_version == version and not has_deletion:
+            history.last_deletion_version = version - 1
         if len(history.checksums) < _CHECKSUM_COUNT:
             history.checksums = (xxhash.xxh32_intdigest(content), *history.checksums)
         history.is_complete, later_actions = version == 0, actions

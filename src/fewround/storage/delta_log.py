@@ -222,7 +222,12 @@ def _load_latest_version(
         live_files,
         pa.schema(map(schema.field, names)),
         table=TableVersion(
-            str(metadata.id), created_at, table.version(), history.checksums, paths_digest
+            str(metadata.id),
+            created_at,
+            table.version(),
+            history.checksums,
+            paths_digest,
+            last_deletion_version=history.last_deletion_version,
         ),
         decimal_partitions=tuple(sorted(decimals)),
         utc_columns=frozenset(item.name for item in schema if getattr(item.type, "tz", None)),
