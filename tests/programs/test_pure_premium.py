@@ -292,3 +292,17 @@ def test_leak_beside_a_frequency_model_of_few_distinct_rows_is_refused():
     severity = fewround.fit(ROWS.query("claims > 0"), MEAN_COST[0], family="gamma", **MEAN_COST[1])
     with pytest.raises(RefusalError):
         fewround.evaluate(frequency, TEST_ROWS, severity=severity)
+
+
+def test_integer_exposure_of_cells_that_all_have_claims_is_no_claim_count():
+    rows = ROWS.query("claims > 0").assign(claims=lambda x: 20 * x.claims, months=6)
+    severity = fewround.fit(rows, "amount ~ 1", family="gamma", exposure="months")
+    with pytest.raises(RefusalError, match="has no claim count"):
+        fewround.evaluate(fewround.fit(rows, "claims ~ 1"), rows, severity=severity)
+
+
+def test_prior_weights_of_single_claims_are_no_claim_count():
+    rows = WEIGHTED_ROWS.query("claims == 1")
+    severity = fewround.fit(rows, "amount ~ 1", family="gamma", weights="w")
+    evaluation = fewround.evaluate(fewround.fit(rows, "claims ~ 1"), rows, severity=severity)
+    assert evaluation["actual"] == pytest.approx(rows.amount.sum())

@@ -14,7 +14,7 @@ COUNT_ROUNDING = 1e-3  # relative; a stored logarithm or exposure may be rounded
 _RATE_ROUNDING = 0.005  # of a rate that is stored with two decimals
 _INTEGER_ROUNDING = 0.01
 _MAXIMUM_INTEGER_ROUNDING = 0.25  # half of all numbers are this near to an integer
-_EXCESS_RATIO = 1.25  # an input that mostly exceeds the claim count by this factor is no count
+_EXCESS_RATIO = 1.5  # an input that mostly exceeds the claim count by this factor is no count
 
 
 def convert_frequency_roles(
@@ -109,36 +109,46 @@ def _is_claim_count(value: Expression, selection: Roles, count: Input) -> Steps[
     """Return whether `value` counts nearly the same claims as `count`, such as the paid ones.
 
     An exposure can also be an integer, but it exceeds `count` in most rows with a claim, or in most
-    rows without one. A count that was raised to 1 in the latter still varies with the claims.
+    rows without one. A count that was raised to 1 in the latter still varies with the claims. If
+    every row has a claim, `count` must not exceed `value` in most rows either.
     """
     has_claim = create_call("greater", count.expression, 0)
-    is_excess = create_call(
-        "greater", value, create_call("multiply", count.expression, _EXCESS_RATIO)
+    is_excess, is_deficit = (
+        create_call("greater", x, create_call("multiply", y, _EXCESS_RATIO))
+        for x, y in itertools.permutations((value, count.expression))
     )
     is_fraction = create_call("not", _create_equality(value, create_call("round", value)))
-    groups = (has_claim, create_call("not", has_claim))
-    *sizes, fraction_count, multiple_count, above_floor_count = yield from count_true_rows(
-        selection,
-        *groups,
-        *(create_call("and", group, is_excess) for group in groups),
-        create_call("and", has_claim, is_fraction),
-        create_call("greater", value, 1),
-        create_call("greater", value, create_call("maximum", count.expression, 1)),
-    )
-    exceeds_claims, exceeds_zeros = (2 * sizes[index + 2] > sizes[index] for index in range(2))
-    has_floor = multiple_count and not above_floor_count
-    return not (fraction_count or exceeds_claims or (exceeds_zeros and not has_floor))
+    conditions = {
+        "claim": has_claim,
+        "zero": create_call("not", has_claim),
+        "claim_excess": create_call("and", has_claim, is_excess),
+        "zero_excess": create_call("and", create_call("not", has_claim), is_excess),
+        "deficit": is_deficit,
+        "fraction": create_call("and", has_claim, is_fraction),
+        "above_one": create_call("greater", value, 1),
+        "above_floor": create_call("greater", value, create_call("maximum", count.expression, 1)),
+    }
+    row_counts = yield from count_true_rows(selection, *conditions.values())
+    counts = dict(zip(conditions, row_counts, strict=True))
+    if counts["fraction"] or 2 * counts["claim_excess"] > counts["claim"]:
+        return False
+    if not counts["zero"]:
+        return 2 * counts["deficit"] <= counts["claim"]
+    has_floor = counts["above_one"] > 0 and not counts["above_floor"]
+    return has_floor or 2 * counts["zero_excess"] <= counts["zero"]
 
 
 def _is_subset(value: Expression, selection: Roles, count: Input) -> Steps[bool]:
     """Return whether `value` exceeds `count` only in rows where that may be capped.
 
-    A `value` that is computed from `count` and another column has prior weights, and no cap.
+    A constant `count` shows no cap, and a `value` of several columns may have prior weights.
     """
     is_excess = create_call("greater", create_call("round", value), count.expression)
     conditions = [create_call("not", is_excess)]
     (extremes,) = yield from find_ranges(selection, create_call("multiply", count.expression, 1))
-    if extremes and not set(list_columns(count.expression)) < set(list_columns(value)):
+    names = set(list_columns(value))
+    is_operand = names <= set(list_columns(count.expression))
+    if extremes and (is_operand or (len(names) == 1 and extremes.minimum < extremes.maximum)):
         is_capped = create_call("greater_equal", count.expression, extremes.maximum)
         conditions.append(create_call("or", conditions[0], is_capped))
     return any((yield from _test_claim_rows(selection, count, *conditions)))
