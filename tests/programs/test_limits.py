@@ -7,7 +7,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround import Fit
+from fewround import Fit, RefusalError
 from fewround.programs.fit import fit_model
 from fewround.programs.refit.changes import NO_BOUNDS, Bounds
 from fewround.programs.refit.delivery_ratio import compute_usual_ratio
@@ -323,3 +323,28 @@ def test_refit_of_powers_follows_a_corrected_placeholder(settings):
     document = run_night(fit_claims(terms, faulty, **settings), {})
     expected = Fit(fit_claims(terms, **settings))
     assert (abs(Fit(document).params - expected.params) / expected.bse).max() < 0.02
+
+
+@pytest.mark.parametrize("family", ["poisson", "negative_binomial", "gamma", "tweedie"])
+@pytest.mark.parametrize("predictor", [200, 353, 400, 5000])
+def test_one_huge_prediction_breaks_a_limit_and_names_its_file(family, predictor):
+    old, new = create_policies(), create_policies(1500, 1).astype({"age": float})
+    previous = fit_family(old, family, "area + age")
+    new.loc[0, "age"] = predictor / Fit(previous).params["age"]
+    limit = get_limits(run_night(previous, {"new": new}, old=old))["delivery_ratio"]
+    assert (limit["status"], limit["files"][0]["path"]) == ("broken", "new")
+
+
+def test_claim_free_month_of_overdispersed_fleets_is_refused():
+    generator = np.random.default_rng(0)
+    rows = pd.DataFrame({"exposure": generator.lognormal(0.5, 2.5, 8000), "month": 203101})
+    rows["claims"] = generator.poisson(
+        0.1 * rows.exposure * generator.gamma(0.3, 1 / 0.3, len(rows))
+    )
+    rows.loc[4000:, "month"] = 203102
+    previous = fit_claims("C(month)", rows)
+    new = pd.DataFrame({"exposure": np.full(100, 3.0), "month": 203103, "claims": 0})
+    assert 15 < Fit(previous).predict(new).sum() < 60
+    with pytest.raises(RefusalError, match="claims are missing"):
+        run_night(previous, {"new": new}, old=rows)
+    assert run_night(previous, {"new": new[:10]}, old=rows)["merged_levels"]

@@ -19,6 +19,7 @@ from fewround.protocol.aggregate import FloatArray, Range
 from fewround.protocol.rows import Batch
 from fewround.protocol.specification import ModelSpecification
 
+_MAXIMUM_RESIDUAL = math.sqrt(MAXIMUM_MEAN)
 _MAXIMUM_PREDICTOR = math.log(MAXIMUM_MEAN)
 
 
@@ -120,6 +121,7 @@ class BlockTotals:
     nonzero_counts: FloatArray
     row_count: int = 0
     ranges: tuple[Range, ...] = ()  # of each of `DeliveryRequest.variable_indices`
+    single_claim_count: int = 0  # with `factor_index`, the rows whose weighted response is 1
 
 
 class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
@@ -171,12 +173,15 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
             means = self.model.compute_means(rows)[0]
             residuals = 1 + np.abs(means)  # arbitrary: variance = residual² / Pearson term
             pearson = family.evaluate_rows(means + residuals, family.apply_link(means))[-1]
-            variances = np.nan_to_num(residuals**2 / pearson, posinf=MAXIMUM_MEAN)
+            variances = np.minimum(np.nan_to_num(residuals**2 / pearson), MAXIMUM_MEAN)
             index = indices.get(batch.block_id, 0)
             responses = get_float_values(rows.response)
             weights = 1.0 if rows.weights is None else get_float_values(rows.weights)
             result.row_count += rows.row_count
-            add_values(result.residual_squares, weights * (responses - means) ** 2, rows, index)
+            if self.factor_index is not None:
+                result.single_claim_count += int(np.isclose(weights * responses, 1).sum())
+            errors = np.clip(responses - means, -_MAXIMUM_RESIDUAL, _MAXIMUM_RESIDUAL)
+            add_values(result.residual_squares, weights * errors**2, rows, index)
             add_values(result.actual, responses, rows, index)
             add_values(result.expected, means, rows, index)
             add_values(result.variance, variances, rows, index)

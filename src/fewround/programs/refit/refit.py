@@ -33,6 +33,7 @@ from fewround.protocol.saved_fits import SavedFit
 # With more expected claims, having none has a probability below 1 in 20,000. The claims are then
 # missing from the delivery, and the refit is refused.
 _MAXIMUM_EXPECTED_CLAIM_COUNT = 10.0
+_SINGLE_CLAIM_SHARE = 0.1  # of the rows with a claim; from this share on, the response is a count
 
 
 def refit_model(
@@ -125,7 +126,7 @@ def _count_expected_claims(
 ) -> Steps[float]:
     """Return the number of claims that `start` predicts for the `pending` levels of `factor`.
 
-    The weighted response may have any unit. The size of a claim is the variance of the total over
+    A response that is no count has any unit. The size of a claim is the variance of the total over
     its mean, but at most that which the share of `claim_row_count` rows with a claim implies. The
     latter alone counts if most rows have no claim, and the residuals agree with it.
     """
@@ -139,6 +140,8 @@ def _count_expected_claims(
     expected = float(sums.expected[pending].sum())
     if not (expected and claim_row_count):
         return 0.0
+    if sums.single_claim_count >= _SINGLE_CLAIM_SHARE * claim_row_count:
+        return expected
     unit_variance = sums.variance.sum() / sums.expected.sum() if start.model.power else 1.0
     claim_share = claim_row_count / (sums.row_count + 1)
     claim_size = sums.actual.sum() / (-math.log1p(-claim_share) * sums.row_count)
