@@ -13,4 +13,6 @@
 - **Budgets:** The worker still grew by 507 MiB on 200,000 rows, against the documented 200 for a core. The shared cache had a
   second copy of the sample, and slices were retained until they overflowed their budget. Without both, it grew by 342. With
   slices of 32 MiB and a tenth of the usual sample, it grew by 233, and took 5 rounds and 35 s instead of 7 and 51.
+- **Remains:** The script's worker, with 400,000 rows and a cache of 64 MiB, grows by 372 MiB instead of 737. With 1,937
+  parameters a worker grows by 605 MiB: each matrix has 29 MiB, and matrices have no budget. An `xfail` test shows this.
 - **Test:** `tests/worker/test_memory_limits.py`.

@@ -95,6 +95,10 @@ workers, a paused relay made one fit take 6.3 s instead of 1.0 s. After a relay 
 0.87 s against 0.65 s. An earlier attempt at that hung, probably on a cancellation in the emulator
 that is now fixed.
 
+An attempt to reproduce that hang, and the commit without a response of [night-latency.md](night-latency.md), found
+neither. With 100 emulated workers on three busy cores, 28 relays were killed at random times during 481 commits and
+481 fits. The slowest commit took 1.2 s, and the slowest fit 7.8 s.
+
 ## What remains
 
 - A loaded fit's 0.44 s: receiving and decoding replies about 40%, tasks and the core 20%, the

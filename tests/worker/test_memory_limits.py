@@ -88,13 +88,19 @@ def test_layout_build_beside_a_full_cache_fits_the_allowance_of_its_core():
     assert 3 * LayoutCache(reader)._part_bytes < 200 * 2**20
 
 
-def test_large_interaction_fits_the_allowance_of_its_core(tmp_path):
+LARGE_MATRICES = pytest.mark.xfail(
+    reason="the matrices of 1,937 parameters have no budget", raises=AssertionError, strict=False
+)
+
+
+@pytest.mark.parametrize("column_count", [30, pytest.param(44, marks=LARGE_MATRICES)])
+def test_large_interaction_fits_the_allowance_of_its_core(tmp_path, column_count):
     (tmp_path / "data/w0/claims").mkdir(parents=True)
     create_frame(200_000).to_parquet(tmp_path / "data/w0/claims/a.parquet")
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         worker = psutil.Process(cluster.get_node("w0").read_pid())
         idle_sizes = {x: x.memory_info().rss for x in (worker, *worker.children())}
-        model = {"formula": "claims ~ bs(x, df=30):bs(y, df=30)"}
+        model = {"formula": f"claims ~ bs(x, df={column_count}):bs(y, df={column_count})"}
         job = cluster.client.submit({"dataset": "claims", "model": model})
         while not (job["finished_at"] or (job["progress"] or {}).get("round_count")):
             growth = max(x.memory_info().rss - size for x, size in idle_sizes.items())
