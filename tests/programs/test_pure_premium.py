@@ -306,3 +306,12 @@ def test_prior_weights_of_single_claims_are_no_claim_count():
     severity = fewround.fit(rows, "amount ~ 1", family="gamma", weights="w")
     evaluation = fewround.evaluate(fewround.fit(rows, "claims ~ 1"), rows, severity=severity)
     assert evaluation["actual"] == pytest.approx(rows.amount.sum())
+
+
+def test_models_that_read_a_column_in_other_zones_are_refused():
+    rows = ROWS.assign(start=pd.to_datetime(ROWS.year.astype(str), utc=True))
+    frequency = fewround.fit(rows, "claims ~ year(start)", exposure="exposure")
+    zoned = rows.assign(start=rows.start.dt.tz_convert("America/New_York"))
+    severity = fewround.fit(zoned, "cost ~ year(start)", family="gamma", weights="claims")
+    with pytest.raises(RefusalError, match="different time zones"):
+        fewround.evaluate(frequency, rows, severity=severity)

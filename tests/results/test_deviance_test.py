@@ -1,5 +1,6 @@
 """The deviance test of `compare`, and the decision that two models are nested."""
 
+import pandas as pd
 import pytest
 
 from fewround import Fit
@@ -83,3 +84,12 @@ def test_fits_to_other_files_have_no_test():
     smaller, larger = (fit_family(POLICIES, "poisson", x) for x in ("area", "area + age"))
     larger["manifest"]["blocks"] = [{"id": "b", "path": "b", "row_count": 3000, "workers": []}]
     assert compare_fits(smaller, larger)["deviance_test"] is None
+
+
+@pytest.mark.parametrize(("zone", "has_test"), [("UTC", True), ("Europe/Paris", False)])
+def test_fits_that_read_a_column_in_other_zones_have_no_test(zone, has_test):
+    starts = pd.to_datetime(POLICIES.index % 50, unit="D", utc=True) - pd.Timedelta(hours=1)
+    first = fit_family(POLICIES.assign(start=starts), "poisson", "C(month(start))")
+    frame = POLICIES.assign(start=starts.tz_convert(zone))
+    second = fit_family(frame, "poisson", "C(month(start)) + age")
+    assert (compare_fits(first, second)["deviance_test"] is not None) == has_test

@@ -1,13 +1,16 @@
 """The tables, the page and `predict` give one price, also between the listed values."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pandas as pd
 import pytest
+from msgspec.structs import replace
 from scipy.interpolate import RegularGridInterpolator
 
 import fewround
 from fewround.protocol.results import ManifestBlock
-from fewround.results.comparison import compare_blocks
+from fewround.results.comparison import compare_blocks, compare_fits
 from fewround.results.report.charts import Series, create_line_chart, create_scale
 from fewround.results.report.effect_sections import is_numeric
 from tests.support.relativities import add_derived_columns, check_relativities, read_cards
@@ -279,3 +282,12 @@ def test_nulls_that_count_as_a_level_have_their_own_group():
     rows = ROWS.assign(broker=ROWS.region.where(~ROWS.is_rare))
     evaluation = fewround.evaluate(fit_terms("C(broker, missing='A')", rows), rows, by="broker")
     assert "(null)" in [group["label"] for group in evaluation["tables"][-1]["groups"]]
+
+
+@pytest.mark.parametrize("omitted_counts", [{}, {"skipped_files": 1}, {"added": 500}])
+def test_truncated_commit_leaves_the_changed_blocks_unknown(omitted_counts):
+    first = fit_terms("age").result
+    commit = SimpleNamespace(previous_snapshot="1", changes=[], omitted_counts=omitted_counts)
+    manifest = replace(first.manifest, snapshot="2", snapshot_digest="0", snapshot_block_count=501)
+    blocks = compare_fits(first, replace(first, manifest=manifest, commit=commit)).blocks
+    assert (blocks is None) == ("added" in omitted_counts)

@@ -10,7 +10,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 import numpy as np
@@ -21,6 +21,7 @@ from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.design.design import Design, Factor, Term, Variable
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import Label
+from fewround.protocol.commit import Change
 from fewround.protocol.comparison import (
     BlockComparison,
     CoefficientChange,
@@ -34,6 +35,7 @@ from fewround.protocol.comparison import (
 from fewround.protocol.results import FitResult, ManifestBlock
 from fewround.results.deviance_test import compute_deviance_test
 
+_CHANGE_KINDS = get_args(Change.__annotations__["kind"])
 # A variable's column, independent of its spelling: a multiplier and powers of expressions.
 VariableKey = tuple[float, frozenset[tuple[Expression, int]]]
 # Each orthogonal polynomial as a linear combination of those of the other fit; None is 1.
@@ -204,15 +206,16 @@ def _find_committed_changes(first: FitResult, second: FitResult) -> BlockCompari
     before, after, commit = first.manifest, second.manifest, second.commit
     if before.dataset != after.dataset:
         return None
-    if before.snapshot == after.snapshot:
-        changes = []
-    elif commit and commit.previous_snapshot == before.snapshot:
-        changes = commit.changes
-    else:
-        return None
     groups: dict[str, list[PathChange]] = {
         x: [] for x in ("added", "removed", "rewritten", "renamed")
     }
+    is_complete = commit and commit.omitted_counts.keys().isdisjoint(_CHANGE_KINDS)
+    if before.snapshot == after.snapshot:
+        changes = []
+    elif commit and is_complete and commit.previous_snapshot == before.snapshot:
+        changes = commit.changes
+    else:
+        return None
     for change in changes:
         path, old_count, new_count = change.path, change.previous_row_count, change.row_count
         if change.kind == "renamed":

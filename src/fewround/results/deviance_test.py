@@ -1,6 +1,7 @@
 """The analysis of deviance of two nested fits, as in R's `anova(..., test = "Chisq")`."""
 
-from fewround.model.design.design import Design
+from fewround.model.design.design import Design, Roles
+from fewround.model.design.type_conflicts import find_conflicting_columns
 from fewround.model.formula.combinations import Feature, find_conflict
 from fewround.model.formula.parser import parse_model
 from fewround.protocol.comparison import DevianceTest
@@ -26,6 +27,7 @@ def compute_deviance_test(
         or larger.manifest.diagnostics.is_exact_fit
         or not all(map(_has_deviance_test, (smaller, larger)))
         or not _have_same_rows(smaller.manifest, larger.manifest)
+        or not _have_same_readings(smaller_design.roles, larger_design.roles)
         or _describe_likelihood(*first) != _describe_likelihood(*second)
         or not ModelSpace(larger_design, larger.merged_levels).contains(
             ModelSpace(smaller_design, smaller.merged_levels)
@@ -56,6 +58,13 @@ def _have_same_rows(first: Manifest, second: Manifest) -> bool:
     is_known = not is_frame or all(x.column_digests for x in (first, second))
     is_same_digest = compute_row_digest(first) == compute_row_digest(second)
     return is_same_digest and is_known and first.may_share_rows(second)
+
+
+def _have_same_readings(first: Roles, second: Roles) -> bool:
+    """Return whether an expression of the columns that both fits read has the same values."""
+    kinds = {name: item.kind for name, item in first.column_types}
+    has_same_kinds = all(kinds.get(name, x.kind) == x.kind for name, x in second.column_types)
+    return has_same_kinds and not find_conflicting_columns(first, second)
 
 
 def _describe_likelihood(fit: FitResult, design: Design) -> list[object]:

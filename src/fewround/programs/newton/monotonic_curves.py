@@ -123,7 +123,8 @@ def _project_on_constraints(
     """
     best, least_error = None, math.inf
     for curvature in _MINIMUM_CURVATURES:
-        error = _ROUNDING * math.sqrt(curvature) * float(np.linalg.norm(newton_point))
+        excess = curvature - _MINIMUM_CURVATURES[0]  # below the first, a piece counts as flat
+        error = _ROUNDING * math.sqrt(excess) * float(np.linalg.norm(newton_point))
         if error >= least_error:
             break
         result = _refine_projection(penalty, root, newton_point, curvature)

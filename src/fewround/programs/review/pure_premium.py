@@ -15,6 +15,7 @@ from fewround.expressions.nodes import (
 from fewround.model.design.column_types import add_column_types, copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.selection import ColumnPlan
+from fewround.model.design.type_conflicts import find_conflicting_columns
 from fewround.model.formula.parser import parse_where
 from fewround.programs.review.claim_counts import (
     COUNT_ROUNDING,
@@ -113,6 +114,12 @@ def _merge_column_types(frequency: Design, severity: Design) -> Roles:
                 f" or time zone that it has in the other model. Fit a new {model} model."
             )
             raise RefusalError("invalid_model", message, [model])
+    if conflicts := sorted(names & find_conflicting_columns(frequency.roles, severity.roles)):
+        message = (
+            f"The two models read column {conflicts[0]!r} in different time zones or orders."
+            " Fit both with one type of it."
+        )
+        raise RefusalError("invalid_model", message, conflicts)
     roles = add_column_types(frequency.roles, other_types)
     roles = replace(roles, new_value_nodes=tuple(dict.fromkeys(own_nodes + other_nodes)))
     return replace(roles, legacy_columns=tuple(sorted(own_names | (other_names & names))))
