@@ -153,7 +153,12 @@ def test_verification_imports_no_sparse_matrices():
     assert "scipy.sparse" not in modules
 
 
-@pytest.mark.parametrize("option", ["--where", "--offset", "--cluster"])
-def test_repeated_model_option_is_a_usage_error(capsys, option):
+@pytest.mark.parametrize("option", ["--where", "--offset", "--snapshot", "--output"])
+def test_repeated_option_is_a_usage_error(capsys, option):
     assert main(["fit", "claims", "--formula", "y ~ x", option, "a", f"{option}=b"]) == 2
     assert f"{option} is given twice" in capsys.readouterr().err
+
+
+def test_refused_block_list_prints_an_error_object(capsys, tmp_path):
+    assert main(["block", "list", str(tmp_path), "--json"]) == 3
+    assert '"code": "invalid_value"' in capsys.readouterr().out

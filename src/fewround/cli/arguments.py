@@ -21,8 +21,21 @@ class UsageError(Exception):
     """The command line, or a file that it names, is invalid."""
 
 
-# A user may expect repeated values of these to combine, but argparse keeps only the last.
-_SINGLE_OPTIONS = ("--where", "--holdout", "--offset", "--weights", "--cluster", "--fold-by")
+class StoreOnceAction(argparse.Action):
+    """Refuses a second, different value, of which argparse would keep only the last."""
+
+    def __call__(
+        self,
+        parser: argparse.ArgumentParser,
+        namespace: argparse.Namespace,
+        values: object,
+        option_string: str | None = None,
+    ) -> None:
+        assert isinstance(parser, CommandParser)
+        first_value = parser.stored_values.setdefault(self.dest, values)
+        if option_string and first_value is not values and first_value != values:
+            parser.error(f"{option_string} is given twice with different values. Pass one.")
+        setattr(namespace, self.dest, values)
 
 
 class CommandParser(argparse.ArgumentParser):
@@ -36,10 +49,11 @@ class CommandParser(argparse.ArgumentParser):
             allow_abbrev=False,
             formatter_class=lambda prog: argparse.HelpFormatter(prog, 2, 30, 100),
         )
+        self.stored_values: dict[str, object] = {}
+        self.register("action", None, StoreOnceAction)
 
     def parse_command(self, words: list[str]) -> argparse.Namespace:
         # Checked first, because argparse reports a mistyped required option as missing.
-        seen_options = set()
         for word in words[: words.index("--")] if "--" in words else words:
             option = word.partition("=")[0]
             if option.startswith("--") and option not in self._option_string_actions:
@@ -47,9 +61,7 @@ class CommandParser(argparse.ArgumentParser):
 
                 suggestion = suggest_match(option, self._option_string_actions)
                 self.error(f"unknown option {option}.{suggestion}")
-            if option in seen_options and option in _SINGLE_OPTIONS:
-                self.error(f"{option} is given twice. Pass one value or expression.")
-            seen_options.add(option)
+        self.stored_values.clear()
         return self.parse_args(words)
 
     def error(self, message: str) -> NoReturn:

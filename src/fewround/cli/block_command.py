@@ -9,8 +9,9 @@ from pathlib import Path
 import msgspec
 
 from fewround.cli.arguments import UsageError, parse_count
-from fewround.cli.output import EXIT_REFUSED, print_document, print_notice
+from fewround.cli.output import print_document
 from fewround.client.text import escape_text, format_count, format_table
+from fewround.errors import RefusalError
 from fewround.protocol.datasets import FileEntry
 from fewround.storage.scanner import scan_directory
 from fewround.storage.split import split_block
@@ -42,8 +43,8 @@ def run_block_list(arguments: Namespace) -> int:
         ]
     if problems:
         lines = (f"  {escape_text(problem)}" for problem in problems)
-        print_notice("\n".join([f"Cannot list {directory}:", *lines]))
-        return EXIT_REFUSED
+        message = "\n".join([f"Cannot list {directory}:", *lines])
+        raise RefusalError("invalid_value", message, [str(directory)])
     document = {
         "files": {file.path: file.block_id for file in inventory.files},
         "row_count": count_distinct_rows(inventory.files),
