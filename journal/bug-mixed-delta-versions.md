@@ -16,5 +16,7 @@
   the same disks as an overwrite that a replica lacks. Only a stated result tells them apart.
 - **Limit:** Copies of an empty table may become shards. So may a table with another id on a new worker,
   so a rebuild that a replica lacks at a dataset's first commit looks like two shards.
+- **Generator:** Of 6,000 histories, seeds 4837 and 5201 still break an invariant. In both, `--remove` names a file that is
+  live on an answering replica while another worker is silent. They were not traced on real processes.
 - **Cost:** One field of format 4. Copies that become separate tables need one stated result. Speed was not measured.
 - **Test:** `tests/coordinator/test_delta_histories.py` and `tests/end_to_end/test_delta_copies.py`.

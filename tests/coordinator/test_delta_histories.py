@@ -108,7 +108,8 @@ class HistoryChecker:
             assert is_current or self.has_uncommitted_changes(), pformat(history.events)
 
 
-@pytest.mark.parametrize("seed", range(scale_count(300)))
+# The last two seeds end with every copy outdated, and at the version that the snapshot has.
+@pytest.mark.parametrize("seed", [*range(scale_count(300)), 4570, 5455])
 def test_snapshot_has_one_version_of_each_table(dataset, seed):
     checker = HistoryChecker(dataset, seed)
     history, generator = checker.history, checker.history.generator

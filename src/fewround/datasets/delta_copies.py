@@ -131,9 +131,9 @@ class TableCopies:
         is_empty = not (table.paths_digest or worker in self._tables.outdated)
         return is_empty and has_version(self._tables.committed.get(worker, table), table)
 
-    def _get_precedence(self, worker: str) -> tuple[bool, float, int, str]:
-        table = self._tables.tables[worker]
-        return worker not in self._tables.outdated, table.created_at, table.version, worker
+    def _get_precedence(self, worker: str) -> tuple[bool, float, int, bool, str]:
+        table, is_current = self._tables.tables[worker], worker not in self._tables.outdated
+        return is_current, table.created_at, table.version, self._is_valid(worker), worker
 
     def _select_sources(self, workers: list[str]) -> list[str]:
         """Return the latest of `workers` whose versions have all their files of the snapshot."""
@@ -171,9 +171,18 @@ class TableCopies:
                     yield worker, source
 
     def _is_valid(self, worker: str) -> bool:
-        """A version moves back only if the commit takes a change from an outdated log."""
-        missed = self._tables.outdated.get(worker)
-        return missed is None or missed in self._abandoned
+        """An outdated version counts if the commit takes a change from it.
+
+        It also counts if the snapshot has all its files, and no copy has the committed one.
+        """
+        tables, difference = self._tables, self._difference
+        missed = tables.outdated.get(worker)
+        if missed is None or missed in self._abandoned:
+            return True
+        replicas = difference.replicas
+        if replicas.silent_workers or replicas.unreadable or tables.find_follower(missed):
+            return False
+        return all(key in difference.blocks for key in self._list_live_files(worker).values())
 
     def _is_divergence_stated(self, workers: list[str]) -> bool:
         """A row count proves nothing if an omitted live file can offset an additional one."""
