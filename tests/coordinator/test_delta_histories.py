@@ -159,3 +159,9 @@ def test_saved_partial_version_is_not_committed(dataset, is_undone):
     for _ in range(3):
         history.apply_operation(table, "append")
         checker.commit_after_copy()
+
+
+@pytest.mark.xfail(strict=True, reason="--remove drops a file that an answering replica has live")
+@pytest.mark.parametrize("seed", [4837, 5201])
+def test_removal_beside_a_silent_worker_keeps_the_invariants(dataset, seed):
+    test_snapshot_has_one_version_of_each_table(dataset, seed)
