@@ -133,6 +133,28 @@ def test_dates_that_end_with_the_year_are_ordered_as_refits_met_them():
     assert list(order_periods(create_factor("date", labels), previous)) == labels
 
 
+@pytest.mark.parametrize(
+    ("labels", "placeholder"),
+    [
+        *(([1, 2, 3, 4], code) for code in (999, 99, 0, -1)),
+        (["Jan", "Feb", "Mar", "Apr"], "unknown"),
+        (["01", "02", "03", "04"], "00"),
+        ([203101, 203102, 203103, 203104], 999999),
+    ],
+)
+def test_placeholder_is_not_the_latest_period(labels, placeholder):
+    previous, factor = (create_factor("month", labels[:3] + x) for x in ([], [placeholder]))
+    factor = msgspec.structs.replace(factor, periods=order_periods(factor, previous))
+    assert list(factor.periods) == labels[:3]
+    assert map_later_periods(factor, labels[3:]) == {labels[3]: factor.levels.index(labels[2])}
+
+
+@pytest.mark.parametrize("labels", [[96, 97, 98, 99], [9, 10, 11, 0], [-4, -3, -2, -1]])
+def test_number_that_continues_the_periods_is_no_placeholder(labels):
+    previous, factor = create_factor("month", labels[:3]), create_factor("month", labels)
+    assert list(order_periods(factor, previous)) == labels
+
+
 def test_terms_in_months_are_no_dates():
     assert order_periods(create_factor("month", [180, 240, 360])) == (180, 240, 360)
 

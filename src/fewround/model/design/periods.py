@@ -17,6 +17,7 @@ _PERIOD_WORDS = frozenset({"year", "quarter", "month", "week", "date", "period"}
 _CYCLE_LENGTHS = {"quarter": 4, "month": 12, "week": 53}
 # How far a running number may exceed the largest fitted one. More is a code, such as 999.
 _MINIMUM_HORIZON = 12
+_PLACEHOLDER = re.compile(r"(-1|0+|-9|-?99+)(\.0)?")
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _TOKEN = re.compile(r"[0-9]+|[^\W\d_]+")
 _YEAR = re.compile(r"((?:19|20|21)\d\d)(\d{1,2}|\d{4})?")
@@ -38,9 +39,27 @@ def is_period(factor: Factor, label: Label) -> bool:
 
 
 def select_periods(factor: Factor, labels: Sequence[Label]) -> list[Label]:
-    """Omit the label of null rows, unless it is a date. Return nothing for other factors."""
+    """Omit placeholders, and the label of null rows unless it is a date."""
     labels = [x for x in labels if x != factor.missing_label or _PERIOD.fullmatch(str(x))]
-    return labels if labels and is_period(factor, labels[0]) else []
+    if not (labels and is_period(factor, labels[0])):
+        return []
+    keys = {x: _parse_label(factor, x) for x in labels}
+    ordinary = [key for x, key in keys.items() if key and not _PLACEHOLDER.fullmatch(str(x))]
+    if 2 * len(ordinary) <= len(labels):
+        return labels
+    return [x for x, key in keys.items() if key and not _is_placeholder(factor, x, max(ordinary))]
+
+
+def _is_placeholder(factor: Factor, label: Label, largest: _Key) -> bool:
+    """Return whether `label` is a code such as 999, -1 or 0 that does not continue `largest`."""
+    if not _PLACEHOLDER.fullmatch(str(label)) or factor.expression.operator == "cut":
+        return False
+    if (value := float(str(label))) < 0 or largest[0] or largest[1] < 0:
+        return largest > (0, 0)  # negative periods count up to 0
+    if value:
+        return value > largest[1] + _MINIMUM_HORIZON
+    lengths = [length for word, length in _CYCLE_LENGTHS.items() if word in _list_words(factor)]
+    return any(largest[1] + 1 < min(length, 52) for length in lengths)  # a cycle may start at 0
 
 
 def order_periods(factor: Factor, previous: Factor | None = None) -> tuple[Label, ...]:
