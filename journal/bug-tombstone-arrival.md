@@ -10,7 +10,7 @@
   advances the time of each silent member, by the coordinator's clock.
   A store of 0.2.0 has no times, and took every file as seen (`upgrade_omits_redelivered_file`). It now uses the time
   of its last commit.
-- **Cost:** a directory that returns while its worker also loses its state directory is still missed. The setup of
+- **Cost:** see also `bug-arrival-times.md`. The setup of
   `returning_replica_refuses_fits` states the parent's row count during a silence, which is now refused; it passes
   with `--remove` in that step.
 - **Test:** `tests/coordinator/test_commit_evidence.py` and `tests/storage/test_arrival_times.py`.

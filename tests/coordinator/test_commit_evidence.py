@@ -405,3 +405,30 @@ def test_repeated_key_reinstates_only_a_file_that_has_arrived_again(dataset):
     night["parent"] = dataset.commit({"a": [M1, M2]}, **night).snapshot
     dataset.commit({"a": [M1, M2]}, "unchanged", **night)
     dataset.expect_refusal("reused_key", {"a": [M1, replace(M2, changed_at=1.0)]}, **night)
+
+
+def test_new_member_without_its_volume_does_not_halve_a_delivery(dataset):
+    dataset.create_and_commit({"a": [M1]})
+    dataset.run(dataset.open_repository().add_members("claims", {"b"}, is_new=True))
+    disks = {"a": [M1, M2], "b": []}
+    for options in ({}, {"files": {M2.path: M2.block_id}, "incremental": True}):
+        assert "--expect-rows" in dataset.expect_refusal("empty_members", disks, **options).message
+    dataset.commit(disks, expect_rows=200)
+    dataset.commit({"a": [M1, M2, M3], "b": []})
+
+
+def test_tombstone_of_a_remounted_replica_is_left_out(dataset):
+    dataset.create_and_commit({"a": [M1], "b": [M1]}, replica_count=2)
+    dataset.commit({"a": [M1, M2], "b": []}, files=[M1.path, M2.path])
+    dataset.commit({"a": [M1], "b": []}, files=[M1.path], remove=("m2/*",))
+    dataset.commit({"a": [M1], "b": [M1, replace(M2, changed_at=20.0)]}, "unchanged")
+
+
+def test_modification_times_order_files_whose_change_times_do_not(dataset):
+    dataset.create_and_commit({"a": [M1]})
+    second, third = (replace(file, changed_at=50.0) for file in (M2, M3))
+    for earlier in (second, FileProblem(M2.path, "No footer.", 60.0, True, M2.modified_at)):
+        disks = {"a": [M1, earlier, third]}
+        dataset.expect_refusal("skipped_files", disks, files=[M3.path], incremental=True)
+    for file in (M2, M3):
+        dataset.commit({"a": [M1, second, third]}, files=[file.path], incremental=True)

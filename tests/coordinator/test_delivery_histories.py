@@ -22,7 +22,8 @@ from tests.support.stores import open_repository, run_in_event_loop
 
 HISTORY_COUNT = int(os.environ.get("FEWROUND_DELIVERY_HISTORIES", "240"))
 GROUP_COUNT = 8
-REGRESSION_SEEDS = (822, 1685, 2820)  # another file takes the path of a block that has been split
+# Another file takes the path of a block that has been split, or a removed block is split.
+REGRESSION_SEEDS = (822, 1685, 2605, 2820)
 
 
 def list_ids(files):

@@ -36,3 +36,51 @@ def test_directory_that_is_moved_back_has_arrived(
     archive.rename(tmp_path / "data" / moved)
     for _ in range(2):
         assert [x > commit_time for x in list_change_times()] == [False, has_arrived]
+
+
+def write_part(directory):
+    directory.mkdir(parents=True)
+    pq.write_table(pa.table({"x": [1]}), directory / "part")
+    time.sleep(0.05)  # the next change must have a later time
+
+
+@pytest.mark.parametrize("state", ["running", "state", "lost"])
+def test_only_directory_that_is_moved_back_has_arrived(tmp_path, state):
+    write_part(directory := tmp_path / "data/claims/month=1")
+    scanner = Scanner(tmp_path / "data", tmp_path / "state")
+    (committed,) = scanner.scan_dataset("claims").files
+    archive = directory.rename(tmp_path / "archive")
+    scanner.scan_dataset("claims")
+    archive.rename(directory)
+    scanner = scanner if state == "running" else Scanner(tmp_path / "data", tmp_path / state)
+    for _ in range(2):
+        assert scanner.scan_dataset("claims").files[0].changed_at > committed.changed_at
+
+
+@pytest.mark.parametrize("change", ["mount", "chmod"])
+def test_mount_or_chmod_is_no_arrival(tmp_path, change):
+    """Replacing the root imitates a mount, which changes no time of the mounted directory."""
+    root = tmp_path / "data/claims"
+    write_part(root / "volume")
+    scanner = Scanner(tmp_path / "data", tmp_path / "state")
+    expected = scanner.scan_dataset("claims").files
+    if change == "mount":
+        mounted = root.rename(tmp_path / "mounted")
+        write_part(root / "other")
+        (root / "volume").mkdir()
+        scanner.scan_dataset("claims")
+        root.rename(tmp_path / "unmounted")
+        mounted.rename(root)
+    else:
+        (root / "volume/part").chmod(0o640)
+    assert scanner.scan_dataset("claims").files == expected
+
+
+@pytest.mark.xfail(strict=True, reason="A new entry overwrites the time of the rename.")
+def test_directory_that_changes_after_its_return_has_arrived_without_state(tmp_path):
+    write_part(directory := tmp_path / "data/claims/month=1")
+    (committed,) = Scanner(tmp_path / "data", tmp_path / "state").scan_dataset("claims").files
+    directory.rename(tmp_path / "archive").rename(directory)
+    (directory / "_SUCCESS").touch()
+    (returned,) = Scanner(tmp_path / "data", tmp_path / "lost").scan_dataset("claims").files
+    assert returned.changed_at > committed.changed_at

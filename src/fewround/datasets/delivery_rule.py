@@ -10,7 +10,11 @@ from fewround.datasets.difference import (
     Difference,
     find_conflicts,
 )
-from fewround.datasets.evidence import is_change_stated, may_skip_silent_delivery
+from fewround.datasets.evidence import (
+    is_change_stated,
+    list_emptied_new_members,
+    may_skip_silent_delivery,
+)
 from fewround.datasets.key_sets import subtract_keys
 from fewround.datasets.obstacles import (
     create_block_obstacle,
@@ -40,9 +44,8 @@ def check_finished_delivery(difference: Difference) -> Iterator[Obstacle]:
         may_skip_silent_delivery(difference) or not is_change_stated(difference)
     ):
         yield from _check_silent_workers(difference)
-    if difference.is_result_stated:
-        yield from _check_empty_members(difference)
-    else:
+    yield from _check_empty_members(difference)
+    if not difference.is_result_stated:
         yield from _check_workers(difference)
         previous = difference.previous
         partial = (x for x in difference.partial - difference.tombstones if x not in previous)
@@ -102,13 +105,11 @@ def _check_silent_workers(difference: Difference) -> Iterator[Obstacle]:
 def _check_empty_members(difference: Difference) -> Iterator[Obstacle]:
     """A member without its volume hides, like a silent one, that the other replica lags."""
     replicas = difference.replicas
-    empty = [
-        worker
-        for worker in replicas.workers.intersection(difference.dataset.members)
-        if not (replicas.inventories[worker].files or replicas.inventories[worker].table)
-    ]
-    if (
-        empty
+    if workers := list_emptied_new_members(difference):
+        yield create_obstacle("empty_members", workers=workers)
+    elif (
+        difference.is_result_stated
+        and replicas.empty_members
         and difference.added
         and not is_change_stated(difference)
         and any(
@@ -116,7 +117,7 @@ def _check_empty_members(difference: Difference) -> Iterator[Obstacle]:
             for key in replicas.copies.under_replicated
         )
     ):
-        yield create_obstacle("empty_members", workers=empty)
+        yield create_obstacle("empty_members", workers=replicas.empty_members)
 
 
 def _check_workers(difference: Difference) -> Iterator[Obstacle]:

@@ -67,6 +67,27 @@ def may_skip_silent_delivery(difference: Difference) -> bool:
     )
 
 
+def list_emptied_new_members(difference: Difference) -> set[str]:
+    """Return the members that have reported their first files since the last commit, and have none.
+
+    There are none if other replicas would show those files, or if the request states all files.
+    """
+    replicas, request = difference.replicas, difference.request
+    if (
+        request.expect_rows is not None
+        or (request.files is not None and not request.incremental)
+        or len(replicas.empty_members) + len(replicas.silent_workers)
+        < replicas.dataset.replica_count
+    ):
+        return set()
+    workers = replicas.empty_members.intersection(difference.dataset.new_members)
+    return {
+        x
+        for x in workers
+        if not (replicas.inventories[x].temporary_paths or replicas.inventories[x].problems)
+    }
+
+
 def has_replacement_evidence(difference: Difference, key: str) -> bool:
     """Other content on a worker that never held the committed version may be an earlier one."""
     successor, holders = difference.find_successor(key) or "", difference.previous[key].holders

@@ -20,8 +20,8 @@ _MESSAGES: dict[ObstacleCode, str] = {
         "their volumes for a hung mount, or stop them and run `fewround dataset retire`."
     ),
     "empty_members": (
-        "These members have no files, and the stated result would also match a replica that has "
-        "missed a part of the delivery: {workers}. Mount their volumes, restore their files, or "
+        "These members have no files, and the request would also match a delivery that lacks "
+        "their part of it: {workers}. Mount their volumes, restore their files, or "
         "remove them with `fewround dataset retire`."
     ),
     "too_few_workers": (

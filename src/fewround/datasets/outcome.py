@@ -95,13 +95,15 @@ def compute_change_times(difference: Difference, committed_at: float = 0.0) -> M
         times[worker] = max(
             times.get(worker, 0.0),
             files[worker].latest_change_time,
+            difference.replicas.inventories[worker].latest_rename_time,
             *(job.changed_at for job in difference.replicas.inventories[worker].incomplete_jobs),
         )
     # A later delivery of a removed file must still count as new in the next commit.
     for _, worker, changed_at in list_redelivered_files(difference):
         times[worker] = min(times[worker], math.nextafter(changed_at, -math.inf))
-    # A copy that reached a silent member before the block's removal was not delivered again.
-    for worker in difference.replicas.silent_workers if difference.dropped else ():
+    # A copy that reached a silent or unmounted member before its removal was not delivered again.
+    workers = (*difference.replicas.silent_workers, *difference.replicas.empty_members)
+    for worker in workers if difference.dropped else ():
         times[worker] = max(times.get(worker, 0.0), committed_at)
     return times
 

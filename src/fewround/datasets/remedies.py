@@ -5,7 +5,11 @@ from enum import Enum
 from msgspec.structs import replace
 
 from fewround.datasets.difference import Difference
-from fewround.datasets.evidence import has_deletion_evidence, may_skip_silent_delivery
+from fewround.datasets.evidence import (
+    has_deletion_evidence,
+    list_emptied_new_members,
+    may_skip_silent_delivery,
+)
 from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle, ObstacleCode
 
@@ -58,6 +62,8 @@ def add_options(obstacle: Obstacle, difference: Difference) -> Obstacle:
         difference
     ):
         options = (Option.ROW_COUNT if difference.has_all_hashes else Option.HASHES_AND_COUNT,)
+    if obstacle.code == "empty_members" and list_emptied_new_members(difference):
+        options = (Option.ROW_COUNT,)
     # Suggest no other statement if --expect-rows or --files does not match the files.
     if (
         request.expect_rows not in (None, difference.row_count)

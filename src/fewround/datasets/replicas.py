@@ -52,6 +52,12 @@ class ReplicaIndex:
             if any(file.is_live is not False for file in inventory.files)
         }
 
+    @cached_property
+    def empty_members(self) -> set[str]:
+        """The answering members that may lack their volume."""
+        members = self.workers.intersection(self.dataset.members)
+        return {x for x in members if not (self.inventories[x].files or self.inventories[x].table)}
+
     def count_replicas(self, identity: str) -> int:
         """Return the number of workers that hold the block's least replicated row."""
         whole_holders = block.holders if (block := self.whole.get(identity)) else ()

@@ -57,7 +57,8 @@ def list_redelivered_files(difference: Difference) -> Iterator[tuple[str, str, f
     for key in {*difference.tombstones, *(difference.reinstated & difference.left_out)}:
         if not match_globs(request.remove, replicas.list_names(key)):
             for worker, file in replicas.iterate_files(key):
-                if file.changed_at > difference.dataset.get_commit_time(worker):
+                is_recent = file.changed_at > difference.dataset.get_commit_time(worker)
+                if is_recent and not file.piece:  # `block split` is no delivery
                     yield file.path, worker, file.changed_at
 
 
@@ -78,8 +79,9 @@ class _Delivery:
             for worker, file in self._replicas.iterate_files(key)
             if worker in self._change_times
         )
+        # The directories that are moved in between two scans have equal arrival times.
         return modified_at > self._latest_times[0] and (
-            changed_at > self._latest_times[1] or min(delays, default=0.0) > 0
+            changed_at > self._latest_times[1] or min(delays, default=-1.0) >= 0
         )
 
     def precedes_time(self, worker: str, changed_at: float) -> bool:
@@ -93,9 +95,12 @@ class _Delivery:
         for worker, inventory in replicas.inventories.items():
             for problem in inventory.problems:
                 is_on_all_replicas = failure_counts[problem.path] >= answering_count
+                is_modified_later = (
+                    problem.modified_at is None or problem.modified_at > self._latest_times[0]
+                )
                 if (problem.is_content_invalid or is_on_all_replicas) and not (
                     _SIDECAR_PATH.search(problem.path)
-                    or self.precedes_time(worker, problem.changed_at)
+                    or (is_modified_later and self.precedes_time(worker, problem.changed_at))
                     or self._is_known_path(worker, problem.path)
                 ):
                     yield problem.path, worker, problem.message

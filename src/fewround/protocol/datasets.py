@@ -55,6 +55,7 @@ class FileProblem(Struct, frozen=True, array_like=True):
     message: str
     changed_at: float = 0.0
     is_content_invalid: bool = False  # it was read in full, so it hides no block
+    modified_at: float | None = None  # of a regular file
 
     def __post_init__(self) -> None:
         """Escape the bytes of a file name that are not UTF-8, which no message can hold."""
@@ -105,6 +106,7 @@ class Inventory(Struct, frozen=True):
     # `hash_removed_path` of each file that a log or a marker has removed, and that `files` lacks.
     removed_path_hashes: frozenset[int] = frozenset()
     empty_directories: tuple[tuple[str, float], ...] = ()  # each path with its modification time
+    latest_rename_time: float = 0.0  # of a directory; a later scan may give it to its files
     # By temporary path that may hide rows, an upper bound of its creation time.
     temporary_times: dict[str, float] = {}
     # For each set of blocks with equal bytes, the directory names in which their paths differ.

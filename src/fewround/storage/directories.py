@@ -60,6 +60,9 @@ class Listing:
     problems: list[FileProblem] = field(default_factory=list)
     temporary_paths: list[str] = field(default_factory=list)
     temporary_times: dict[str, float] = field(default_factory=dict)  # as in `Inventory`
+    # By subdirectory, its status change and modification times.
+    directory_times: dict[str, tuple[float, float]] = field(default_factory=dict, compare=False)
+    latest_rename_time: float = 0.0
     removed_paths: set[str] = field(default_factory=set)  # by a job's marker
     empty_directories: list[tuple[str, float]] = field(default_factory=list)
     incomplete_jobs: list[IncompleteJob] = field(default_factory=list)
@@ -101,6 +104,10 @@ def list_files(
                 continue
             child_ancestors = _extend_ancestors(ancestors, status)
             prefix = f"{path}/" if ancestors else ""
+            if ancestors:
+                listing.directory_times[path] = changed_at, status.st_mtime
+                if changed_at > status.st_mtime:  # a rename keeps the modification time
+                    listing.latest_rename_time = max(listing.latest_rename_time, changed_at)
             is_table_root = log is not None and not ancestors
             if _HIVE_TRANSACTION_NAME.fullmatch(path.rpartition("/")[2]):
                 raise ValueError(_describe_table("part of a transactional Hive"))

@@ -19,6 +19,7 @@ from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.protocol.datasets import FileEntry, FileProblem, Inventory, hash_removed_path
 from fewround.protocol.schema import DatasetName
 from fewround.resources import count_usable_cores
+from fewround.storage.arrival_times import find_mounted_files, find_renamed_files
 from fewround.storage.checksums import FileChangedError, Signature, get_signature
 from fewround.storage.delta_log import DeltaLog, read_delta_log
 from fewround.storage.directories import Listing, describe_read_error, list_files
@@ -117,10 +118,19 @@ class Scanner:
             records = {path: previous[path] for path in listing.unchanged_paths}
             get_partitions = partial(_get_partitions, log, previous) if log else parse_partitions
             records |= _create_records(directory, listing.files, state.record_step, get_partitions)
-            for path in listing.files:  # the rename of a directory changes no time of its files
-                earliest_time = previous[path].changed_at if path in previous else previous_time
-                if records[path].changed_at < earliest_time:
-                    records[path] = replace(records[path], changed_at=earliest_time)
+            for path in listing.files.keys() - find_mounted_files(
+                listing, state.listing, previous_time
+            ):
+                known = previous.get(path)
+                if known and previous is state.records and _is_same_file(known, records[path]):
+                    records[path] = replace(records[path], changed_at=known.changed_at)
+                _advance_time(records, path, known.changed_at if known else previous_time)
+            # The last scan is unknown or was empty. Records of another format are not lost ones.
+            if previous is not state.records and (
+                previous or not os.path.lexists(self._records_directory / dataset)
+            ):
+                for path, renamed_at in find_renamed_files(listing, previous.keys(), previous_time):
+                    _advance_time(records, path, renamed_at)
             if log:
                 _apply_log(records, previous, log)
             if state.decoding_problems:
@@ -208,6 +218,19 @@ def _is_dataset_name(name: str) -> bool:
     except (msgspec.ValidationError, UnicodeError):
         return False
     return True
+
+
+def _advance_time(records: dict[str, _Record], path: str, changed_at: float) -> None:
+    if records[path].changed_at < changed_at:
+        records[path] = replace(records[path], changed_at=changed_at)
+
+
+def _is_same_file(known: _Record, record: _Record) -> bool:
+    """Return whether at most the status change time of a plain file differs, as after `chmod`."""
+    if known.file is None or record.file is None or known.is_live is not None:
+        return False
+    is_same_inode = known.file.signature[:3] == record.file.signature[:3]
+    return is_same_inode and known.file.block_id == record.file.block_id
 
 
 def _is_record_valid(path: str, record: _Record, log: DeltaLog | None) -> bool:
@@ -341,7 +364,11 @@ def _create_inventory(
         if (file := record.file) is None:
             if record.is_live is not False:
                 is_invalid = record.signature is not None
-                problems.append(FileProblem(path, record.problem, record.changed_at, is_invalid))
+                problems.append(
+                    FileProblem(
+                        path, record.problem, record.changed_at, is_invalid, record.modified_at
+                    )
+                )
         else:
             row_count = file.stop - file.start
             entries.append(
@@ -369,6 +396,7 @@ def _create_inventory(
         tuple(entries),
         tuple(problems),
         temporary_paths=temporary_paths,
+        latest_rename_time=listing.latest_rename_time,
         temporary_times=listing.temporary_times,
         schemas=schemas,
         table=table,

@@ -1,0 +1,18 @@
+# A rename, a mount or a `chmod` gave a file the wrong arrival time
+
+- **Found by:** an independent tester (a model), on histories.
+- **Scripts:** `only_directory_moved_back_is_omitted`, `lost_state_omits_directory_moved_back`,
+  `changed_mode_skips_truncated_delivery`, `staged_backlog_is_refused`, `late_mount_refuses_removed_file`,
+  `remounted_replica_refuses_fits`, `changed_mode_refuses_removed_file`.
+- **Showed:** the first three left out a month (15 to 17 SE). The others refused correct commits or fits.
+- **Cause:** arrival was the file's status change time, or the time of the last non-empty scan that lacked it.
+- **Fix:** if the last scan is unknown or was empty, a directory's own status change time shows its rename. Each commit
+  records the latest such time. Files that appear below an empty directory without a change to it were mounted, and a
+  file that keeps its inode, bytes and modification time has not arrived. Modification times also order unreadable
+  files, and files with equal arrival times. A removal advances the time of an empty member, as of a silent one.
+- **Limits:** after a lost state directory, a directory whose entries changed after its return is still missed. A `chmod`
+  while the worker is down still refuses. `late_mount_refuses_removed_file` imitates a mount by a rename, which is an
+  arrival, so it still fails.
+- **Cost:** after a lost state directory, a delivery by rsync beside a removed file may need a stated result. Speed: not
+  measured.
+- **Test:** `tests/storage/test_arrival_times.py` and `tests/coordinator/test_commit_evidence.py`.

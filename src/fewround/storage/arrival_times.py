@@ -1,0 +1,41 @@
+"""When files have entered a dataset with their directory, whose rename keeps their own times."""
+
+from collections.abc import Iterator, Set
+from itertools import accumulate
+from posixpath import join
+
+from fewround.storage.directories import Listing
+
+
+def find_renamed_files(
+    listing: Listing, known_paths: Set[str], listed_at: float
+) -> Iterator[tuple[str, float]]:
+    """Yield each file below a directory that was renamed after `listed_at`, with that time.
+
+    A directory with other files than `known_paths` does not count, since rsync sets its times too.
+    """
+    paths = {*listing.files, *listing.unchanged_paths}
+    changed_paths = (paths ^ known_paths) if known_paths else ()
+    changed = {directory for path in changed_paths for directory in _list_ancestors(path)}
+    times = {
+        directory: changed_at
+        for directory, (changed_at, modified_at) in listing.directory_times.items()
+        if changed_at > max(modified_at, listed_at) and directory not in changed
+    }
+    for path in paths if times else ():
+        yield from ((path, times[x]) for x in _list_ancestors(path) if x in times)
+
+
+def find_mounted_files(listing: Listing, previous: Listing, listed_at: float) -> set[str]:
+    """Return the files that have appeared below an empty directory, without a change to any."""
+    empty_paths = {path for path, _ in previous.empty_directories if listing.directory_times}
+    return {
+        path
+        for path in (listing.files if empty_paths else ())
+        if not empty_paths.isdisjoint(ancestors := _list_ancestors(path))
+        and all(listing.directory_times[x][0] < listed_at for x in ancestors)
+    }
+
+
+def _list_ancestors(path: str) -> list[str]:
+    return list(accumulate(path.split("/")[:-1], join))
