@@ -67,6 +67,7 @@ legacy_digest=$(printf '%s\0' "$night" "$@" | compute_digest)
 
 commit_options=() format_options=()
 explicit_key='' parent='' file_list='' has_row_count=false is_incremental=false
+declare -A single_options
 while (($#)); do
     option=$1
     shift
@@ -74,6 +75,10 @@ while (($#)); do
         (($#)) || exit_with 2 "$usage"
         option+="=$1"
         shift
+    fi
+    if [[ $option =~ ^--(config|idempotency-key|parent|files)= ]]; then
+        name=${option%%=*}
+        [[ ${single_options[$name]:=$option} == "$option" ]] || exit_with 2 "$name is repeated with another value"
     fi
     case $option in
         --dry-run) exit_with 2 "--dry-run publishes nothing. Pass it to \`fewround dataset commit\`." ;;
@@ -89,12 +94,13 @@ while (($#)); do
 done
 $has_row_count || [[ $file_list ]] || exit_with 2 "$usage"
 
+text_descriptor=$((1 + ${#format_options[@]})) # --json reserves standard output
 mkdir -p "$output_directory"
 exec 9<"$output_directory"
 flock 9 # an earlier attempt may still be running
 
 if [[ -e $result ]]; then
-    echo "$result is already published"
+    echo "$result is already published" >&"$text_descriptor"
     exit 0
 fi
 
@@ -108,10 +114,10 @@ read_night_snapshot() {
 }
 
 publish_result() {
-    fewround verify "$pending"
+    fewround verify "$pending" >&"$text_descriptor"
     mv "$pending" "$result"
     sync "$output_directory"
-    echo "Published $result"
+    echo "Published $result" >&"$text_descriptor"
     exit 0
 }
 
@@ -315,7 +321,7 @@ is_committed=${snapshot:+true}
 if [[ ! $snapshot && ($is_retry || ${command[0]} == fit) ]]; then
     send_commit ${parent:+--parent "$parent"}
     if ((commit_exit_code == 0)); then
-        cat "$outcome" >&$((1 + ${#format_options[@]})) # --json reserves standard output
+        cat "$outcome" >&"$text_descriptor"
         snapshot=$(tail -n 1 "$outcome" | grep -oP '^(Committed|No change to) snapshot \K\w+')
         is_committed=$is_retry
     elif snapshot=$(grep -oP '^  reused_key: .*? snapshot \K\w+' "$outcome"); then

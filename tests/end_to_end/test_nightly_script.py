@@ -60,6 +60,8 @@ class Nights:
         )
         path = self.output_directory / f"{night}.json"
         assert (process.returncode, path.exists()) == (exit_code, not exit_code), process.stderr
+        if "--json" in options and not exit_code:
+            assert json.loads(process.stdout)["status"] == "complete"
         return process.stderr if exit_code else json.loads(path.read_bytes())
 
     def read_pending_result(self, night):
@@ -156,6 +158,7 @@ def test_replaced_design_file_causes_a_new_fit(nights):
 def test_call_that_no_repetition_can_publish_is_a_usage_error(nights):
     nights.deliver_file(2)
     nights.run_night(2, "--dry-run", exit_code=2)
+    nights.run_night(2, "--incremental", "--files=/dev/null", listed=[2], exit_code=2)
     nights.run_night(2, "--unknown=1", exit_code=2)
     (nights.root / "model.toml").unlink()
     nights.run_night(2, exit_code=2)
@@ -240,6 +243,14 @@ def test_records_are_read_from_a_directory_with_an_equals_sign(nights):
     (nights.output_directory / ".2.json").unlink()
     nights.deliver_file(2, seed=20)
     nights.run_night(2, "--incremental", "--idempotency-key=corrected", listed=[2])
+
+
+@pytest.mark.xfail(strict=True, reason="The preceding night's snapshot is its parent.")
+def test_first_incremental_night_of_another_dataset_is_published(nights):
+    nights.dataset += "-new"
+    nights.cluster.client.create_dataset(nights.dataset, 1)
+    nights.deliver_file(2)
+    assert nights.run_night(2, "--incremental", listed=[2])["row_count"] == ROW_COUNT
 
 
 def test_unrelated_fit_is_not_a_night(nights):
