@@ -9,7 +9,8 @@
 - **Fix:** if the last scan is unknown or was empty, a directory's own status change time shows its rename. Each commit
   records the latest such time. Files that appear below an empty directory without a change to it were mounted, and a
   file that keeps its inode, bytes and modification time has not arrived. Modification times also order unreadable
-  files, and files with equal arrival times. A removal advances the time of an empty member, as of a silent one.
+  files, and files with equal arrival times. Removing a block that lacks a replica advances the time of an empty
+  member, as of a silent one. Doing so for every removal hid a redelivery to a worker with a slow clock.
 - **Limits:** after a lost state directory, a directory whose entries changed after its return is still missed. A `chmod`
   while the worker is down still refuses. `late_mount_refuses_removed_file` imitates a mount by a rename, which is an
   arrival, so it still fails.

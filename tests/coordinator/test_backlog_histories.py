@@ -37,6 +37,8 @@ class Backlog:
         assert not (await self.run_commit(files=self.list_entries(producer.files))).obstacles
         for last_index in range(1, 11):
             self.deliver_night()
+            if self.committed_index + 1 < last_index:
+                await self.check_nights(last_index, last_index)
             while self.committed_index < last_index and generator.random() < 0.7:
                 index = generator.randint(self.committed_index + 1, last_index)
                 await self.check_nights(index, index)

@@ -102,7 +102,10 @@ def compute_change_times(difference: Difference, committed_at: float = 0.0) -> M
     for _, worker, changed_at in list_redelivered_files(difference):
         times[worker] = min(times[worker], math.nextafter(changed_at, -math.inf))
     # A copy that reached a silent or unmounted member before its removal was not delivered again.
-    workers = (*difference.replicas.silent_workers, *difference.replicas.empty_members)
+    workers = set(difference.replicas.silent_workers)
+    for key in difference.dropped if difference.replicas.empty_members else ():
+        if len(holders := difference.previous[key].holders) < difference.dataset.replica_count:
+            workers |= difference.replicas.empty_members.difference(holders)
     for worker in workers if difference.dropped else ():
         times[worker] = max(times.get(worker, 0.0), committed_at)
     return times

@@ -89,7 +89,7 @@ class IncompleteJob(Struct, frozen=True, order=True, array_like=True):
     present_paths: tuple[str, ...]
 
 
-class Inventory(Struct, frozen=True):
+class Inventory(Struct, frozen=True, omit_defaults=True):
     """What one worker has of one dataset, in path order."""
 
     files: Sequence[FileEntry] = ()  # a `FileTable` on a coordinator
