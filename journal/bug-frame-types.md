@@ -7,8 +7,9 @@
 - **Cause:** Arrow infers a type from the first object, and only the first dictionary was read.
 - **Fix:** Times of several kinds become ISO 8601 text, and other objects among them are refused. Chunks merge their
   orders as files do, and an Arrow table's pandas metadata counts.
-- **Tried:** No reading suits the last script. `pd.read_parquet` of `year=2020/` returns the same frame as
-  `astype("category")` of an int32 column, which must be a factor. A bare term of that type is therefore refused,
-  until `C(year)` or `.astype(int)` states which is meant.
+- **Tried:** The last script stays open. `pd.read_parquet` of `year=2020/` returns the same frame as
+  `astype("category")` of an int32 column, which must be a factor. The manual now names a reader that keeps the types.
+  Refusing a bare term of that type was tried and undone: it also refused `frame.date.dt.month.astype("category")`.
+  The two frames are identical (`test_pandas_extract_equals_a_deliberate_categorical`), so no fix exists.
 - **Cost:** One Python loop over a column of time objects; not measured.
 - **Test:** `tests/notebook/test_frame_types.py`.

@@ -50,18 +50,17 @@ def test_arrow_extract_has_the_types_of_its_dataset(tmp_path, term, parameter_co
     assert len(fewround.fit(table, f"y ~ {term}").params) == parameter_count
 
 
-def test_partition_column_of_a_pandas_extract_needs_an_explicit_term(tmp_path):
+@pytest.mark.xfail(strict=True, reason="the frame equals one with a deliberate categorical")
+def test_pandas_extract_has_the_types_of_its_dataset(tmp_path):
     YEARS.to_parquet(tmp_path, partition_cols=["year"])
-    frame = pd.read_parquet(tmp_path)
-    pd.testing.assert_series_equal(frame.year, YEARS.year.astype("int32").astype("category"))
-    with pytest.raises(fewround.RefusalError, match="partition column"):
-        fewround.fit(frame, "y ~ year")
-    with pytest.raises(fewround.RefusalError, match="partition column"):
-        fewround.terms(fewround.fit(frame, "y ~ 1"), frame, add="year")
-    slope = fewround.fit(frame.astype({"year": int}), "y ~ year")
-    assert len(slope.params) == len(fewround.fit(frame, "y ~ year", design_from=slope).params) == 2
-    assert len(fewround.fit(frame, "y ~ C(year)").params) == 3
-    assert len(fewround.fit(YEARS.astype({"year": "category"}), "y ~ year").params) == 3
+    assert len(fewround.fit(pd.read_parquet(tmp_path), "y ~ year").params) == 2
+
+
+def test_pandas_extract_equals_a_deliberate_categorical(tmp_path):
+    YEARS.to_parquet(tmp_path, partition_cols=["year"])
+    frame = YEARS.assign(year=pd.to_datetime(YEARS.year.astype(str)).dt.year.astype("category"))
+    pd.testing.assert_series_equal(pd.read_parquet(tmp_path).year, frame.year)
+    assert len(fewround.fit(frame, "y ~ year").params) == 3
 
 
 def test_prediction_keeps_the_index_of_a_dictionary_of_series():

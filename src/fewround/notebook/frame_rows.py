@@ -55,14 +55,6 @@ class Frame:
                 )
         return orders
 
-    def has_partition_type(self, name: str) -> bool:
-        """Return whether the column has the type that `pd.read_parquet` gives to `name=2024/`."""
-        if not isinstance(self._frame, pd.DataFrame) or name not in self.column_names:
-            return False
-        arrow_type = self._get_table(name)[name].type
-        is_unordered = pa.types.is_dictionary(arrow_type) and not arrow_type.ordered
-        return bool(is_unordered and arrow_type.value_type == pa.int32())
-
     def divide_rows(self) -> list["FramePart"]:
         """Return one part for each thread that is worth starting."""
         core_count = min(count_usable_cores(), _MAXIMUM_THREAD_COUNT)

@@ -18,13 +18,13 @@ from fewround.client.submissions import (
 )
 from fewround.errors import RefusalError
 from fewround.model.design.saved import load_model
-from fewround.model.formula.parser import parse_model, parse_where
+from fewround.model.formula.parser import parse_where
 from fewround.notebook.claim_samples import has_leaked_claims
 from fewround.notebook.execution import run_on_frame
 from fewround.notebook.frame_rows import Frame
 from fewround.programs.jobs import create_program
 from fewround.programs.review.pure_premium import create_leak_refusal
-from fewround.protocol.api import AnySubmission, FitSubmission, TermsSubmission
+from fewround.protocol.api import AnySubmission
 from fewround.protocol.job_kinds import list_fit_references
 from fewround.protocol.results import (
     EvaluationResult,
@@ -33,8 +33,7 @@ from fewround.protocol.results import (
     convert_to_document,
     encode_json,
 )
-from fewround.protocol.saved_fits import SavedFit
-from fewround.protocol.specification import ModelSpecification, join_conditions
+from fewround.protocol.specification import join_conditions
 
 _DATASET = "frame"
 _CLUSTER_OPTIONS = frozenset(
@@ -146,33 +145,4 @@ def _run_job(request: object, frame: Any) -> Result:
         if isinstance(reference, str):
             raise TypeError(f"without a cluster, {name} must be a Fit object, not a job id")
         fits[name] = reference
-    rows = Frame(frame)
-    if isinstance(submission, FitSubmission):
-        _check_partition_terms(submission.model, fits.get("design_from"), rows)
-    elif isinstance(submission, TermsSubmission):
-        for text in submission.add:
-            model = ModelSpecification(
-                formula=f"`(response)` ~ {text}", terms=fits["fit"].model.terms
-            )
-            _check_partition_terms(model, fits["fit"], rows)
-    return run_on_frame(create_program(submission, fits, None), rows)
-
-
-def _check_partition_terms(model: ModelSpecification, saved: SavedFit | None, frame: Frame) -> None:
-    """Refuse a bare column that is a factor in `frame`, but may have a slope on the cluster."""
-    try:
-        components = parse_model(model).list_components()
-    except RefusalError:  # the program reports it
-        return
-    for item in components:
-        if item.kind == "inferred" and item.expression.operator == "column":
-            name = str(item.expression.constants[0])
-            if frame.has_partition_type(name) and not (
-                saved and name in dict(load_model(saved)[0].roles.column_types)
-            ):
-                message = (
-                    f"Column {name!r} is a categorical of int32. `pd.read_parquet` gives that type"
-                    " to a partition column, which may be a number in the dataset. Write"
-                    f" C({name}) for a factor, or convert the column with .astype(int) for a slope."
-                )
-                raise RefusalError("invalid_model", message, [name])
+    return run_on_frame(create_program(submission, fits, None), Frame(frame))
