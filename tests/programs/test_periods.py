@@ -17,7 +17,9 @@ from fewround.programs.selection.term_tests import compute_term_changes
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.protocol.saved_fits import extract_saved_fit
 from fewround.protocol.specification import FitOptions, ModelSpecification
+from fewround.results.rating_tables import list_rating_rows
 from tests.programs.test_refit import fit_claims, get_levels, refit_locally
+from tests.programs.test_terms import run_terms
 from tests.support.fits import create_policies, fit_locally, split_frame
 from tests.support.rows import run_program
 
@@ -337,3 +339,32 @@ def test_earlier_design_allows_a_formula_that_changes_a_kind():
     assert document["deviance"] == pytest.approx(
         fit_locally(frame, "claims ~ C(power) + fuel")["deviance"]
     )
+
+
+@pytest.mark.parametrize("merged_index", [2, 3])
+def test_terms_and_tables_of_a_refit_include_its_merged_period(merged_index):
+    frames = create_periods("month", ["2031-01", "2031-02", "2031-03", "2031-04"])
+    frames[merged_index] = frames[merged_index][:5].assign(claims=0)
+    earlier, frame = pd.concat(frames[:2]), pd.concat(frames)
+    document = refit_locally(fit_claims(earlier, "C(month)"), earlier, pd.concat(frames[2:]))
+    ((label, fallback),) = list_merges(document)
+    relabelled = frame.replace({"month": {label: fallback}})
+    (expected,) = run_terms(fit_claims(relabelled, "C(month)"), ["age"], relabelled)["terms"]
+    (actual,) = run_terms(document, ["age"], frame)["terms"]
+    assert actual["deviance_change"] == pytest.approx(expected["deviance_change"], rel=1e-3)
+    fit, evaluation = msgspec.convert(document, FitResult), evaluate_locally(document, frame)
+    evaluation.fit_job_id = fit.job_id
+    evaluation.manifest = fit.manifest
+    rows = {row["level_1"]: row for row in list_rating_rows(fit, evaluation)}
+    exposure = relabelled.exposure[relabelled.month == fallback].sum()
+    assert rows[fallback]["exposure"] == pytest.approx(exposure)
+    assert (label in rows[fallback]["note"]) == (label < fallback)
+
+
+def test_second_factor_of_a_column_does_not_inherit_the_saved_levels():
+    frame = pd.concat(create_periods("code", ["A", "B", "C"]))
+    merged = "C(code, levels=['A', 'B'], fallback='A')"
+    for first, second in [(merged, "C(code)"), ("C(code)", merged)]:
+        formula = f"claims ~ {first} + {second}:age"
+        fit = fit_with_design(fit_claims(frame, first), frame, formula)
+        assert fit["deviance"] == pytest.approx(fit_locally(frame, formula)["deviance"])

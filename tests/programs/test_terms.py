@@ -175,3 +175,11 @@ def test_robust_errors_leave_no_p_value_and_a_penalty_no_test():
 def test_invalid_additions_are_refused(term, message):
     with pytest.raises(RefusalError, match=message):
         run_terms(fit_family(POLICIES, "poisson", "age"), [term])
+
+
+def test_added_factor_has_the_levels_that_the_model_merges():
+    frame = POLICIES.assign(code=np.resize(["A", "B", "C"], len(POLICIES)))
+    fit = fit_locally(frame, "claims ~ C(code, levels=['A', 'B'], fallback='A')")
+    tests = run_terms(fit, ["I(code == 'C')", "C(code)", "C(code, fallback='A')"], frame)["terms"]
+    assert [item["degrees_of_freedom"] for item in tests] == [1, 1, 1]
+    assert tests[0]["deviance_change"] == pytest.approx(tests[-1]["deviance_change"])

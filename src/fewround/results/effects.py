@@ -14,6 +14,7 @@ from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import EvaluationError
 from fewround.model.design.design import Design, Term, Variable
 from fewround.model.design.legacy_bands import upgrade_condition
+from fewround.model.design.periods import map_later_periods
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import NORMAL_QUANTILE, EvaluationResult, FitResult, GroupTable
@@ -388,6 +389,9 @@ def _create_factor_axis(design: Design, index: int, table: GroupTable | None) ->
     base = factor.levels[factor.reference_index] if has_reference else None
     by_label = {group.label: group.exposure for group in table.groups} if table else {}
     exposures = [by_label.get(level, 0.0) for level in factor.levels] if table else None
+    if exposures:  # a period that a refit merged has its own group
+        for label, level_index in map_later_periods(factor, list(by_label)).items():
+            exposures[level_index] += by_label[label]
     return Axis(factor.name, factor.levels, base, exposures, False)
 
 

@@ -192,6 +192,9 @@ def _describe_level(factor: Factor, level_index: int, is_interaction: bool) -> I
     suffix = f" of {factor.name}" if is_interaction else ""
     if factor.periods and level_index == _find_latest_period(factor):
         yield f"also for later periods{suffix}"
+        earlier = factor.periods[: factor.periods.index(factor.levels[level_index])]
+        if merged := sorted(set(earlier).difference(factor.levels), key=earlier.index):
+            yield f"also for {', '.join(map(str, merged))}{suffix}"
     elif level_index == factor.fallback_index:
         yield OTHER_LEVELS_NOTE + suffix
     if factor.levels[level_index] == factor.missing_label:

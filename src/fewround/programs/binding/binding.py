@@ -126,8 +126,12 @@ def bind_operands(
     follows_data: bool = False,
     pending_periods: Sequence[MergedLevel] = (),
     run: ExchangeRunner = run_exchange,
+    fixed_factors: Sequence[Factor] = (),
 ) -> Steps[BoundOperands]:
-    """Run the part of `bind_design` that does not depend on how terms combine the operands."""
+    """Run the part of `bind_design` that does not depend on how terms combine the operands.
+
+    `fixed_factors` are returned unchanged, so the caller must validate their labels.
+    """
     components = {component.name: component for component in model.list_components()}
     roles, queries = _list_inputs(specification, model, frozen)
     statistics = yield from summarize_inputs(specification, roles, queries, run=run)
@@ -145,19 +149,21 @@ def bind_operands(
     ]
     if frozen:
         _check_frozen_kinds(model.list_components(), statistics, frozen)
+    by_name = {factor.name: factor for factor in fixed_factors}
     observed = tuple(
         create_observed_factor(components[name], summary)
         for name, summary in statistics.factors.items()
+        if name not in by_name
     )
     for factor in observed:
         check_reference(factor, components[factor.name], statistics.factors[factor.name], frozen)
     factors, merged_levels = yield from choose_levels(
         replace(design, factors=observed), components, frozen, follows_data, pending_periods, run
     )
-    factors = tuple(
-        order_monotonic_levels(x, components[x.name], statistics.factors[x.name], bool(frozen))
-        for x in factors
-    )
+    for factor in factors:
+        component, summary = components[factor.name], statistics.factors[factor.name]
+        by_name[factor.name] = order_monotonic_levels(factor, component, summary, bool(frozen))
+    factors = tuple(by_name[name] for name in statistics.factors)
     design, bases = yield from fit_bases(design, numeric, statistics, frozen)
     for basis in bases.values():
         statistics.numbers.update(basis.summaries)

@@ -1,7 +1,7 @@
 """The choice of each factor's levels, reference and fallback."""
 
 import dataclasses
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -84,7 +84,7 @@ def choose_levels(
     run: ExchangeRunner = run_exchange,
 ) -> Steps[tuple[tuple[Factor, ...], list[MergedLevel]]]:
     """Return the final factors of `observed`, and a record of each level merged into a fallback."""
-    saved = {factor.name: _find_frozen_factor(factor, frozen) for factor in observed.factors}
+    saved = {x.name: _find_frozen_factor(x, frozen, components) for x in observed.factors}
     matched = (
         match_saved_forms(x, saved[x.name] or _choose_forms(x, components[x.name]))
         for x in observed.factors
@@ -145,11 +145,18 @@ def sum_by_level(
     return [table.T[[0, 1, 3]] for table in totals.tables]
 
 
-def _find_frozen_factor(factor: Factor, frozen: Design | None) -> Factor | None:
-    """Match by name, or by expression so that adding an option such as `fallback` is possible."""
+def _find_frozen_factor(
+    factor: Factor, frozen: Design | None, operand_names: Container[str] = ()
+) -> Factor | None:
+    """Match by name, or by expression so that adding an option such as `fallback` is possible.
+
+    A saved factor that is still among `operand_names` matches no second factor.
+    """
     candidates = frozen.factors if frozen else ()
     matches = [item for item in candidates if item.name == factor.name]
-    matches += [item for item in candidates if item.expression == factor.expression]
+    matches += [
+        x for x in candidates if x.expression == factor.expression and x.name not in operand_names
+    ]
     return matches[0] if matches else None
 
 

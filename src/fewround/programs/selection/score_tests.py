@@ -74,7 +74,9 @@ def bind_candidates(design: Design, texts: Sequence[str]) -> Steps[list[Candidat
     additions = {text: _parse_addition(design.specification, model, text) for text in texts}
     terms = (*model.terms, *(term for item in additions.values() for term in item))
     union = ParsedModel(model.roles, terms, (), model.features)
-    operands = yield from bind_operands(design.specification, union, design)
+    operands = yield from bind_operands(
+        design.specification, union, design, fixed_factors=design.factors
+    )
     return [_code_candidate(text, model.terms, item, operands) for text, item in additions.items()]
 
 
