@@ -8,7 +8,7 @@ import msgspec
 import xxhash
 
 import fewround
-from fewround.passes.binding.column_types import ColumnTypesRequest
+from fewround.passes.binding.column_types import ColumnTypesRequest, FileOrdersRequest
 from fewround.passes.binding.levels import LevelsRequest, MomentsRequest
 from fewround.passes.binding.quantiles import DistinctValuesRequest, WindowCountsRequest
 from fewround.passes.binding.stored_levels import StoredLevelsRequest
@@ -43,6 +43,7 @@ AnyRequest = (
     ClusterHashesRequest
     | ClusterRegistersRequest
     | ColumnTypesRequest
+    | FileOrdersRequest
     | DenseSumsRequest
     | DeliveryRequest
     | DiagnosisRequest

@@ -69,6 +69,7 @@ class Batch:
     masks: ConditionMasks = field(default_factory=dict)  # a cache that later passes may share
     categories: Mapping[str, Categories] = field(default_factory=dict)  # of a data frame's columns
     merged_ranges: Sequence[tuple[str, int, int]] = ()  # of a merged batch, in order
+    file_schema: bytes = b""  # the encoded `Schema` of a worker's file; empty in a merged batch
 
     def list_ranges(self) -> Sequence[tuple[str, int, int]]:
         return self.merged_ranges or [(self.block_id, self.start, self.start + self.row_count)]

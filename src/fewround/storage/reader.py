@@ -337,7 +337,14 @@ class _FilePass(ExitStack):
                 columns[name] = slice_column(column, start - rows[1], stop - rows[1])
         read_batches = partial(_read_range, self._dataset, rows)
         self._reader.record_columns(self._dataset, rows, used_columns, read_batches)
-        return Batch(self._file.block_id, start, stop - start, columns, self._all_names)
+        return Batch(
+            self._file.block_id,
+            start,
+            stop - start,
+            columns,
+            self._all_names,
+            file_schema=self._file.schema,
+        )
 
     def _decode_column(self, rows: RowRange, name: str) -> Column:
         file, start_seconds = self._file, time.thread_time()

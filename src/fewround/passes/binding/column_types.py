@@ -11,7 +11,7 @@ from fewround.columns.operations import get_used_entries, is_entirely_null, mark
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Batch, Column
-from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema
+from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema, decode_schema
 
 EncodedDefinitions = dict[str, set[Label]]  # by column, each `ColumnDefinition` as JSON
 
@@ -46,6 +46,29 @@ class ColumnTypesRequest(ColumnRequest[EncodedDefinitions], frozen=True):
             for name in self.names
             if (item := schema.get(name)) and (item.type.is_declared or not item.has_only_nulls)
         }
+
+
+class FileOrdersRequest(ColumnRequest[EncodedDefinitions], frozen=True):
+    """The definitions of `names` in the files that mark them as ordered. It decodes no column."""
+
+    names: tuple[str, ...]
+
+    @property
+    def merges_blocks(self) -> bool:
+        return False
+
+    def create_result(self) -> EncodedDefinitions:
+        return {}
+
+    def list_columns(self) -> tuple[str, ...]:
+        return ()
+
+    def add_batch(self, result: EncodedDefinitions, batch: Batch) -> None:
+        schema = decode_schema(batch.file_schema) if batch.file_schema else {}
+        for name in schema.keys() & self.names:
+            item = schema[name]
+            if item.has_unstored_order or (item.categories and not item.is_unordered):
+                result.setdefault(name, set()).add(_encode_definition(item))
 
 
 def decode_definitions(definitions: set[Label]) -> list[ColumnDefinition]:

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from fewround.columns.definitions import infer_definition, restore_zone
+from fewround.columns.definitions import contradicts_order, infer_definition, restore_zone
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
@@ -14,7 +14,11 @@ from fewround.model.design.design import Design, Roles
 from fewround.model.design.legacy_columns import list_legacy_columns, list_reading_nodes
 from fewround.model.design.selection import list_role_inputs
 from fewround.model.formula.parser import ParsedModel, parse_model, parse_where
-from fewround.passes.binding.column_types import ColumnTypesRequest, decode_definitions
+from fewround.passes.binding.column_types import (
+    ColumnTypesRequest,
+    FileOrdersRequest,
+    decode_definitions,
+)
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema
 from fewround.protocol.specification import ModelSpecification
@@ -47,7 +51,8 @@ def bind_column_types(
     )
     for name in ordered_names:
         if name in types and types[name].kind == "text" and name not in unordered:
-            types[name] = replace(types[name], order=_choose_order(name, schema[name], roles))
+            definition = yield from _restore_order(name, schema[name], roles)
+            types[name] = replace(types[name], order=_choose_order(name, definition, roles))
         elif name in types and types[name].kind != "text":
             _check_ascending_order(name, schema[name])
     return add_column_types(roles, types), schema
@@ -122,11 +127,32 @@ def _list_values(model: ParsedModel) -> list[Expression]:
     return expressions + [item.expression for item in model.list_components()]
 
 
+def _has_saved_order(name: str, roles: Roles) -> bool:
+    return any(key == name and x.order is not None for key, x in roles.column_types)
+
+
+def _restore_order(
+    name: str, definition: ColumnDefinition, roles: Roles
+) -> Steps[ColumnDefinition]:
+    """Return the files' definition if they have an order that an earlier release did not commit."""
+    has_order = definition.categories and not definition.is_unordered
+    if has_order or definition.is_partition or _has_saved_order(name, roles):
+        return definition
+    if roles.ignores_logical_types:
+        return definition
+    if name not in (found := (yield from run_exchange("types", FileOrdersRequest((name,))))):
+        return definition
+    files = decode_definitions(found[name])
+    merged = infer_definition(files)
+    if any(contradicts_order(merged.categories, item.categories) for item in files):
+        return replace(merged, categories=(), has_unstored_order=True)
+    return replace(merged, categories=tuple(dict.fromkeys(map(compose_accents, merged.categories))))
+
+
 def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tuple[str, ...]:
     """Ascending, padded periods such as `2024-01` need no order to compare with any other."""
     labels = [] if definition.is_unordered else list(map(str, definition.categories))
-    has_saved_order = any(key == name and x.order is not None for key, x in roles.column_types)
-    if definition.has_unstored_order and not (labels or has_saved_order):
+    if definition.has_unstored_order and not (labels or _has_saved_order(name, roles)):
         message = (
             f"Column {name!r} is an ordered categorical, but its files do not store the order that"
             f" < and > need. Declare it, as in --column-type '{name}=low<medium<high'."
