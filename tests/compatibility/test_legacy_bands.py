@@ -82,3 +82,16 @@ def test_only_a_saved_term_compares_bands_with_other_text():
     with pytest.raises(RefusalError, match="one of their labels"):
         fewround.terms(fewround.fit(TABLE, "y ~ 1"), TABLE, term)
     assert fewround.terms(fewround.Fit(create_legacy_document(f"y ~ {term}")), TABLE, "x")["terms"]
+
+
+def test_terms_are_added_to_a_named_term_that_compares_bands_with_other_text():
+    document = create_legacy_document("y ~ band", terms={"band": f"I({BANDS} >= 'm')"})
+    assert fewround.terms(fewround.Fit(document), TABLE, "x")["terms"]
+    with pytest.raises(RefusalError, match="one of their labels"):
+        fewround.fit(TABLE, "y ~ band", terms=document["model"]["terms"])
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="both terms are now parsed alike")
+def test_saved_comparison_is_accepted_beside_a_term_with_its_new_meaning():
+    document = create_legacy_document(f"y ~ I({BANDS} >= 'medium') + I({BANDS} not in ['low'])")
+    assert fewround.terms(fewround.Fit(document), TABLE, "x")["terms"]

@@ -77,3 +77,11 @@ def test_files_of_a_retired_worker_are_listed_for_its_replacement(dataset):
     dataset.create_and_commit({"a": [X], "b": [X]}, replica_count=2)
     dataset.run(dataset.open_repository().retire_worker("claims", "b"))
     assert list_missing(dataset, "new", {"a": [X], "new": []}) == [("a", X.path)]
+
+
+def test_missed_correction_is_listed_for_a_worker_that_shares_no_other_file(dataset):
+    disks = {"a": [X, Y], "b": [X, Z], "c": [Y, Z]}
+    dataset.create_and_commit(disks, replica_count=2)
+    corrected = {"a": [RESTATED_X, Y], "c": [Y, Z]}
+    dataset.commit(corrected, files={x.path: x.block_id for x in (RESTATED_X, Y, Z)})
+    assert list_missing(dataset, "b", disks | corrected) == [("a", X.path)]

@@ -120,3 +120,14 @@ def test_claim_free_period_is_judged_with_its_offset(response, settings):
     ]
     with pytest.raises(RefusalError, match="claims are missing"):
         run_night(previous, {"new": new.assign(duration=np.log(0.2))}, old=old)
+
+
+@pytest.mark.parametrize("types", [(int, str), (str, int)])
+def test_factor_whose_column_type_changed_has_no_shift(types):
+    rows = ROWS.assign(code=ROWS.area.astype("category").cat.codes)
+    earlier, current = (rows.astype({"code": item}) for item in types)
+    formula = "claims ~ C(code)"
+    previous = fit_locally(earlier, formula)
+    changes = run_night(previous, {}, model={"formula": formula}, old=current)["changes"]
+    assert max(abs(item["shift"]) for item in changes["shifts"]) < 0.01
+    assert changes["levels"] == []

@@ -264,3 +264,14 @@ def test_ordered_partitions_of_calendar_and_fiscal_months_are_equal(tmp_path):
         return {x.parent.name: x.read_bytes() for x in (tmp_path / order[0]).rglob("*.parquet")}
 
     assert write_partitions(["01", "02", "12"]) == write_partitions(["12", "01", "02"]) != {}
+
+
+@pytest.mark.xfail(strict=True, reason="the file equals one that a session in UTC writes for 08:00")
+def test_legacy_timestamp_of_spark_without_a_session_zone_has_local_mean_time(data):
+    """A session in America/Los_Angeles wrote midnight, but did not record its zone."""
+    table = pa.table(
+        {"time": [datetime(1850, 1, 1, 8, tzinfo=UTC)]}, metadata=SPARK_LEGACY_METADATA
+    )
+    pq.write_table(table, data.directory / "a")
+    expected = pa.scalar(datetime(1850, 1, 1, 7, 52, 58, tzinfo=UTC)).value
+    assert data.read_values(data.scan_files()["a"], "time") == [expected]

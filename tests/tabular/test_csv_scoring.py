@@ -128,3 +128,12 @@ def test_unused_column_shows_the_decimal_mark(run_predict, tmp_path):
     fit = fit_labels([1, 1000], "x")
     assert "--decimal" in run_predict(fit, "in.csv", "out.csv", exit_code=3)
     check_prices(run_predict, fit, {"x": [1250]}, "--decimal", ",")
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Europe/Paris"])
+def test_offset_after_a_space_is_read(run_predict, tmp_path, zone):
+    times = pd.to_datetime(["2024-01-31 22:30Z", "2024-01-31 23:30Z", "2024-02-01 00:30Z"])
+    frame = pd.DataFrame({"x": times.tz_convert(zone), "y": [1, 2, 4]})
+    lines = ["x", *(f"2024-01-31 23:30:00{x}" for x in (".000 +0100", " UTC", " -01:00"))]
+    (tmp_path / "in.csv").write_text("\n".join(lines))
+    check_prices(run_predict, fewround.fit(frame, "y ~ C(month(x))"), frame)

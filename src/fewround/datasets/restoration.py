@@ -116,6 +116,8 @@ class _Target:
             return False
         if self._worker not in self._peers or not self._members.issuperset(block.holders):
             return True
+        if self._find_file(self._worker, block.path):  # it missed a correction of its own file
+            return True
         peers = set().union(*(self._peers.get(holder, ()) for holder in holders)) - holders
         return not peers or self._worker in peers
 

@@ -24,7 +24,9 @@ from fewround.expressions.operands import KIND_NAMES, Array, EvaluationError, ap
 from fewround.expressions.time_zones import compute_instants, compute_local_times, load_time_zone
 from fewround.protocol.rows import UTC_ZONE, Column
 
-_OFFSET_SUFFIX = re.compile(rf".*\d:\d\d(\.\d+)?{TIME_OFFSET}$")
+_OFFSET_SUFFIX = re.compile(rf".*\d:\d\d(\.\d+)?( ?{TIME_OFFSET}| UTC)$")
+# The space before the offset that BigQuery (` UTC`) and Snowflake (` +0100`) write.
+_SPACED_OFFSET = re.compile(rf"(\d:\d\d(?:\.\d+)?) (?:UTC|{TIME_OFFSET})$")
 _DATE_PREFIX = re.compile(
     r"\d{4}-\d\d?-\d|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d"
     r"|\d\d?[- ]?(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[- ]?\d\d"
@@ -113,6 +115,6 @@ def _parse_text(expression: Expression, column: Column, time_zone: str | None) -
 
 def _parse_time(text: str) -> datetime | None:
     try:
-        return datetime.fromisoformat(text)
+        return datetime.fromisoformat(_SPACED_OFFSET.sub(lambda x: x[1] + (x[2] or "Z"), text))
     except ValueError:
         return None

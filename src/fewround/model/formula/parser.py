@@ -116,18 +116,22 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     if len(left) != 1 or len(left[0]) != 1:
         problem = "the left of ~ must be one response; write arithmetic inside I()"
         raise refuse_text(specification.formula, problem)
-    definitions = _parse_definitions(specification.terms or {})
     legacy_operands = {}
 
     @functools.cache
-    def parse_operand(operand: Operand) -> Component:
+    def parse_text(operand: Operand) -> Component:
         try:
-            return definitions.get(operand) or _parse_operand(operand)
+            return _parse_operand(operand)
         except RefusalError as error:
             if (text := rewrite_comparisons(operand.text)) == operand.text:
                 raise
             legacy_operands[operand.text] = error.reason.message
         return replace(_parse_operand(Operand(text, False)), name=operand.text)
+
+    definitions = _parse_definitions(specification.terms or {}, parse_text)
+
+    def parse_operand(operand: Operand) -> Component:
+        return definitions.get(operand) or parse_text(operand)
 
     response = parse_operand(left[0][0])
     if response.kind != "inferred" or response.direction:
@@ -198,7 +202,9 @@ def _check_text(name: str, text: str | None) -> None:
         raise RefusalError("invalid_model", message, [name])
 
 
-def _parse_definitions(terms: Mapping[str, str]) -> dict[Operand, Component]:
+def _parse_definitions(
+    terms: Mapping[str, str], parse_text: Callable[[Operand], Component]
+) -> dict[Operand, Component]:
     """Return the component that each name stands for. Names inside a definition are columns."""
     _check_text("table of terms", "".join([*terms, *terms.values()]) or None)
     definitions = {}
@@ -207,7 +213,7 @@ def _parse_definitions(terms: Mapping[str, str]) -> dict[Operand, Component]:
         if not name.isidentifier() or name == "Intercept":
             problem = "a name in `terms` has only letters, digits and _, and is not Intercept"
             raise refuse_text(name, problem)
-        definitions[Operand(name, True)] = replace(_parse_operand(Operand(text, False)), name=name)
+        definitions[Operand(name, True)] = replace(parse_text(Operand(text, False)), name=name)
     return definitions
 
 

@@ -108,7 +108,18 @@ def map_labels(factor: Factor, labels: Sequence[Label]) -> IndexArray:
     """Return the level index of each label, or else that of the fallback or of the reference."""
     default = factor.reference_index if factor.fallback_index is None else factor.fallback_index
     indices = {label: index for index, label in enumerate(factor.levels)}
-    return np.array([indices.get(label, default) for label in labels], np.intp)
+    return np.array([indices.get(x, default) for x in match_label_types(factor, labels)], np.intp)
+
+
+def match_label_types(factor: Factor, labels: Sequence[Label]) -> list[Label]:
+    """Replace each label by the level that differs only by `--column-type`, such as 1 for '1'."""
+
+    def format_label(label: Label) -> str:
+        return label if isinstance(label, str) else str(label).lower().removesuffix(".0")
+
+    known = set(factor.levels)
+    unmatched = {format_label(level): level for level in known.difference(labels, [None])}
+    return [x if x in known else unmatched.get(format_label(x), x) for x in labels]
 
 
 def find_matching_factor(design: Design, factor: Factor) -> Factor | None:

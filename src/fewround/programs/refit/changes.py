@@ -13,7 +13,12 @@ from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import find_intercept
 from fewround.passes.inference.likelihood import LikelihoodRequest
 from fewround.passes.refit.rate_changes import ChangeSums, FittedModel, RateChangeRequest
-from fewround.programs.pilot.start import convert_start, find_matching_factor, map_labels
+from fewround.programs.pilot.start import (
+    convert_start,
+    find_matching_factor,
+    map_labels,
+    match_label_types,
+)
 from fewround.programs.refit.delivery_parts import score_parts
 from fewround.programs.refit.delivery_ratio import (
     append_delivery,
@@ -233,6 +238,7 @@ def _list_level_changes(earlier: Design, design: Design) -> Iterator[LevelChange
     factors = {factor.name: factor for factor in earlier.factors}
     for new in design.factors:
         old = find_matching_factor(earlier, new) or factors.get(new.name, new)
+        old = replace(old, levels=tuple(match_label_types(new, old.levels)))
         old_levels, new_levels = set(old.levels), {*new.levels, None}  # see `add_default_levels`
         yield from (LevelChange(new.name, x, "added") for x in new.levels if x not in old_levels)
         yield from (LevelChange(new.name, x, "removed") for x in old.levels if x not in new_levels)
