@@ -7,5 +7,8 @@
 - **Fix:** A commit refuses two values that round alike, on any workers. They still cannot be read apart: exact text
   would change the identities of committed blocks. Refusing every long value on the worker made harmless tables and
   their snapshots unreadable.
+- **Rejected:** Exact text only for values that collide. The first value may be committed before the second arrives, so its
+  identity would change then, and again when the second is deleted. A worker cannot see another table's values, and
+  0.4.0 has committed such pairs.
 - **Cost:** Such a table must be partitioned by text.
 - **Test:** `tests/coordinator/test_scanned_commits.py`.

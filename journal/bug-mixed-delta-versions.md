@@ -14,9 +14,11 @@
 - **Tried:** Taking `--reinstate` with a stated result for a divergence split the replicas of a rolled-back table, as
   the generator showed. Always preferring the latest copy was rejected: an overwritten copy that becomes a shard leaves
   the same disks as an overwrite that a replica lacks. Only a stated result tells them apart.
-- **Limit:** Copies of an empty table may become shards. So may a table with another id on a new worker,
-  so a rebuild that a replica lacks at a dataset's first commit looks like two shards.
-- **Generator:** Of 6,000 histories, seeds 4837 and 5201 still break an invariant. In both, `--remove` names a file that is
-  live on an answering replica while another worker is silent. They were not traced on real processes.
+- **Limit:** Copies of an empty table may become shards. A rebuild and its lagging replica have the logs of two shards at a
+  dataset's first commit, or if only new workers have the rebuild. Equal rows, a key, too few replicas or a stated result
+  refuse that commit. With changed rows and none of these it passes: a second shard leaves the same disks and request.
+- **Generator:** Two of 6,000 histories broke an invariant. In seed 5201, the `--remove` and `--expect-rows` of a rollback
+  also matched part of a lagging replica. A commit without a list that both drops and adds live files of one copy is now
+  refused while another copy has another history. Seed 4837 is in `bug-delta-change-times.md`.
 - **Cost:** One field of format 4. Copies that become separate tables need one stated result. Speed was not measured.
 - **Test:** `tests/coordinator/test_delta_histories.py` and `tests/end_to_end/test_delta_copies.py`.

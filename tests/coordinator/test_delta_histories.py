@@ -66,7 +66,7 @@ class HistoryChecker:
         assert check.run_checks(WorkBudget())
         return bool(check.uncommitted_paths)
 
-    def commit_during_copy(self):
+    def commit_during_copy(self, allows_reinstate=True):
         """Each option that the producer passes is true of the primary tables."""
         history, generator = self.history, self.history.generator
         files = history.list_live_files()
@@ -80,7 +80,7 @@ class HistoryChecker:
         )
         if options and generator.random() < 0.5:
             options["remove"] = tuple(self.list_committed_paths() - {x.path for x in files})
-        if generator.random() < 0.4:
+        if generator.random() < 0.4 and allows_reinstate:
             options["reinstate"] = ("*",)
         silent_worker = generator.choice([None, generator.choice(list(history.directories))])
         self.commit_tables(silent_worker, **options)
@@ -161,7 +161,30 @@ def test_saved_partial_version_is_not_committed(dataset, is_undone):
         checker.commit_after_copy()
 
 
-@pytest.mark.xfail(strict=True, reason="--remove drops a file that an answering replica has live")
 @pytest.mark.parametrize("seed", [4837, 5201])
 def test_removal_beside_a_silent_worker_keeps_the_invariants(dataset, seed):
     test_snapshot_has_one_version_of_each_table(dataset, seed)
+
+
+@pytest.mark.parametrize("seed", [*range(scale_count(100)), 194])
+def test_lagging_copy_on_a_new_worker_is_no_shard(dataset, seed):
+    checker = HistoryChecker(dataset, seed)
+    history, generator = checker.history, checker.history.generator
+    table, operations = history.tables[0], sorted(set(OPERATIONS) - {"rebuild", "rollback"})
+    checker.commit_after_copy()
+    for _ in range(generator.randrange(3)):
+        history.apply_operation(table, generator.choice(operations))
+    history.copy_table(table, "a9")
+    directory = history.directories.pop("a9")
+    for _ in range(generator.randrange(3)):
+        history.apply_operation(table, generator.choice(operations))
+        checker.commit_after_copy()
+    history.apply_operation(table, generator.choice(["rebuild", generator.choice(operations)]))
+    history.update_replicas()
+    history.directories["a9"] = directory
+    table.workers.append("a9")
+    # Without a common version in the logs, --reinstate confirms a diverged copy as a new table.
+    has_whole_logs = all(event[0] != "expire" for event in history.events)
+    for _ in range(3):
+        checker.commit_during_copy(allows_reinstate=has_whole_logs)
+    checker.commit_after_copy()

@@ -44,7 +44,7 @@ class Workers:
         outcome = self.dataset.run(commit_dataset(self.dataset.open_repository(), *arguments))
         return {obstacle.code for obstacle in outcome.obstacles} or outcome.row_count
 
-    def has_uncommitted_changes(self, names="a"):
+    def has_uncommitted_changes(self, names="a", cutoff=math.inf):
         repository, run = self.dataset.open_repository(), self.dataset.run
         record, locations = repository.datasets["claims"], BlockLocations()
         snapshot = run(repository.load_snapshot("claims", record.latest_snapshot))
@@ -53,7 +53,7 @@ class Workers:
         for name, inventory in self.scan_workers(names).items():
             locations.record_scan(name, ScanReply(1, "claims", None, 0.0, "v", inventory))
             check.add_inventory(
-                name, inventory, committed_ids, record.get_commit_time(name), math.inf
+                name, inventory, committed_ids, record.get_commit_time(name), cutoff
             )
         assert check.run_checks(WorkBudget())
         return bool(check.uncommitted_paths)
@@ -353,6 +353,25 @@ def test_long_decimal_partitions_commit_as_text(workers):
     for digit in (1, 2):
         workers.write_month(Decimal(f"0.10000000000000000{digit}"), digit)
     assert workers.commit_files(column_types={"month": "text"}) == 2
+
+
+@pytest.mark.parametrize("operation", ["restore", "delete", "rollback"])
+def test_list_recreates_an_earlier_snapshot_only_from_a_later_version(workers, operation):
+    workers.write_month(1)
+    assert workers.commit_files() == 1
+    files = {file.path: file.block_id for file in workers.scan_workers("a")["a"].files}
+    workers.copy_directory("a", "b")
+    workers.write_month(2)
+    assert workers.commit_files() == 2
+    assert workers.commit_files(files=files) == {"unlisted_files"}
+    if operation == "restore":
+        workers.open_table().restore(0)
+    elif operation == "delete":
+        workers.open_table().delete("month = 2")
+    else:
+        workers.copy_directory("b", "a")
+    expected = {"outdated_table"} if operation == "rollback" else 1
+    assert workers.commit_files(files=files) == expected
 
 
 def write_marker(data, job_id, added, removed=()):

@@ -79,6 +79,9 @@ class DeltaHistory:
         self.events.append(("copy", worker, part))
         self.directories[worker] = directory
         unchanged = previous.live_paths & previous.paths if previous else set()
+        if previous and previous.log[-1] in directory.log:  # a version may add a file again
+            for _, paths in directory.log[max(len(previous.log), directory.expired_count - 1) :]:
+                unchanged &= paths
         for path in sorted(directory.live_paths - unchanged):
             self._change_times[worker, path] = float(next(self._clock))
 

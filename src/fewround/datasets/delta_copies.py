@@ -12,6 +12,8 @@ from fewround.datasets.delta_tables import DeltaTables, follows_version, has_ver
 from fewround.datasets.difference import Difference
 from fewround.protocol.datasets import TableVersion
 
+_MAXIMUM_REPLACED_COUNT = 8  # of `TableVersion.replaced_ids`, which is saved for each worker
+
 
 class TableCopies:
     """A snapshot has the live files of one version of each table.
@@ -30,10 +32,12 @@ class TableCopies:
 
     def list_mixed_files(self) -> Iterator[tuple[str, str, str]]:
         """Yield each path that a second version adds, its worker, and a worker with the first."""
-        for _, (first, *others) in self._groups:
+        for workers, (first, *others) in self._groups:
             if others and not self._is_divergence_stated([first, *others]):
                 for worker in others:
                     yield from ((x, worker, first) for x in self._list_extra_paths(worker, first))
+            elif other := self._find_competing_copy(first, workers):
+                yield from ((x, first, other) for x in self._list_extra_paths(first, other))
 
     def list_next_versions(self) -> dict[str, TableVersion]:
         """Return `DatasetRecord.table_versions` after an accepted commit."""
@@ -64,7 +68,21 @@ class TableCopies:
         for worker, version in abandoned.items():
             if current := current_workers.get(versions[worker]):
                 versions[worker] = replace(version, is_rolled_back=True, current_worker=current)
-        return versions
+        return self._add_replaced_ids(versions)
+
+    def _add_replaced_ids(self, versions: dict[str, TableVersion]) -> dict[str, TableVersion]:
+        """All versions with one table id get the same ids, so that equal ones stay equal."""
+        ids: defaultdict[str, dict[int, None]] = defaultdict(dict)
+        for worker, version in versions.items():
+            if previous := self._tables.committed.get(worker):
+                is_template = not (previous.version or previous.paths_digest)
+                if previous.table_id != version.table_id and not is_template:
+                    ids[version.table_id][previous.id_hash] = None
+                ids[version.table_id] |= dict.fromkeys(previous.replaced_ids)
+        return {
+            worker: replace(x, replaced_ids=tuple(ids[x.table_id])[:_MAXIMUM_REPLACED_COUNT])
+            for worker, x in versions.items()
+        }
 
     @cached_property
     def _committed_versions(self) -> dict[str, TableVersion | None]:
@@ -196,6 +214,20 @@ class TableCopies:
         return difference.is_count_stated and all(
             key in difference.blocks for x in workers for key in self._list_live_files(x).values()
         )
+
+    def _find_competing_copy(self, source: str, workers: list[str]) -> str | None:
+        """Return a worker with another history, if unlisted files replace live ones of `source`.
+
+        --remove and --expect-rows then describe no version of `source`, but may describe that copy.
+        """
+        difference, tables = self._difference, self._tables.tables
+        other = next((x for x in workers if not follows_version(tables[source], tables[x])), None)
+        if other is None or difference.files is not None:
+            return None
+        keys = self._list_live_files(source).values()
+        if difference.dropped.isdisjoint(keys) or difference.added.isdisjoint(keys):
+            return None
+        return other
 
     def _list_extra_paths(self, worker: str, other: str) -> list[str]:
         """Return the snapshot's files that are live on `worker`, and not in the log of `other`."""

@@ -5,7 +5,7 @@ from decimal import Decimal
 
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.delta_copies import TableCopies
-from fewround.datasets.delta_tables import DeltaTables
+from fewround.datasets.delta_tables import DeltaTables, follows_version
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.obstacles import create_file_obstacle, report_blocks
@@ -42,6 +42,18 @@ def compute_table_versions(difference: Difference) -> dict[str, TableVersion]:
     tables = DeltaTables(difference.dataset.table_versions, difference.replicas.inventories)
     reset_workers = {worker for _, _, worker, _ in _list_rollbacks(difference, tables)}
     return TableCopies(difference, tables, reset_workers).list_next_versions()
+
+
+def is_removed_by_later_version(difference: Difference, key: str) -> bool:
+    """Return whether a dropped block is live nowhere, and the table of a holder has advanced."""
+    replicas = difference.replicas
+    return key not in difference.held and any(
+        (table := replicas.inventories[worker].table)
+        and (committed := difference.dataset.table_versions.get(worker))
+        and table.version > committed.version
+        and follows_version(table, committed)
+        for worker in difference.list_lost_holders(key)
+    )
 
 
 def _list_rollbacks(

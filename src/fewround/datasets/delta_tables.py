@@ -169,8 +169,11 @@ class DeltaTables:
         table, own = self.tables[worker], self.committed.get(worker)
         others = self._committed_by_id[table.table_id]
         if missed := self.outdated.get(worker):
-            return missed if own or self.find_current_copy(worker) else None
-        followed = (x for x in others if x == own or has_version(table, x))
+            is_rebuilt = missed.table_id != table.table_id or missed in self._rebuilt_versions
+            return missed if own or is_rebuilt or self.find_current_copy(worker) else None
+        followed = [x for x in others if x == own or has_version(table, x)] or [
+            x for x in others if x in self._rebuilt_versions and follows_version(table, x)
+        ]
         return max(followed, key=lambda x: x.version, default=None if others else own)
 
     def has_common_files(self, worker: str, other: str) -> bool:
@@ -181,6 +184,15 @@ class DeltaTables:
         if has_version(other_table, table):
             return True
         return not self._hash_paths(worker)[0].isdisjoint(self._hash_paths(other)[1])
+
+    @cached_property
+    def _rebuilt_versions(self) -> set[TableVersion]:
+        """The committed versions that a worker has replaced with a table of another id."""
+        return {
+            version
+            for worker, version in self.committed.items()
+            if self.tables.get(worker, version).table_id != version.table_id
+        }
 
     def _hash_paths(self, worker: str) -> tuple[Set[int], Set[int]]:
         """Return `hash_removed_path` of the table's live paths, and of all that it has had."""
@@ -225,5 +237,8 @@ class DeltaTables:
             return None
         if own and was_created_before(table, own):
             return own
+        if not (own or others) and table.paths_digest:
+            id_hash = table.id_hash
+            return next((x for x in self.committed.values() if id_hash in x.replaced_ids), None)
         # A new copy of another worker's table.
         return next((x for x in others if not self._is_independent(worker, x)), None)

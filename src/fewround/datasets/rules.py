@@ -11,7 +11,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from fewround.datasets.delivery_rule import check_finished_delivery
-from fewround.datasets.delta_rule import check_delta_tables
+from fewround.datasets.delta_rule import check_delta_tables, is_removed_by_later_version
 from fewround.datasets.difference import Difference, find_conflicts
 from fewround.datasets.evidence import has_deletion_evidence, is_unlisted
 from fewround.datasets.globs import list_committed_names, match_globs
@@ -111,11 +111,11 @@ def check_rollback(difference: Difference, earlier: Snapshot) -> Iterator[Obstac
 
 
 def list_unconfirmed_removals(difference: Difference) -> list[HeldBlock]:
-    """Return the blocks that a list without new files drops, and that --remove does not match."""
+    """Return the blocks that a list without new files drops, unless --remove or a log does."""
     if difference.files is None or difference.added:
         return []
     keys = (key for key in difference.dropped if not difference.matches_remove(key))
-    return [difference.previous[key] for key in keys]
+    return [difference.previous[x] for x in keys if not is_removed_by_later_version(difference, x)]
 
 
 def check_repeated_files(difference: Difference) -> Iterator[Obstacle]:

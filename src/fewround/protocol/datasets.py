@@ -79,6 +79,12 @@ class TableVersion(Struct, frozen=True, array_like=True):
     is_rolled_back: bool = False  # a commit has undone it, and its worker may still have it
     current_worker: str = ""  # with `is_rolled_back`, a worker whose saved version replaces it
     last_deletion_version: int | None = None  # if known; all later ones only append or compact
+    # Only in a saved version: the `id_hash` of the last tables that rebuilds have replaced with it.
+    replaced_ids: tuple[int, ...] = ()
+
+    @property
+    def id_hash(self) -> int:
+        return xxhash.xxh32_intdigest(self.table_id.encode())
 
 
 class IncompleteJob(Struct, frozen=True, order=True, array_like=True):
@@ -98,6 +104,8 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
     temporary_paths: tuple[str, ...] = ()  # of a writer that has not finished
     schemas: tuple[bytes, ...] = ()  # each distinct `Schema` of the files, encoded
     table: TableVersion | None = None  # of a Delta table whose log is readable
+    # For each of `table.checksums`, when it was written; None if it adds and removes no file.
+    version_times: tuple[float | None, ...] = ()
     linked_paths: tuple[tuple[str, ...], ...] = ()  # of each inode that is several blocks
     incomplete_jobs: tuple[IncompleteJob, ...] = ()
     # Each column and exact value of a Delta table's decimal partitions. Blocks round fractions.

@@ -71,6 +71,8 @@ class History:
     metadata: dict[str, TableMetadata] = field(default_factory=dict)
     checkpoint_removals: list[str] = field(default_factory=list)  # unless `is_complete`
     checksums: tuple[int, ...] = ()  # as in `TableVersion`
+    changed_versions: set[int] = field(default_factory=set)  # those that add or remove a file
+    added_versions: dict[str, int] = field(default_factory=dict)  # the latest that adds its rows
     last_deletion_version: int | None = None  # as in `TableVersion`
     is_complete: bool = False  # whether it begins with version 0
 
@@ -109,6 +111,9 @@ def read_history(
             if not is_live and file.path not in history.is_live:
                 removed_uris.append(file.path)
             history.is_live.setdefault(file.path, is_live)
+            history.changed_versions.add(version)
+            if is_live and file.data_change is not False:
+                history.added_versions.setdefault(file.path, version)
             if file.partition_values:
                 history.partition_values.setdefault(file.path, file.partition_values)
         has_deletion = any(x.remove and x.remove.data_change is not False for x in actions)

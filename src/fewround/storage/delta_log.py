@@ -59,6 +59,8 @@ class DeltaLog:
     utc_columns: frozenset[str] = frozenset()
     # The files that the log lists as removed, with their values if a version still has them.
     removed_files: Mapping[str, Partitions | None] = field(default_factory=dict)
+    version_times: tuple[float | None, ...] = ()  # as in `Inventory`
+    added_times: Mapping[str, float] = field(default_factory=dict)  # of `History.added_versions`
 
     def has_path(self, path: str) -> bool:
         return path in self.live_files or path in self.removed_files
@@ -120,8 +122,13 @@ def read_delta_log(
         is_recent = any(map(is_timestamp_recent, statuses.values()))
         _check_version_sizes(statuses)
         sizes = {name: status.st_size for name, status in statuses.items()}
+        version_times = {  # `chmod` and a repeated copy advance the status change time
+            int(name[:20]): min(status.st_mtime, status.st_ctime)
+            for name, status in statuses.items()
+            if _VERSION_NAME.fullmatch(name)
+        }
         with _hide_compactions(directory, sizes) as table_directory:
-            log = _load_latest_version(table_directory, sizes, on_progress)
+            log = _load_latest_version(table_directory, sizes, version_times, on_progress)
         modified_ns = max(x.st_mtime_ns for name, x in statuses.items() if name[:20].isdecimal())
         return replace(
             log,
@@ -186,7 +193,10 @@ def _hide_compactions(directory: Path, sizes: Mapping[str, int]) -> Iterator[Pat
 
 
 def _load_latest_version(
-    directory: Path, sizes: Mapping[str, int], on_progress: Callable[[], None]
+    directory: Path,
+    sizes: Mapping[str, int],
+    version_times: Mapping[int, float],
+    on_progress: Callable[[], None],
 ) -> DeltaLog:
     from deltalake import DeltaTable
 
@@ -232,6 +242,15 @@ def _load_latest_version(
         decimal_partitions=tuple(sorted(decimals)),
         utc_columns=frozenset(item.name for item in schema if getattr(item.type, "tz", None)),
         column_names=frozenset(map(str.lower, schema.names)),
+        version_times=tuple(
+            version_times[x] if x in history.changed_versions else None
+            for x in range(table.version() + 1 - len(history.checksums), table.version() + 1)
+        ),
+        added_times={
+            posixpath.normpath(unquote(uri)): version_times[version]
+            for uri, version in history.added_versions.items()
+            if history.is_live[uri]
+        },
     )
     return _apply_history(log, history)
 

@@ -180,7 +180,7 @@ def _select_table_files(
     """
     problems = [problem for problem in found.problems if problem.path == "."]
     if log.problem and not problems:
-        problems.append(FileProblem(".", log.problem, log.changed_at))
+        problems.append(FileProblem(".", log.problem))  # the time of its cause is unknown
     listing = Listing(found.files, found.unchanged_paths, problems)
     for path in chain(found.files, found.unchanged_paths) if log.table else ():
         if not log.has_path(path) and _DELTA_DATA_PATH.search(path):

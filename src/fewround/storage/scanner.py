@@ -264,6 +264,8 @@ def _apply_log(records: dict[str, _Record], previous: dict[str, _Record], log: D
     """Set `is_live`. A file that enters or leaves the table changes when the log does."""
     for path, record in records.items():
         live_file, file = log.live_files.get(path), record.file
+        if record.is_live and live_file:  # `RESTORE` may have undone a delete that no scan saw
+            _advance_time(records, path, log.added_times.get(path, 0.0))
         is_added_piece = file and file.piece and not log.has_path(path)
         if is_added_piece or record.is_live is (live_file is not None):
             continue
@@ -400,6 +402,7 @@ def _create_inventory(
         temporary_times=listing.temporary_times,
         schemas=schemas,
         table=table,
+        version_times=log.version_times if log else (),
         linked_paths=() if log else _find_linked_paths(records),
         equal_partitions=() if log else _find_equal_partitions(records),
         incomplete_jobs=tuple(sorted(listing.incomplete_jobs)),

@@ -27,6 +27,18 @@ def _has_uncommitted_version(table: TableVersion, committed: TableVersion) -> bo
     return not was_created_before(table, committed)
 
 
+def _find_first_change_time(inventory: Inventory, committed: TableVersion | None) -> float:
+    """Return when a Delta table first changed a file after `committed`, or -inf if unknown."""
+    if (table := inventory.table) is None:
+        return math.inf
+    base_version = committed.version if committed and follows_version(table, committed) else -1
+    version_count = table.version - base_version
+    if version_count > len(inventory.version_times):
+        return -math.inf
+    times = islice(reversed(inventory.version_times), version_count)
+    return min((x for x in times if x is not None), default=math.inf)
+
+
 class FileCheck:
     """Files of the snapshot are not visited if an earlier check of the worker has seen them."""
 
@@ -88,6 +100,8 @@ class FileCheck:
                 return
             others = (x for x in tables.committed.values() if x.table_id == table.table_id)
             committed = tables.committed.get(worker) or next(others, None)  # for a new copy
+        if has_earlier_change := _find_first_change_time(inventory, committed) <= cutoff:
+            cutoff = math.inf  # a later version may have replaced that change's files or times
         if inventory is self._locations.inventories[worker]:
             files, examined_count = self._locations.list_other_files(worker, self._snapshot)
         else:
@@ -98,11 +112,10 @@ class FileCheck:
         paths.update(file.path for file in files if is_rewritten(file, committed_ids))
         suspects = {file.path for file in files if file.changed_at > committed_time}
         suspects.update(x.path for x in inventory.problems if x.changed_at <= cutoff)
-        if table and (not committed or committed.paths_digest != table.paths_digest):
+        has_other_paths = table and (not committed or committed.paths_digest != table.paths_digest)
+        if has_other_paths and has_earlier_change:
             examined_count += len(inventory.files)
-            paths.update(
-                x.path for x in inventory.files if x.changed_at <= cutoff and self._is_removed(x)
-            )
+            paths.update(x.path for x in inventory.files if self._is_removed(x))
         yield examined_count // FILES_PER_BLOCK
         for path in sorted(suspects - paths):
             if not (yield from self._is_committed_path(worker, path)):
@@ -115,7 +128,7 @@ class FileCheck:
             not paths
             and table
             and committed
-            and cutoff == math.inf
+            and has_earlier_change
             and _has_uncommitted_version(table, committed)
         ):
             paths.add("_delta_log")

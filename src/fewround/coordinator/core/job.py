@@ -194,8 +194,7 @@ class JobRun:
         if paths := self._file_check.uncommitted_paths:
             # Only a timely reply relates the worker's clock to the submission.
             late_workers = self._late_workers & set(self._registry.list_workers(Liveness.READY))
-            # A table's version has no time, so a second scan could not confirm that change.
-            if late_workers.issuperset(paths) and ["_delta_log"] not in paths.values():
+            if late_workers.issuperset(paths):
                 self._late_workers.difference_update(paths)
                 return [self.scan.repeat_scan(worker) for worker in paths]
             reason = describe_uncommitted_paths(
