@@ -26,10 +26,8 @@ def _may_have_deleted_rows(difference: Difference, worker: str) -> bool:
     replicas = difference.replicas
     if worker not in replicas.workers:
         return worker not in replicas.silent_workers  # it is retired
-    table, committed = (
-        replicas.inventories[worker].table,
-        difference.dataset.table_versions.get(worker),
-    )
+    table = replicas.inventories[worker].table
+    committed = difference.dataset.table_versions.get(worker)
     if not (table and committed and is_ahead(table, committed)):
         return bool(table or replicas.inventories[worker].files)
     return (

@@ -99,10 +99,8 @@ def _hash_claims(designs: Sequence[Design], parts: Iterable[FramePart]) -> Hashe
 
 def _mark_claims(batch: Batch, plan: ColumnPlan) -> NDArray[np.bool_]:
     assert plan.roles.response is not None
-    selection, is_claim = (
-        Selection(batch, ColumnPlan(plan.roles, ())),
-        np.zeros(batch.row_count, bool),
-    )
+    selection = Selection(batch, ColumnPlan(plan.roles, ()))
+    is_claim = np.zeros(batch.row_count, bool)
     is_positive = create_call("greater", plan.roles.response.expression, 0)
     condition = Input("", create_call("fillna", is_positive, False))
     if selection.row_count and (column := selection.evaluate_input(condition)):

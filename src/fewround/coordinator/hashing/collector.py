@@ -322,10 +322,8 @@ async def _search_kept_blocks(
         return set()
 
     def list_hashes() -> dict[str, list[int]]:
-        entries, hashes = (
-            list_undecided_hashes(new, committed.index, match_count),
-            defaultdict(list),
-        )
+        entries = list_undecided_hashes(new, committed.index, match_count)
+        hashes = defaultdict(list)
         order = np.argsort(entries.blocks)
         keys = new.get_ids(entries.blocks[order])
         for key, value in zip(keys, entries.hashes[order].tolist(), strict=True):

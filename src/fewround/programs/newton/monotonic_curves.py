@@ -93,7 +93,7 @@ def _allow_for_ridge(
     root: FloatArray,
     newton_point: FloatArray,
 ) -> _Projection:
-    """Return feasible values, and as `error` their distance from the minimum without `ridge`.
+    """Return `projection`, whose `error` now bounds the distance from the minimum without `ridge`.
 
     Its square is at most the product of the two minima's norms under `ridge`. The differences of a
     monotonic spline of degree k have a norm of at most k 2^k times their sum (Scherer and Shadrin).

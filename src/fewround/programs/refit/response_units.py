@@ -1,10 +1,8 @@
 """The conversion between two models of one total, such as a claim count and a claim rate."""
 
-from fewround.expressions.nodes import Expression, create_constant, create_product, list_summands
+from fewround.expressions.nodes import ONE, Expression, create_product, list_summands
 from fewround.model.design.design import Roles
 from fewround.programs.binding.variables import factorize_expression
-
-_ONE = create_constant(1)
 
 
 def find_response_multiplier(earlier: Roles, current: Roles) -> Expression | None:
@@ -20,7 +18,7 @@ def find_response_multiplier(earlier: Roles, current: Roles) -> Expression | Non
 
 def _split_response(roles: Roles) -> tuple[Expression, Expression]:
     """Return the numerator and the divisor of the response."""
-    total, divisors = roles.response.expression if roles.response else _ONE, [_ONE]
+    total, divisors = roles.response.expression if roles.response else ONE, [ONE]
     while total.operator == "divide":
         total, divisors = total.arguments[0], [*divisors, total.arguments[1]]
     return total, create_product(divisors)
@@ -29,14 +27,14 @@ def _split_response(roles: Roles) -> tuple[Expression, Expression]:
 def _infer_divisor(roles: Roles, other: Roles) -> Expression:
     """A response is a rate if its weights replace the exposure, offset or divisor of `other`."""
     if roles.weights is None or roles.exposure:
-        return _ONE
+        return ONE
     weights = roles.weights.expression
     candidates = [other.exposure.expression] if other.exposure else []
     if offset := other.offset != roles.offset and other.offset:
         summands = list_summands(offset.expression)
         candidates += [x.arguments[0] for x in summands if x.operator == "log"]
     factors = {weights, *factorize_expression(weights)[1]}
-    has_one_quotient = [_split_response(x)[1] for x in (roles, other)].count(_ONE) == 1
+    has_one_quotient = [_split_response(x)[1] for x in (roles, other)].count(ONE) == 1
     is_replaced = other.exposure or (offset and not roles.offset) or has_one_quotient
-    default = weights if is_replaced and roles.weights != other.weights else _ONE
+    default = weights if is_replaced and roles.weights != other.weights else ONE
     return next((x for x in candidates if x in factors), default)
