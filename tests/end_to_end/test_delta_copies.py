@@ -74,25 +74,34 @@ def test_fits_complete_after_a_delete_is_undone_from_a_replica(cluster):
 
 
 def test_rebuilt_table_is_not_added_to_a_lagging_copy(cluster):
-    primary, replica, _ = create_dataset(cluster, "rebuilt", 3, 2)
+    primary, replica, lagging = create_dataset(cluster, "rebuilt", 3, 2)
     shutil.rmtree(primary)
     rows = pa.concat_tables(map(create_batch, (1, 2)))
     rows = rows.append_column("year", pa.repeat(2026, len(rows)))
     write_deltalake(primary, rows, partition_by=["year"])
     copy_table(primary, replica)
-    with suppress(CommitRefusedError):
+    with pytest.raises(CommitRefusedError, match="copies of a Delta table differ"):
         cluster.client.commit_dataset("rebuilt")
     assert count_fitted_rows(cluster, "rebuilt", snapshot="latest") == 2 * ROW_COUNT
+    copy_table(primary, lagging)
+    outcome = cluster.client.commit_dataset("rebuilt", expect_rows=2 * ROW_COUNT)
+    assert (outcome["status"], count_fitted_rows(cluster, "rebuilt")) == (
+        "committed",
+        2 * ROW_COUNT,
+    )
 
 
 def test_snapshot_has_the_rows_of_one_version(cluster):
-    primary, replica, _ = create_dataset(cluster, "mixed", 3, 2)
+    primary, replica, lagging = create_dataset(cluster, "mixed", 3, 2)
     DeltaTable(primary).delete("batch = 1")
     write_batches(primary, 3)
     copy_table(primary, replica)
-    with suppress(CommitRefusedError):
+    with pytest.raises(CommitRefusedError, match="copies of a Delta table differ"):
         cluster.client.commit_dataset("mixed")
     assert count_fitted_rows(cluster, "mixed", snapshot="latest") == 2 * ROW_COUNT
+    copy_table(primary, lagging)
+    outcome = cluster.client.commit_dataset("mixed", expect_rows=2 * ROW_COUNT)
+    assert (outcome["status"], count_fitted_rows(cluster, "mixed")) == ("committed", 2 * ROW_COUNT)
 
 
 def test_replica_with_a_later_version_does_not_undo_a_rollback(cluster, tmp_path):
@@ -126,6 +135,9 @@ def test_fit_omits_the_rows_that_a_committed_restore_removes(cluster):
     with suppress(CommitRefusedError, RefusalError):
         cluster.client.commit_dataset("restored", reinstate=["*"])
         assert count_fitted_rows(cluster, "restored") == 2 * ROW_COUNT
+    copy_table(primary, replica)
+    cluster.client.commit_dataset("restored", expect_rows=2 * ROW_COUNT)
+    assert count_fitted_rows(cluster, "restored") == 2 * ROW_COUNT
 
 
 def test_fits_complete_after_a_commit_accepts_a_diverged_copy(cluster):

@@ -1,5 +1,6 @@
 """A pure premium's checks of claim counts and leaks."""
 
+import numpy as np
 import pytest
 
 from fewround import RefusalError
@@ -15,6 +16,7 @@ def write_delivery(root, delivery, row_count=2000, compression="snappy"):
         delivery=delivery,
         total=frame.claims * frame.density,
         paid_claims=(frame.claims - (frame.policy % 10 == 0)).clip(lower=0),
+        months=np.ceil(12 * frame.exposure),
         month_exposure=1 / 12,
         month_rate=12.0 * frame.claims,
         cell_exposure=5 * frame.exposure,
@@ -34,11 +36,16 @@ def client(tmp_path_factory):
 
 
 @pytest.mark.parametrize(
-    ("response", "role"), [("total", "exposure"), ("I(total / exposure)", "weights")]
+    ("response", "role", "column"),
+    [
+        ("total", "exposure", "exposure"),
+        ("I(total / exposure)", "weights", "exposure"),
+        ("total", "exposure", "months"),
+    ],
 )
-def test_severity_per_policy_year_is_refused(client, response, role):
-    frequency = client.fit("policies", "claims ~ 1", exposure="exposure")
-    severity = client.fit("policies", f"{response} ~ 1", **SEVERITY_OPTIONS, **{role: "exposure"})
+def test_severity_per_policy_year_is_refused(client, response, role, column):
+    frequency = client.fit("policies", "claims ~ 1", exposure=column)
+    severity = client.fit("policies", f"{response} ~ 1", **SEVERITY_OPTIONS, **{role: column})
     with pytest.raises(RefusalError, match="claim count"):
         client.evaluate(frequency, severity=severity)
 

@@ -69,7 +69,8 @@ def test_repair_of_both_replicas_keeps_a_committed_correction(tmp_path):
         cluster.recover()
         for worker in ("w2", "w1"):
             run_documented_steps(cluster, worker, cluster.data_root / worker / "claims")
-            assert (cluster.data_root / worker / "claims/m2.parquet").read_bytes() == expected
+            for holder in {"w2", worker}:
+                assert (cluster.data_root / holder / "claims/m2.parquet").read_bytes() == expected
 
 
 def test_resumed_commit_waits_for_its_holder_after_a_slow_cold_start(tmp_path):

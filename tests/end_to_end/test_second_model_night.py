@@ -38,15 +38,16 @@ class SecondModel:
     def commit_as_first_model(self, file_count):
         self.cluster.client.commit_dataset(self.dataset, expect_rows=file_count * ROW_COUNT)
 
-    def run_night(self, night, *options, corrected=()):
+    def run_night(self, night, *options, corrected=(), prefixes=("",)):
         """Return the published row count, or None if the night is refused."""
         environment = create_environment(self.cluster.configuration_path)
         environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
         options = ["--incremental", "--files=/dev/stdin", *options]
+        lines = [f"{x}{name}.parquet\n" for x in prefixes for name in (night, *corrected)]
         exit_code = subprocess.run(
             [NIGHTLY_SCRIPT, self.dataset, "model.toml", "fits", str(night), *options],
             env=environment | {"MAX_RATE_CHANGE": "0.9"},
-            input="".join(f"{name}.parquet\n" for name in (night, *corrected)).encode(),
+            input="".join(lines).encode(),
             cwd=self.directory,
         ).returncode
         path = self.directory / f"fits/{night}.json"
@@ -101,10 +102,11 @@ def test_first_night_takes_only_the_last_commit_of_its_list(cluster, tmp_path):
     assert model.run_night(3) == 3 * ROW_COUNT
 
 
-def test_committed_night_of_worker_local_paths_is_published(cluster, tmp_path):
+@pytest.mark.parametrize("prefixes", [[""], ["w0:", "w1:"]], ids=["bare", "qualified"])
+def test_committed_night_of_worker_local_paths_is_published(cluster, tmp_path, prefixes):
     model = SecondModel(cluster, tmp_path, "--workers=2", "--worker-local-paths")
     for night in (1, 2):
         for index in range(2):
             model.deliver_file(night, seed=10 * night + index, worker=f"w{index}")
         model.commit_as_first_model(2 * night)
-        assert model.run_night(night) == 2 * night * ROW_COUNT
+        assert model.run_night(night, prefixes=prefixes) == 2 * night * ROW_COUNT

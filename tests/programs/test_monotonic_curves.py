@@ -144,6 +144,14 @@ def test_spline_with_one_distant_value_is_fitted(degree, value, count):
     assert -0.02 < fit.result.deviance / 2 - expected < 1e-3  # the reference can stop early
 
 
+def test_spline_with_one_distant_value_is_fitted_with_quantile_knots():
+    generator = np.random.default_rng(0)
+    x = generator.lognormal(9, 0.5, 20_000)
+    y = generator.poisson(0.2 * (x / 8000) ** 0.1)
+    x[:20] = 999_999_999
+    assert fewround.fit({"x": x, "y": y}, "y ~ increasing(bs(x, df=5))").verify() == []
+
+
 def test_quintic_spline_with_a_long_flat_part_is_fitted():
     generator = np.random.default_rng(0)
     x = np.sort(generator.gamma(3, 4000, 3000))

@@ -84,7 +84,13 @@ def test_credibility_of_uncentred_slopes(strength, weight):
 
 @pytest.mark.parametrize(
     ("weight", "nesting"),
-    [(20_000, "undetected"), (20_000, "inexact"), (2_000_000, "exact"), (10**7, "exact")],
+    [
+        (20_000, "undetected"),
+        (20_000, "inexact"),
+        (20_000, "exact"),
+        (2_000_000, "exact"),
+        (10**7, "exact"),
+    ],
 )
 def test_credibility_of_slopes_that_are_nested_in_a_factor(monkeypatch, weight, nesting):
     if nesting == "undetected":

@@ -277,7 +277,7 @@ def test_reply_size_is_limited():
 
 
 def test_replies_of_many_tasks_are_limited_together(monkeypatch):
-    monkeypatch.setattr(sketch, "_EXCHANGE_VALUE_LIMIT", 2**20, raising=False)
+    monkeypatch.setattr(sketch, "_EXCHANGE_VALUE_LIMIT", 2**20)
     sources, exchanges = split_panel(PANEL, fractions=(0.2, 0.4, 0.6)), []
     fit_panel(sources, exchanges=exchanges, **CLUSTERED)
     requests = [x.request for x in exchanges if isinstance(x.request, SketchRequest)]
