@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.delta_tables import DeltaTables, follows_version, has_version
 from fewround.datasets.difference import Difference
-from fewround.protocol.datasets import TableVersion
+from fewround.protocol.datasets import TableVersion, hash_removed_path
 
 _MAXIMUM_REPLACED_COUNT = 8  # of `TableVersion.replaced_ids`, which is saved for each worker
 
@@ -38,6 +38,9 @@ class TableCopies:
                     yield from ((x, worker, first) for x in self._list_extra_paths(worker, first))
             elif other := self._find_competing_copy(first, workers):
                 yield from ((x, first, other) for x in self._list_extra_paths(first, other))
+        plain_files = list(self._list_removed_plain_files())
+        if plain_files and not self._is_divergence_stated(list({x for _, _, x in plain_files})):
+            yield from plain_files
 
     def list_next_versions(self) -> dict[str, TableVersion]:
         """Return `DatasetRecord.table_versions` after an accepted commit."""
@@ -214,6 +217,33 @@ class TableCopies:
         return difference.is_count_stated and all(
             key in difference.blocks for x in workers for key in self._list_live_files(x).values()
         )
+
+    def _list_removed_plain_files(self) -> Iterator[tuple[str, str, str]]:
+        """Yield the snapshot's files that a table has removed, and only copies without a log have.
+
+        Each has a holder and that table's worker. Removals that a commit has accepted are omitted.
+        """
+        difference, tables = self._difference, self._tables
+        replicas = difference.replicas
+        files = [
+            (file.path, worker, key)
+            for worker in (sorted(replicas.workers - tables.tables.keys()) if tables.tables else ())
+            for file in replicas.inventories[worker].files
+            if file.row_count
+            and file.is_live is None
+            and not file.piece
+            and (key := get_file_identity(file)) in difference.blocks
+            and tables.tables.keys().isdisjoint(replicas.whole[key].holders)
+        ]
+        removers = tables.index_removed_paths() if files and not replicas.has_local_paths else {}
+        for path, worker, key in files:
+            lost_holders = difference.list_lost_holders(key) if key in difference.kept else set()
+            remover = removers.get(hash_removed_path(path))
+            is_unconfirmed = key in difference.added and worker not in self._reset_workers
+            if remover and (is_unconfirmed or remover not in tables.committed):
+                yield path, worker, remover
+            elif others := lost_holders & tables.tables.keys():
+                yield path, worker, min(others)
 
     def _find_competing_copy(self, source: str, workers: list[str]) -> str | None:
         """Return a worker with another history, if unlisted files replace live ones of `source`.

@@ -185,6 +185,11 @@ class DeltaTables:
             return True
         return not self._hash_paths(worker)[0].isdisjoint(self._hash_paths(other)[1])
 
+    def index_removed_paths(self) -> dict[int, str]:
+        """Return by `hash_removed_path` a worker whose table no longer has the path."""
+        hashes = {worker: self._hash_paths(worker) for worker in sorted(self.tables)}
+        return {x: worker for worker, (live, known) in hashes.items() for x in known - live}
+
     @cached_property
     def _rebuilt_versions(self) -> set[TableVersion]:
         """The committed versions that a worker has replaced with a table of another id."""
