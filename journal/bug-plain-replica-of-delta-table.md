@@ -1,7 +1,7 @@
 # A replica without the log kept files that a converted table had deleted
 
 - **Found by:** An independent tester (a model), on the fixes for Delta tables.
-- **Script:** `plain_replica_hides_delta_delete`.
+- **Scripts:** `plain_replica_hides_delta_delete`, `replica_without_log_hides_delta_delete`.
 - **Symptom:** A commit kept a deleted month beside a later append, and fits accepted that snapshot.
 - **Cause:** Only workers with a log counted as copies of a table.
 - **Fix:** A file that a table has removed, and that only workers without a log have, is refused as `mixed_table_versions`.

@@ -239,8 +239,8 @@ class TableCopies:
         for path, worker, key in files:
             lost_holders = difference.list_lost_holders(key) if key in difference.kept else set()
             remover = removers.get(hash_removed_path(path))
-            is_unconfirmed = key in difference.added and worker not in self._reset_workers
-            if remover and (is_unconfirmed or remover not in tables.committed):
+            is_new = key in difference.added or remover not in tables.committed
+            if remover and is_new and worker not in self._reset_workers:
                 yield path, worker, remover
             elif others := lost_holders & tables.tables.keys():
                 yield path, worker, min(others)
