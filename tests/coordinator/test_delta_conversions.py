@@ -10,10 +10,10 @@ def list_hashes(workers):
     return {file.path: file.block_id for file in workers.scan_workers("a")["a"].files}
 
 
-def convert_directory(workers, partition_type):
+def convert_directory(workers, partition_type, name="a"):
     schema = Schema([Field("month", partition_type)])
     convert_to_deltalake(
-        workers.data["a"].directory, partition_by=schema, partition_strategy="hive"
+        workers.data[name].directory, partition_by=schema, partition_strategy="hive"
     )
 
 
@@ -76,3 +76,40 @@ def test_conversion_to_an_integer_partition_keeps_earlier_blocks(dataset, tmp_pa
     workers = Workers(dataset, tmp_path / "workers")
     hashes = convert_months(workers, ["01", "12"], "long")
     assert set(hashes.values()) <= {file.block_id for file in workers.scan_workers("a")["a"].files}
+
+
+def test_conversion_of_overlapping_directories_commits(dataset, tmp_path):
+    workers = Workers(dataset, tmp_path / "workers")
+    for name, index in [("a", 1), ("a", 2), ("b", 2), ("b", 3)]:
+        workers.data[name].write_file(f"part-{index}.parquet", {"x": [index]})
+    assert workers.commit_files("ab") == 3
+    for name in "ab":
+        convert_to_deltalake(workers.data[name].directory)
+    assert workers.commit_files("ab") == 3
+
+
+@pytest.mark.parametrize("operation", ["convert", "delete"])
+@pytest.mark.parametrize(("primary", "replica"), [("a", "b"), ("b", "a")])
+def test_either_of_two_equal_copies_may_advance(dataset, tmp_path, operation, primary, replica):
+    workers = Workers(dataset, tmp_path / "workers")
+    for month in (1, 2, 3):
+        workers.data["a"].write_file(f"month={month}/part.parquet", {"x": [month]})
+    if operation == "delete":
+        convert_directory(workers, "long")
+        workers.write_month(9)
+    workers.copy_directory("a", "b")
+    assert workers.commit_files("ab") == (4 if operation == "delete" else 3)
+    for name in "ab":
+        if operation == "delete":
+            workers.open_table(name).delete("month = 9")
+        else:
+            convert_directory(workers, "long", name)
+    assert workers.commit_files("ab", expect_rows=3) == 3
+    assert not workers.has_uncommitted_changes("ab")
+    workers.open_table(primary).delete("month = 1")
+    workers.write_month(4, 4, name=primary)
+    assert workers.commit_files("ab") == {"mixed_table_versions"}
+    workers.copy_directory(primary, replica)
+    assert workers.has_uncommitted_changes("ab")
+    assert workers.commit_files("ab", expect_rows=3) == 3
+    assert not workers.has_uncommitted_changes("ab")

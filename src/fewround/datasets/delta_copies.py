@@ -1,7 +1,7 @@
 """Groups the workers by Delta table, and finds the version of each that a snapshot has. No I/O."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Set
+from collections.abc import Hashable, Iterator, Set
 from functools import cached_property
 from itertools import permutations
 
@@ -48,13 +48,13 @@ class TableCopies:
         sources = dict(self._assign_sources())
         # A replica that is silent must reach the version of the other copies.
         successors = {
-            self._committed_versions[worker]: sources[worker]
+            self._get_content_key(self._committed_versions[worker]): sources[worker]
             for worker in sorted(sources, key=self._get_precedence, reverse=True)
         }
         versions, abandoned = {}, {}
         for worker in sorted(tables.committed.keys() | sources.keys()):
             table, previous = tables.tables.get(worker), tables.committed.get(worker)
-            source = sources.get(worker) or successors.get(previous)
+            source = sources.get(worker) or successors.get(self._get_content_key(previous))
             if table is None and (
                 worker in self._reset_workers or (source is None and previous in self._abandoned)
             ):
@@ -103,7 +103,7 @@ class TableCopies:
     def _groups(self) -> list[tuple[list[str], list[str]]]:
         """The workers of each table, with the result of `_select_sources`."""
         tables, new_workers, templates = self._tables, [], []
-        by_version: defaultdict[TableVersion, list[str]] = defaultdict(list)
+        by_version: defaultdict[Hashable, list[str]] = defaultdict(list)
         replaced = {
             version
             for worker, version in self._committed_versions.items()
@@ -115,7 +115,7 @@ class TableCopies:
             if version not in replaced and self._is_template(worker):
                 templates.append([worker])
             elif version and (version.paths_digest or version in replaced):
-                by_version[version].append(worker)
+                by_version[self._get_content_key(version)].append(worker)
             else:  # copies of an empty table may each get rows of their own
                 new_workers.append(worker)
         groups, replica_pairs = list(by_version.values()), self._list_replica_pairs()
@@ -134,17 +134,36 @@ class TableCopies:
                 groups.append([worker])
         return [(group, self._select_sources(group)) for group in groups + templates]
 
-    def _list_replica_pairs(self) -> set[tuple[str, ...]]:
-        """Until a commit saves versions, the holders of a changed block count as replicas."""
+    def _get_content_key(self, version: TableVersion | None) -> Hashable:
+        """Return a value that is equal for versions with the same live files, if they have any."""
+        if not (version and version.paths_digest):
+            return version
+        has_local_paths = self._difference.replicas.has_local_paths
+        return version.paths_digest, version.table_id if has_local_paths else None
+
+    def _list_replica_pairs(self) -> set[tuple[str, str]]:
+        """Until a commit saves versions, two holders of a changed block count as replicas.
+
+        That excludes two that still hold it, if each also has files that the other lacks.
+        """
         difference = self._difference
         if self._tables.committed or not self._tables.tables:
             return set()
+        replicas, workers = difference.replicas, self._tables.tables.keys()
         holder_sets = {
-            block.holders
+            (block.holders, held.holders if (held := replicas.whole.get(key)) else ())
             for key, block in difference.previous.items()
-            if block.row_count and key not in difference.replicas.pieces
+            if block.row_count and key not in replicas.pieces
         }
-        return {pair for holders in holder_sets for pair in permutations(holders, 2)}
+        return {
+            (worker, other)
+            for previous, current in holder_sets
+            for worker, other in permutations(workers & previous, 2)
+            if not ({worker, other}.issubset(current) and self._has_own_files(worker, other))
+        }
+
+    def _has_own_files(self, first: str, second: str) -> bool:
+        return bool(self._list_extra_paths(first, second) and self._list_extra_paths(second, first))
 
     def _is_template(self, worker: str) -> bool:
         """Return whether `worker` has an empty table, and has deleted no committed file."""
@@ -189,7 +208,16 @@ class TableCopies:
                     (x for x in ordered[:-1] if not self._list_extra_paths(worker, x)), ordered[-1]
                 )
                 if self._is_valid(source):
-                    yield worker, source
+                    yield worker, worker if self._is_equivalent_copy(worker, source) else source
+
+    def _is_equivalent_copy(self, worker: str, source: str) -> bool:
+        """Return whether two current copies have the same live files and diverged logs."""
+        table, other = self._tables.tables[worker], self._tables.tables[source]
+        return (
+            self._tables.outdated.keys().isdisjoint((worker, source))
+            and self._get_content_key(table) == self._get_content_key(other)
+            and not follows_version(other, table)
+        )
 
     def _is_valid(self, worker: str) -> bool:
         """An outdated version counts if the commit takes a change from it.

@@ -90,14 +90,29 @@ def _resolve_versions(versions: Mapping[str, TableVersion]) -> dict[str, TableVe
     }
 
 
+def _select_followed_versions(
+    committed: Mapping[str, TableVersion], tables: Mapping[str, TableVersion]
+) -> dict[str, TableVersion]:
+    """Copies with equal live files can have different logs. Each may continue from any of them."""
+    by_content: defaultdict[tuple[str, int], dict[TableVersion, None]] = defaultdict(dict)
+    for version in committed.values():
+        by_content[version.table_id, version.paths_digest][version] = None
+    selected = dict(committed)
+    for worker, own in committed.items():
+        if (table := tables.get(worker)) and own.paths_digest and not follows_version(table, own):
+            equivalents = by_content[table.table_id, own.paths_digest]
+            selected[worker] = next((x for x in equivalents if has_version(table, x)), own)
+    return selected
+
+
 class DeltaTables:
     """The tables of the workers that answered. `versions` is `DatasetRecord.table_versions`."""
 
     def __init__(
         self, versions: Mapping[str, TableVersion], inventories: Mapping[str, Inventory]
     ) -> None:
-        self.committed = _resolve_versions(versions)
         self.tables = {worker: x.table for worker, x in inventories.items() if x.table}
+        self.committed = _select_followed_versions(_resolve_versions(versions), self.tables)
         self.inventories = inventories
         self._path_hashes: dict[str, tuple[Set[int], Set[int]]] = {}
         abandoned = {worker: x for worker, x in versions.items() if x.is_rolled_back}
