@@ -70,3 +70,31 @@ No test was deleted, and no fault test has another limit or seed. The remedies a
 | `support/relativities.py` | It takes derived axes from the product's `derive_columns` | Yes. The tables must still give the prediction |
 | `coordinator/test_access.py`, `test_job_isolation.py`, `end_to_end/test_nightly_script.py` | A stub or a helper has another parameter | Yes |
 | `coordinator/test_scanned_commits.py`, `_temp_band` | It is a strict expected failure | **No:** [its fix was undone](bug-partition-with-temporary-prefix.md), and the README lists the bug. The assertions are unchanged |
+
+## Third review
+
+A third reviewer, who wrote none of these changes, read the test changes from c0c65b7 to 72d17da, and ran the former
+versions of the rewritten tests on df90e2b. No fault test with real processes has another limit, timing, workload or seed.
+The files that are not listed only gained cases, lost an `xfail` mark or were renamed.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `coordinator/test_commit_evidence.py`, the rewritten part | The part has a later modification time | **No: the former input is still refused.** The fix covers a part that is written again, not one that is moved or linked. Another test requires that refusal |
+| `coordinator/test_delta_histories.py`, seed 4837 | The model dates a file that a `RESTORE` adds again | **The model changed with the fix:** the seed fails with the former model. `test_delta_change_times.py` shows the new time on a real table. Seed 5201 passes with both |
+| `coordinator/test_repeated_requests.py`, `test_scanned_commits.py` (`_temp_band`) | They expect `ConflictError` and `temporary_files`, not the first refusal and `hidden_partitions` | Yes: nothing commits either way. Both fail on 0fe5d65 |
+| `end_to_end/test_open_variants.py` | Three tests moved | **They had lost cases:** the `WORKER:PATH` list, and the real cluster for a severity per month and a month in a middle directory. Now all three are back |
+| `programs/test_monotonic_curves.py`, `test_rounding.py` | References and more cases | **Each had lost a case:** `df=5`, and detected nesting at the weight 20,000. Now both are back |
+| `end_to_end/test_delta_copies.py` | No `xfail` marks | Yes, but three tests passed on any refusal. Now each also commits the finished copy, and two name the refusal |
+| `coordinator/test_core.py`, the paused worker (*fault*) | The worker keeps its file for a second scan | Stricter. The former test passes too |
+| `end_to_end/test_second_model_night.py`, `test_pure_premium_checks.py` | Rewritten, with more cases | Stricter. The former tests pass too |
+| `compatibility/test_legacy_columns.py`, `test_legacy_schemas.py` | They use `fit` and a binding | Yes. The former tests still fail, since their helpers bypass the fixes. The new ones fail on 0fe5d65 for the same causes |
+| `compatibility/test_legacy_bands.py` | Another term is refused | Yes. It had asserted a false refusal |
+| `programs/test_sandwich.py` | A regression replaces a projection | Yes, with the same limits. Only the former control fails, since the clusters' directions now overlap |
+| `worker/test_memory_limits.py`, `test_documentation.py` | A wider expected failure, and three more options of rsync | Yes |
+
+**`end_to_end/test_returning_workers.py`** has the waits of its [four scripts](outdated-scripts.md), and allows a drift of 0.01,
+not 0.1. Its first test has no key, and passes `--remove`. It had not checked w2's correction after the repair of w1; now it does.
+On 0.4.0, without the steps that this release lacks, three tests fail with their scripts' refusals. The fourth is a control, and passes.
+
+**The tests of 8029afe** fail on its parent: 14 cases, by a wrong value, a false refusal or a missing one.
+`test_legacy_bands.py` needs a stub and a former name there.
