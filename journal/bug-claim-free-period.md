@@ -20,5 +20,5 @@ That alone merged a month of overdispersed totals again, as a third tester found
 no claim, and the share of such rows bounds the size of a claim in every case (`end_to_end/test_faulty_deliveries.py`).
 
 An independent tester (a model), on the core, found that overdispersed counts of fleets got a claim size of several, so that a
-month without its 35 claims was merged (`claim_free_period_of_sparse_cells_is_merged`). A response is now a count if a tenth of
+month without its 35 claims was merged (`claim_free_period_of_sparse_cells_is_merged`). An integer response is now a count if a tenth of
 the rows with a claim have exactly 1 (`test_claim_free_month_of_overdispersed_fleets_is_refused`). The cost was not measured.

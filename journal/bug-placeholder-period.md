@@ -4,8 +4,12 @@
 - **Shown:** `placeholder_becomes_latest_period`: after 20 rows with the month 999, `predict` refused month 4, and a refit
   merged it into 999.
 - **Cause:** Only scoring took a distant number for a code. The order of the periods did not.
-- **Fix:** Among labels that mostly have an order, one without, or a code such as 999, -1 or 0 that does not continue them, is
+- **Fix:** Among labels that mostly have an order, a code such as `unknown`, 999, -1 or 0 that does not continue them, is
   no period. It keeps its level.
 - **Rejected:** Any distant number, since a dataset may pause for many periods.
 - **Cost:** Not measured.
 - **Test:** `test_placeholder_is_not_the_latest_period`.
+
+A second independent tester (a model) found that the first fix dropped real periods which it could not parse
+(`unparsed_period_counts_as_placeholder`, `fiscal_period_counts_as_placeholder`), and missed 998, 0 beside 12, and a placeholder
+among month-first labels. Text is now a placeholder only if it is one of a few words.

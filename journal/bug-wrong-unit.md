@@ -25,6 +25,11 @@ An independent tester (a model) of the fix found three faults, each now with a t
 - **Cost:** One more range in the validation of such a term, and two sums for each new file and column. Not timed.
 - **Tests:** `test_weak_column_in_another_unit_breaks_the_limit`, `test_one_file_in_an_unusual_unit_breaks_the_limit`.
 
+A tester of that fix found that one outlier inside a logarithm broke every night, and that `exp(x)` inside one was validated
+(`outlier_inside_logarithm_breaks_every_night`, `operand_of_logarithm_is_validated`). Both have a fix and a test. A `clip` whose
+bound absorbs the wrong values still hides them (`unit_inside_clip_is_missed`); its argument may be infinite, so measuring it
+needs a summary without validation, which was not tried.
+
 ## What no check can tell
 
 A month in miles and a month in which people drove 38% less are the same bytes. So are a file with half of its rows in

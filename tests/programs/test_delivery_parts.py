@@ -76,6 +76,7 @@ def run_night_in_unit(term, unit):
         "poly(mileage, 2)",
         "bs(sqrt(mileage / 2), df=4)",
         "age:mileage",
+        "I(mileage ** 0.5)",
     ],
 )
 @pytest.mark.parametrize("unit", [0.001, 1, 1000])
@@ -118,9 +119,26 @@ def test_one_file_in_an_unusual_unit_breaks_the_limit(minimum, units, expected):
 
 
 @pytest.mark.xfail(strict=True, reason="README.md, Known issues: a similar or partial unit")
-@pytest.mark.parametrize("unit", [0.62, np.repeat([1, 0.001], 750)])
-def test_weak_column_in_a_similar_or_partial_unit_breaks_a_limit(unit):
-    assert list_broken_names(run_night_in_unit("mileage", unit))
+@pytest.mark.parametrize(
+    ("term", "unit"),
+    [
+        ("mileage", 0.62),
+        ("mileage", np.repeat([1, 0.001], 750)),
+        ("clip(mileage, 2000, 9000)", 0.001),
+    ],
+)
+def test_weak_column_in_a_similar_or_partial_unit_breaks_a_limit(term, unit):
+    assert list_broken_names(run_night_in_unit(term, unit))
+
+
+def test_fitted_outlier_makes_no_delivery_small():
+    old = OLD.assign(density=np.r_[1e10, OLD.density[1:]])
+    document = run_night(fit_claims(frame=old), {"new": create_policies(1500, 1)}, BOUNDS, old=old)
+    assert list_broken_names(document) == []
+
+
+def test_huge_value_inside_a_logarithm_is_valid():
+    assert fit_claims("log1p(exp(5 * age - 100))")["row_count"] == len(OLD)
 
 
 @pytest.mark.parametrize("is_faulty", [False, True])

@@ -348,3 +348,13 @@ def test_claim_free_month_of_overdispersed_fleets_is_refused():
     with pytest.raises(RefusalError, match="claims are missing"):
         run_night(previous, {"new": new}, old=rows)
     assert run_night(previous, {"new": new[:10]}, old=rows)["merged_levels"]
+
+
+def test_damage_ratio_with_total_losses_is_no_count():
+    generator, row_count = np.random.default_rng(0), 20_000
+    ratios = np.where(generator.random(row_count) < 0.15, 1, generator.uniform(0, 0.1, row_count))
+    rows = pd.DataFrame({"ratio": ratios * (generator.random(row_count) < 0.05)})
+    rows["month"] = np.resize([203101, 203102], row_count)
+    previous = fit_locally(rows, "ratio ~ C(month)", family="tweedie", power=1.5)
+    with pytest.raises(RefusalError, match="claims are missing"):
+        run_night(previous, {"new": rows[:700].assign(ratio=0.0, month=203103)}, old=rows)

@@ -138,7 +138,9 @@ def test_dates_that_end_with_the_year_are_ordered_as_refits_met_them():
 @pytest.mark.parametrize(
     ("labels", "placeholder"),
     [
-        *(([1, 2, 3, 4], code) for code in (999, 99, 0, -1)),
+        *(([1, 2, 3, 4], code) for code in (999, 998, 99, 0, -1, -2)),
+        ([12, 1, 2, 3], 0),
+        (["112030", "122030", "012031", "022031"], "unknown"),
         (["Jan", "Feb", "Mar", "Apr"], "unknown"),
         (["01", "02", "03", "04"], "00"),
         ([203101, 203102, 203103, 203104], 999999),
@@ -151,8 +153,18 @@ def test_placeholder_is_not_the_latest_period(labels, placeholder):
     assert map_later_periods(factor, labels[3:]) == {labels[3]: factor.levels.index(labels[2])}
 
 
-@pytest.mark.parametrize("labels", [[96, 97, 98, 99], [9, 10, 11, 0], [-4, -3, -2, -1]])
-def test_number_that_continues_the_periods_is_no_placeholder(labels):
+@pytest.mark.parametrize(
+    "labels",
+    [
+        [96, 97, 98, 99],
+        [9, 10, 11, 0],
+        [-4, -3, -2, -1],
+        ["jan", "feb", "apr", "mei"],
+        [2031010, 2031011, 2031012, 2032001],
+        ["0630", "0731", "0831", "0930"],
+    ],
+)
+def test_label_that_continues_the_periods_is_the_latest(labels):
     previous, factor = create_factor("month", labels[:3]), create_factor("month", labels)
     assert list(order_periods(factor, previous)) == labels
 

@@ -18,6 +18,8 @@ FORMS = {
     "quotient": ("I(claims / exposure)", {"weights": "exposure"}),
     "monthly_quotient": ("I(claims / exposure / 12)", {"weights": "months"}),
     "stored_rate": ("rate", {"weights": "exposure"}),
+    "stored_rate_by_months": ("rate", {"weights": "months / 12"}),
+    "capped_rate": ("minimum(claims / exposure, 1e6)", {"weights": "exposure"}),
 }
 WEIGHTED_FORMS = {
     "weighted_count": ("claims", {"exposure": "exposure", "weights": "recency"}),
@@ -48,3 +50,23 @@ def test_other_total_with_other_weights_is_a_change():
     document = compare_forms(FORMS["count"], current)
     assert document["changes"]["rate_change"] == pytest.approx(1, abs=0.1)
     assert "mean_rate_change" in list_broken_names(document)
+
+
+@pytest.mark.parametrize(
+    "forms",
+    [
+        (FORMS["capped_rate"], ("I(claims / exposure)", {"weights": "exposure * recency"})),
+        (FORMS["quotient"], ("rate", {"weights": "months"})),
+        (FORMS["count"], ("I(12 * claims / months)", {"weights": "months"})),
+    ],
+)
+def test_weights_are_a_unit_only_if_they_relate_the_responses(forms):
+    for pair in (forms, forms[::-1]):
+        assert compare_forms(*pair)["changes"]["rate_change"] == pytest.approx(0, abs=0.03)
+
+
+def test_earlier_response_may_be_absent():
+    previous, rows = fit_locally(ROWS, "rate ~ area", weights="exposure"), ROWS.drop(columns="rate")
+    model = {"formula": "I(claims / exposure) ~ area", "weights": "exposure"}
+    document = run_night(previous, {}, model=model, old=rows)
+    assert document["changes"]["rate_change"] == pytest.approx(0, abs=1e-4)

@@ -29,6 +29,7 @@ from fewround.passes.newton.sums import SumsRequest
 from fewround.passes.pilot.local_fits import PilotRequest
 from fewround.passes.pilot.summary import SummaryRequest
 from fewround.passes.refit.rate_changes import DeliveryRequest, RateChangeRequest
+from fewround.passes.refit.response_matches import ResponseMatchRequest
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import StoredRoundRequest
 from fewround.passes.review.condition_counts import ConditionCountsRequest
@@ -56,6 +57,7 @@ AnyRequest = (
     | MomentsRequest
     | PilotRequest
     | RateChangeRequest
+    | ResponseMatchRequest
     | RandomInformationRequest
     | SchemaRequest
     | ScoreProductsRequest

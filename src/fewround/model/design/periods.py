@@ -17,13 +17,14 @@ _PERIOD_WORDS = frozenset({"year", "quarter", "month", "week", "date", "period"}
 _CYCLE_LENGTHS = {"quarter": 4, "month": 12, "week": 53}
 # How far a running number may exceed the largest fitted one. More is a code, such as 999.
 _MINIMUM_HORIZON = 12
-_PLACEHOLDER = re.compile(r"(-1|0+|-9|-?99+)(\.0)?")
+_NUMERIC_PLACEHOLDER = re.compile(r"(-\d+|0+|9+[6-9])(\.0)?")
+_TEXT_PLACEHOLDERS = frozenset({"", "missing", "n/a", "na", "none", "null", "other", "unknown"})
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _TOKEN = re.compile(r"[0-9]+|[^\W\d_]+")
 _YEAR = re.compile(r"((?:19|20|21)\d\d)(\d{1,2}|\d{4})?")
 # Digits that end with the year: 012031 and 0131, and 15012031, whose month may be either field.
 _MONTH_AND_YEAR = re.compile(r"[A-Z]?(0?[1-9]|1[0-2])((?:19|20|21)\d\d|1[3-9]|[2-9]\d)")
-_DAY_AND_YEAR = re.compile(r"[0-3]?\d[0-3]\d(19|20|21)\d\d")
+_DAY_AND_YEAR = re.compile(r"(?!(19|20|21)\d{5}$)[0-3]?\d[0-3]\d(19|20|21)\d\d")
 
 # A label's position in time: its year, then its other fields. A label without a year, such as 11,
 # 'Nov' or 'Q4', has the key (0, number), and may recur.
@@ -43,23 +44,26 @@ def select_periods(factor: Factor, labels: Sequence[Label]) -> list[Label]:
     labels = [x for x in labels if x != factor.missing_label or _PERIOD.fullmatch(str(x))]
     if not (labels and is_period(factor, labels[0])):
         return []
-    keys = {x: _parse_label(factor, x) for x in labels}
-    ordinary = [key for x, key in keys.items() if key and not _PLACEHOLDER.fullmatch(str(x))]
-    if 2 * len(ordinary) <= len(labels):
+    keys = _parse_labels(factor, [x for x in labels if not _resembles_placeholder(x)])
+    if not keys or 2 * len(keys) <= len(labels) or factor.expression.operator == "cut":
         return labels
-    return [x for x, key in keys.items() if key and not _is_placeholder(factor, x, max(ordinary))]
+    return [x for x in labels if not _is_placeholder(factor, x, max(keys))]
+
+
+def _resembles_placeholder(label: Label) -> bool:
+    text = str(label).lower()
+    return text in _TEXT_PLACEHOLDERS or bool(_NUMERIC_PLACEHOLDER.fullmatch(text))
 
 
 def _is_placeholder(factor: Factor, label: Label, largest: _Key) -> bool:
-    """Return whether `label` is a code such as 999, -1 or 0 that does not continue `largest`."""
-    if not _PLACEHOLDER.fullmatch(str(label)) or factor.expression.operator == "cut":
-        return False
-    if (value := float(str(label))) < 0 or largest[0] or largest[1] < 0:
-        return largest > (0, 0)  # negative periods count up to 0
-    if value:
-        return value > largest[1] + _MINIMUM_HORIZON
+    """A number such as 99 or 0 is a period if it continues `largest`."""
+    if largest[0] or not _NUMERIC_PLACEHOLDER.fullmatch(str(label)):
+        return _resembles_placeholder(label)
+    if value := float(str(label)):
+        return not 0 < value <= largest[1] + _MINIMUM_HORIZON
     lengths = [length for word, length in _CYCLE_LENGTHS.items() if word in _list_words(factor)]
-    return any(largest[1] + 1 < min(length, 52) for length in lengths)  # a cycle may start at 0
+    # A cycle that starts at 0 ends one earlier. Most years have no week 53.
+    return all(min(largest[1] + 1, 52) != min(x, 52) for x in lengths or (12, 13))
 
 
 def order_periods(factor: Factor, previous: Factor | None = None) -> tuple[Label, ...]:
@@ -176,13 +180,15 @@ def _parse_label(factor: Factor, label: Label) -> _Key | None:
 
 
 def _has_leading_months(factor: Factor) -> bool:
-    """Years of two digits need two consecutive months, since 180 and 360 are plain numbers."""
+    """With years of two digits the months must be consecutive: 0131 and 0228 are days."""
     months = set()
-    for label in (x for x in factor.levels if x != factor.missing_label):
-        if not (match := _MONTH_AND_YEAR.fullmatch(str(label))):
+    for label in factor.levels:
+        if match := _MONTH_AND_YEAR.fullmatch(str(label)):
+            months.add(12 * int(match[2]) + int(match[1]))
+        elif label != factor.missing_label and not _resembles_placeholder(label):
             return False
-        months.add(12 * int(match[2]) + int(match[1]))
-    return any(month > 12 * 1900 or month + 1 in months for month in months)
+    first, last = min(months, default=0), max(months, default=0)
+    return last > 12 * 1900 or 1 < len(months) == last - first + 1
 
 
 def _get_cycle(factor: Factor, keys: Sequence[_Key]) -> int | None:

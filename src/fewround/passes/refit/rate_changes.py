@@ -122,6 +122,7 @@ class BlockTotals:
     row_count: int = 0
     ranges: tuple[Range, ...] = ()  # of each of `DeliveryRequest.variable_indices`
     single_claim_count: int = 0  # with `factor_index`, the rows whose weighted response is 1
+    fractional_count: int = 0  # and those in which it is no integer
 
 
 class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
@@ -179,7 +180,9 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
             weights = 1.0 if rows.weights is None else get_float_values(rows.weights)
             result.row_count += rows.row_count
             if self.factor_index is not None:
-                result.single_claim_count += int(np.isclose(weights * responses, 1).sum())
+                totals = weights * responses
+                result.single_claim_count += int(np.isclose(totals, 1).sum())
+                result.fractional_count += int((~np.isclose(totals, np.rint(totals))).sum())
             errors = np.clip(responses - means, -_MAXIMUM_RESIDUAL, _MAXIMUM_RESIDUAL)
             add_values(result.residual_squares, weights * errors**2, rows, index)
             add_values(result.actual, responses, rows, index)

@@ -53,7 +53,8 @@ _OFFSET_ROUNDING = 1e-3  # relative; a stored logarithm may have been rounded
 _MAXIMUM_SHIFT = 3.0  # in standard deviations from the mean
 # These pass on a null, and do not limit the effect of their argument.
 _UNBOUNDED_OPERATORS = frozenset(
-    {"abs", "negative", "add", "subtract", "multiply", "sqrt", "log", "log2", "log10", "log1p"}
+    {"abs", "negative", "add", "subtract", "multiply", "power", "sqrt"}
+    | {"log", "log2", "log10", "log1p"}
 )
 
 
@@ -112,7 +113,7 @@ def bind_design(
         if item.name not in statistics.factors
     }
     ranges = tuple(  # a variable may keep the scale of an earlier fit, so columns are repeated
-        statistics.numbers[operand].create_variable(Input(name, operand), False)
+        statistics.numbers[operand].create_variable(Input(name, operand), True)
         for operand, name in names.items()
         if operand in statistics.numbers and (operand not in known or operand.operator == "column")
     )
@@ -320,7 +321,9 @@ def _list_operands(expression: Expression) -> list[Expression]:
     operands = []
     for base in factorize_expression(expression)[1]:
         argument = find_innermost_argument(base, _UNBOUNDED_OPERATORS)
-        operands += [base] if argument == base else [base, *_list_operands(argument)]
+        inner = [] if argument == base else _list_operands(argument)
+        # Each is validated, and a computed one, such as exp(x), may exceed the largest magnitude.
+        operands += [base, *(x for x in inner if x.operator in ("column", "minimum", "maximum"))]
     return operands
 
 

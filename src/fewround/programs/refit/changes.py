@@ -71,7 +71,7 @@ def describe_changes(
 
     A refit from stored sums has the `inverse_root` of its information, which replaces a pass.
     """
-    earlier, current = _load_models(previous, fit)
+    earlier, current = yield from _load_models(previous, fit)
     start = convert_start(current.design, previous)
     if _merges_earlier_levels(earlier.design, fit):
         inverse_root = None
@@ -133,7 +133,7 @@ def describe_changes(
     )
 
 
-def _load_models(previous: SavedFit, fit: FitResult) -> tuple[FittedModel, FittedModel]:
+def _load_models(previous: SavedFit, fit: FitResult) -> Steps[tuple[FittedModel, FittedModel]]:
     """Both models get the rows, the response and the weights of `fit`.
 
     A column without a type in `previous`, as before release 0.4.0, gets its type in `fit`.
@@ -146,7 +146,7 @@ def _load_models(previous: SavedFit, fit: FitResult) -> tuple[FittedModel, Fitte
     shared = {x: getattr(source, x) for x in ("response", "weights", "where", "multipliers")}
     roles = add_column_types(replace(earlier.design.roles, **shared), dict(source.column_types))
     design, index = replace(earlier.design, roles=roles), None
-    if multiplier := find_response_multiplier(earlier.design.roles, source):
+    if multiplier := (yield from find_response_multiplier(earlier.design.roles, source)):
         variable = Variable(name="", minimum=0, maximum=0, center=0, scale=1, expression=multiplier)
         design, index = (
             replace(design, variables=(*design.variables, variable)),

@@ -12,6 +12,7 @@ from fewround.protocol.results import Delivery
 _COUNTER_VALUES = frozenset(range(4))  # such as the first days of a year
 _CLIPS = ("minimum", "maximum")  # their result has the unit of their argument
 _UNIT_FACTOR = 100.0
+_MAXIMUM_VARIATION = 5.0  # deviation over mean; beyond it, a few rows set the root mean square
 _MINIMUM_UNIT_ROW_COUNT = 1000  # fewer values of a skewed column may all be small
 
 
@@ -32,22 +33,27 @@ def find_rescaled_columns(
     magnitudes, names = _compute_file_magnitudes(sums, list(columns.values())), set()
     for (index, name), extremes in zip(columns.items(), sums.ranges, strict=True):
         variable = design.variables[index]
-        if sums.row_count >= _MINIMUM_UNIT_ROW_COUNT and _has_other_unit(variable, extremes):
+        usual = [x.file_magnitudes[name] for x in recent if name in x.file_magnitudes]
+        if sums.row_count >= _MINIMUM_UNIT_ROW_COUNT and _has_other_unit(variable, extremes, usual):
             names.add(name)
-        if name in magnitudes and _has_rescaled_file(variable, name, magnitudes[name], recent):
+        if name in magnitudes and _has_rescaled_file(variable, magnitudes[name], usual):
             names.add(name)
     return sorted(names), magnitudes
 
 
-def _has_other_unit(variable: Variable, extremes: Range) -> bool:
+def _has_other_unit(variable: Variable, extremes: Range, usual: Sequence[float]) -> bool:
     """Return whether all of `extremes` is far below the fitted values, or part of it far above."""
     largest, fitted = (max(-x.minimum, x.maximum) for x in (extremes, variable))
     is_ordinary = extremes.minimum == extremes.maximum or largest <= max(_COUNTER_VALUES)
     is_counter = extremes.minimum >= 1 and largest in _COUNTER_VALUES
     if is_counter or (is_ordinary and variable.minimum <= extremes.maximum <= variable.maximum):
         return False
-    typical = _compute_typical_magnitude(variable)
-    return largest * _UNIT_FACTOR <= typical or largest >= fitted * _UNIT_FACTOR
+    has_outliers = (
+        variable.minimum >= 0 and 0 < _MAXIMUM_VARIATION * variable.center < variable.scale
+    )
+    is_accepted = bool(usual) and usual[-1] <= largest
+    is_small = largest * _UNIT_FACTOR <= _compute_typical_magnitude(variable)
+    return (is_small and not (has_outliers or is_accepted)) or largest >= fitted * _UNIT_FACTOR
 
 
 def _compute_file_magnitudes(sums: BlockTotals, names: Sequence[str]) -> dict[str, float]:
@@ -60,16 +66,10 @@ def _compute_file_magnitudes(sums: BlockTotals, names: Sequence[str]) -> dict[st
     return magnitudes
 
 
-def _has_rescaled_file(
-    variable: Variable, name: str, magnitude: float, recent: Sequence[Delivery]
-) -> bool:
+def _has_rescaled_file(variable: Variable, magnitude: float, usual: Sequence[float]) -> bool:
     """Files that are sorted or partitioned by the column have a small `magnitude` every night."""
-    usual = min(
-        (x.file_magnitudes[name] for x in recent if name in x.file_magnitudes),
-        default=variable.minimum,
-    )
     is_counter = 1 <= magnitude <= max(_COUNTER_VALUES)
-    reference = min(usual, _compute_typical_magnitude(variable))
+    reference = min(*(usual or [variable.minimum]), _compute_typical_magnitude(variable))
     return not is_counter and magnitude * _UNIT_FACTOR <= reference
 
 

@@ -140,7 +140,10 @@ def _count_expected_claims(
     expected = float(sums.expected[pending].sum())
     if not (expected and claim_row_count):
         return 0.0
-    if sums.single_claim_count >= _SINGLE_CLAIM_SHARE * claim_row_count:
+    if (
+        sums.single_claim_count >= _SINGLE_CLAIM_SHARE * claim_row_count
+        and not sums.fractional_count
+    ):
         return expected
     unit_variance = sums.variance.sum() / sums.expected.sum() if start.model.power else 1.0
     claim_share = claim_row_count / (sums.row_count + 1)

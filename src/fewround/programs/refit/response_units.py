@@ -1,40 +1,40 @@
 """The conversion between two models of one total, such as a claim count and a claim rate."""
 
-from fewround.expressions.nodes import ONE, Expression, create_product, list_summands
+from collections.abc import Iterator
+
+from fewround.expressions.nodes import Expression, create_constant, list_summands
+from fewround.model.design.column_types import add_column_types
 from fewround.model.design.design import Roles
+from fewround.passes.refit.response_matches import ResponseMatchRequest
 from fewround.programs.binding.variables import factorize_expression
+from fewround.protocol.exchange import Steps, run_exchange
+
+_MAXIMUM_UNIT_COUNT = 12
 
 
-def find_response_multiplier(earlier: Roles, current: Roles) -> Expression | None:
-    """Return the factor from a mean of `earlier` to the unit of `current`, or None if it is 1."""
-    (old_total, old_divisor), (new_total, new_divisor) = map(_split_response, (earlier, current))
-    if old_total != new_total:
-        old_divisor, new_divisor = (
-            _infer_divisor(earlier, current),
-            _infer_divisor(current, earlier),
-        )
-    return None if old_divisor == new_divisor else Expression("divide", (old_divisor, new_divisor))
+def find_response_multiplier(earlier: Roles, current: Roles) -> Steps[Expression | None]:
+    """Return the factor from a mean of `earlier` to the unit of `current`, or None if it is 1.
+
+    It is the ratio of two units that turns one response into the other in most rows with a claim.
+    """
+    found = dict.fromkeys([create_constant(1), *_iterate_units(earlier), *_iterate_units(current)])
+    units = tuple(found)[:_MAXIMUM_UNIT_COUNT]
+    old, new = earlier.response, current.response
+    if not (old and new) or old.expression == new.expression or len(units) == 1:
+        return None
+    roles = add_column_types(current, dict(earlier.column_types))
+    matches = yield from run_exchange("response_units", ResponseMatchRequest(roles, old, units))
+    best = int(matches.counts.argmax())  # the first of equal counts, so 1 / 1 wins a tie
+    if not best or 2 * matches.counts.max() <= matches.claim_row_count:
+        return None
+    return Expression("divide", tuple(units[index] for index in divmod(best, len(units))))
 
 
-def _split_response(roles: Roles) -> tuple[Expression, Expression]:
-    """Return the numerator and the divisor of the response."""
-    total, divisors = roles.response.expression if roles.response else ONE, [ONE]
-    while total.operator == "divide":
-        total, divisors = total.arguments[0], [*divisors, total.arguments[1]]
-    return total, create_product(divisors)
-
-
-def _infer_divisor(roles: Roles, other: Roles) -> Expression:
-    """A response is a rate if its weights replace the exposure, offset or divisor of `other`."""
-    if roles.weights is None or roles.exposure:
-        return ONE
-    weights = roles.weights.expression
-    candidates = [other.exposure.expression] if other.exposure else []
-    if offset := other.offset != roles.offset and other.offset:
-        summands = list_summands(offset.expression)
-        candidates += [x.arguments[0] for x in summands if x.operator == "log"]
-    factors = {weights, *factorize_expression(weights)[1]}
-    has_one_quotient = [_split_response(x)[1] for x in (roles, other)].count(ONE) == 1
-    is_replaced = other.exposure or (offset and not roles.offset) or has_one_quotient
-    default = weights if is_replaced and roles.weights != other.weights else ONE
-    return next((x for x in candidates if x in factors), default)
+def _iterate_units(roles: Roles) -> Iterator[Expression]:
+    if roles.exposure:
+        yield roles.exposure.expression
+    if roles.weights:
+        yield roles.weights.expression
+        yield from factorize_expression(roles.weights.expression)[1]
+    if roles.offset:
+        yield from (Expression("exp", (x,)) for x in list_summands(roles.offset.expression))
