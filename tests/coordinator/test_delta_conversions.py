@@ -1,9 +1,13 @@
-"""Commits of a partitioned directory that is converted to a Delta table in place."""
+"""Commits of directories that become Delta tables: by conversion, or from an empty table."""
 
+import shutil
+
+import pyarrow as pa
 import pytest
-from deltalake import Field, Schema, convert_to_deltalake
+from deltalake import DeltaTable, Field, Schema, convert_to_deltalake
 
 from tests.coordinator.test_scanned_commits import Workers
+from tests.support.blocks import DataDirectory
 
 
 def list_hashes(workers):
@@ -113,3 +117,20 @@ def test_either_of_two_equal_copies_may_advance(dataset, tmp_path, operation, pr
     assert workers.has_uncommitted_changes("ab")
     assert workers.commit_files("ab", expect_rows=3) == 3
     assert not workers.has_uncommitted_changes("ab")
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_empty_shard_keeps_its_own_version(dataset, tmp_path, is_recreated):
+    workers = Workers(dataset, tmp_path / "workers")
+    workers.data["c"] = DataDirectory(tmp_path / "c")
+    schema = pa.schema({"x": pa.int64(), "month": pa.int64()})
+    DeltaTable.create(workers.data["a"].directory, schema, partition_by=["month"])
+    workers.copy_directory("a", "b")
+    workers.write_month(3, name="c")
+    assert workers.commit_files("abc") == 1
+    if is_recreated:
+        shutil.rmtree(workers.data["a"].directory)
+    workers.write_month(1)
+    assert workers.commit_files("abc" if is_recreated else "ac", expect_rows=2) == 2
+    workers.write_month(2, name="b")
+    assert workers.commit_files("abc") == 3

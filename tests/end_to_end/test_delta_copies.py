@@ -174,3 +174,27 @@ def test_dropped_column_is_still_compared_in_another_table(cluster):
     write_deltalake(second, rows[::-1], mode="append")
     with pytest.raises(CommitRefusedError, match="repeat rows"):
         cluster.client.commit_dataset("dropped")
+
+
+@pytest.mark.parametrize(
+    ("dataset", "options", "new_columns"),
+    [
+        ("first-equal", {}, []),
+        ("first-keyed", {"key": ["policy_id"]}, ["year"]),
+        ("first-replicated", {"replica_count": 2}, ["year"]),
+        pytest.param(
+            *("first-keyless", {}, ["year"]),
+            marks=pytest.mark.xfail(strict=True, reason="two shards have the same logs"),
+        ),
+    ],
+)
+def test_first_commit_refuses_a_rebuild_beside_its_original(cluster, dataset, options, new_columns):
+    primary, replica = (cluster.data_root / worker / dataset for worker in WORKERS[:2])
+    write_batches(replica, 1, 2)
+    rows = pa.concat_tables(map(create_batch, (1, 2)))
+    for name in new_columns:
+        rows = rows.append_column(name, pa.repeat(2026, len(rows)))
+    write_deltalake(primary, rows)
+    cluster.client.create_dataset(dataset, **{"worker_count": 2, "replica_count": 1, **options})
+    with pytest.raises(CommitRefusedError):
+        cluster.client.commit_dataset(dataset)

@@ -15,6 +15,11 @@ from fewround.protocol.datasets import TableVersion, hash_removed_path
 _MAXIMUM_REPLACED_COUNT = 8  # of `TableVersion.replaced_ids`, which is saved for each worker
 
 
+def _is_initial_version(table: TableVersion) -> bool:
+    """Return whether the table has never had a file."""
+    return not table.paths_digest and (not table.version or table.last_deletion_version == -1)
+
+
 class TableCopies:
     """A snapshot has the live files of one version of each table.
 
@@ -50,6 +55,7 @@ class TableCopies:
         successors = {
             self._get_content_key(self._committed_versions[worker]): sources[worker]
             for worker in sorted(sources, key=self._get_precedence, reverse=True)
+            if not self._has_filled_template(worker)
         }
         versions, abandoned = {}, {}
         for worker in sorted(tables.committed.keys() | sources.keys()):
@@ -78,8 +84,7 @@ class TableCopies:
         ids: defaultdict[str, dict[int, None]] = defaultdict(dict)
         for worker, version in versions.items():
             if previous := self._tables.committed.get(worker):
-                is_template = not (previous.version or previous.paths_digest)
-                if previous.table_id != version.table_id and not is_template:
+                if previous.table_id != version.table_id and not _is_initial_version(previous):
                     ids[version.table_id][previous.id_hash] = None
                 ids[version.table_id] |= dict.fromkeys(previous.replaced_ids)
         return {
@@ -109,10 +114,10 @@ class TableCopies:
             for worker, version in self._committed_versions.items()
             if version and not follows_version(tables.tables[worker], version)
         }
-        replaced.update(tables.outdated.values())
+        replaced |= (missed := set(tables.outdated.values()))
         for worker in sorted(tables.tables, key=self._get_precedence, reverse=True):
             version = self._committed_versions[worker]
-            if version not in replaced and self._is_template(worker):
+            if version not in missed and self._is_template(worker):
                 templates.append([worker])
             elif version and (version.paths_digest or version in replaced):
                 by_version[self._get_content_key(version)].append(worker)
@@ -170,6 +175,11 @@ class TableCopies:
         table = self._tables.tables[worker]
         is_empty = not (table.paths_digest or worker in self._tables.outdated)
         return is_empty and has_version(self._tables.committed.get(worker, table), table)
+
+    def _has_filled_template(self, worker: str) -> bool:
+        """Return whether `worker` continues an empty table, whose other copies may be shards."""
+        version, table = self._committed_versions[worker], self._tables.tables[worker]
+        return bool(version and _is_initial_version(version) and follows_version(table, version))
 
     def _get_precedence(self, worker: str) -> tuple[bool, float, int, bool, str]:
         table, is_current = self._tables.tables[worker], worker not in self._tables.outdated
