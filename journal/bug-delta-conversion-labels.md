@@ -7,7 +7,8 @@
 - **Cause:** Any partition value converted to text, although a Delta table's has a type and has lost its spelling.
 - **Fix:** A typed Delta partition is refused as `column_type` in a text column that has such spellings. After a
   declaration of the type, only a file that replaces a committed one is.
-- **Open:** The converted files have other identities, so an earlier snapshot is refused as `unreachable_blocks`. A file
-  would have to serve two blocks; that was not tried.
-- **Cost:** One commit needs `--column-type`. Speed was not measured.
+- **Earlier snapshots:** The converted files have other identities, so those were refused as `unreachable_blocks`. A file
+  whose directories spell its values differently from the log now also serves that block, which is never live.
+- **Cost:** One commit needs `--column-type`. Each such file, as in most tables with timestamp partitions, is hashed twice
+  and has two entries in the inventory. Speed was not measured.
 - **Test:** `tests/coordinator/test_delta_conversions.py`.

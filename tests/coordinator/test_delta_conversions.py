@@ -6,12 +6,13 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, Field, Schema, convert_to_deltalake
 
+from fewround.storage.scanner import Scanner, scan_directory
 from tests.coordinator.test_scanned_commits import Workers
-from tests.support.blocks import DataDirectory
+from tests.support.blocks import DATASET, DataDirectory
 
 
 def list_hashes(workers):
-    return {file.path: file.block_id for file in workers.scan_workers("a")["a"].files}
+    return {file.path: file.block_id for file in scan_directory(workers.data["a"].directory).files}
 
 
 def convert_directory(workers, partition_type, name="a"):
@@ -75,11 +76,17 @@ def test_replica_without_the_log_keeps_no_deleted_file(dataset, tmp_path, holder
     assert workers.commit_files("ab") == 4
 
 
-@pytest.mark.xfail(strict=True, reason="a block's identity has the log's partition value")
 def test_conversion_to_an_integer_partition_keeps_earlier_blocks(dataset, tmp_path):
     workers = Workers(dataset, tmp_path / "workers")
     hashes = convert_months(workers, ["01", "12"], "long")
     assert set(hashes.values()) <= {file.block_id for file in workers.scan_workers("a")["a"].files}
+    assert [file.path for file in scan_directory(workers.data["a"].directory).files] == list(hashes)
+    scanner = Scanner(workers.data["a"].directory.parent, tmp_path / "state")
+    scanner.scan_dataset(DATASET)
+    (file,) = scanner.find_files(DATASET, hashes["month=01/part.parquet"])
+    assert file.partitions == (("month", "01"),)
+    workers.open_table().delete("month = 1")
+    assert workers.has_uncommitted_changes()
 
 
 def test_conversion_of_overlapping_directories_commits(dataset, tmp_path):

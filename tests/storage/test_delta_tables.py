@@ -13,6 +13,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from fewround.model.design.column_types import convert_to_type
+from fewround.protocol.datasets import UNCONVERTED_PREFIX
 from fewround.protocol.schema import decode_schema, format_type
 from fewround.storage import delta_log
 from fewround.storage.scanner import Scanner, scan_directory
@@ -96,7 +97,9 @@ def test_partition_column_has_the_type_of_the_table(data, tmp_path, value, expec
 
     DeltaTable(data.directory).delete()
     removed = Scanner(data.directory.parent, tmp_path / "empty-state").scan_dataset(DATASET).files
-    assert {(x.block_id, x.is_live) for x in removed} == {(x.block_id, False) for x in files}
+    assert {x.is_live for x in removed} == {False}
+    block_ids = {x.block_id for x in removed if not x.path.startswith(UNCONVERTED_PREFIX)}
+    assert block_ids == {x.block_id for x in files}
 
 
 @pytest.mark.parametrize("path", ["Xy/a", "key=other/a", "_hidden/a"])

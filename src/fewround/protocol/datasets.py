@@ -15,6 +15,8 @@ from fewround.protocol.schema import RowCount, Schema
 BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 _DecimalText = Annotated[str, Meta(pattern=r"\A-?[0-9]{1,76}(\.[0-9]{1,76})?\Z")]
 RowRange = tuple[str, int, int]  # block id, start, stop
+# It begins the path of a Delta file's second entry, whose block has its directories' values.
+UNCONVERTED_PREFIX = "./"
 
 
 def hash_removed_path(path: str) -> int:

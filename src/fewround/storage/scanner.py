@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -16,7 +17,13 @@ from msgspec import Struct
 from msgspec.structs import force_setattr, replace
 
 from fewround.cache_files import load_cached_value, save_cached_value
-from fewround.protocol.datasets import FileEntry, FileProblem, Inventory, hash_removed_path
+from fewround.protocol.datasets import (
+    UNCONVERTED_PREFIX,
+    FileEntry,
+    FileProblem,
+    Inventory,
+    hash_removed_path,
+)
 from fewround.protocol.schema import DatasetName
 from fewround.resources import count_usable_cores
 from fewround.storage.arrival_times import find_mounted_files, find_renamed_files
@@ -29,7 +36,7 @@ from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recen
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
 _MINIMUM_COPY_ROW_COUNT = 25  # smaller files can have equal bytes by chance
 _TIMESTAMP_RESOLUTION = 0.01  # seconds by which the times of files can lag behind the clock
-_RECORD_FORMAT = "records 10"  # must change with `_Record` and `BlockFile`
+_RECORD_FORMAT = "records 11"  # must change with `_Record` and `BlockFile`
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
@@ -42,6 +49,11 @@ class _Record(Struct, frozen=True, array_like=True, gc=False):
     modified_at: float = 0.0
     is_live: bool | None = None  # as in `FileEntry`
     hidden_names: tuple[str, ...] = ()  # see `DeltaLog.list_hidden_names`
+    # Its block before a conversion to Delta, if the log spells a partition value differently.
+    unconverted_file: BlockFile | None = None
+
+    def list_blocks(self) -> list[BlockFile]:
+        return list(filter(None, (self.file, self.unconverted_file))) if self.file else []
 
     @property
     def was_live(self) -> bool:
@@ -173,7 +185,7 @@ class Scanner:
             if problem:
                 state.decoding_problems[file.block_id, file.checksums] = problem
                 state.is_outdated = True
-            if state.records and state.records.get(file.path, _Record(None)).file == file:
+            if state.records and file in state.records.get(file.path, _Record(None)).list_blocks():
                 state.set_records(state.records | {file.path: _Record(None)})
 
     def _get_state(self, dataset: str) -> _DatasetState:
@@ -208,6 +220,7 @@ def scan_directory(directory: Path) -> Inventory:
     get_partitions = log.get_partitions if log else parse_partitions
     records = _create_records(directory, files, lambda: None, get_partitions)
     if log:
+        records = {path: replace(x, unconverted_file=None) for path, x in records.items()}
         _apply_log(records, {}, log)
     return _create_inventory(records, listing, log)
 
@@ -317,8 +330,9 @@ def _apply_decoding_problems(
     records: dict[str, _Record], problems: dict[tuple[str, bytes], str]
 ) -> None:
     for path, record in records.items():
-        if record.file and (problem := problems.get((record.file.block_id, record.file.checksums))):
-            records[path] = replace(record, file=None, problem=problem)
+        for file in record.list_blocks():
+            if problem := problems.get((file.block_id, file.checksums)):
+                records[path] = replace(record, file=None, problem=problem)
 
 
 def _create_record(
@@ -330,16 +344,30 @@ def _create_record(
 ) -> _Record:
     on_progress()
     signature = None if is_timestamp_recent(status) else get_signature(status)
-    file, problem = None, ""
+    file, unconverted, problem = None, None, ""
     try:
         file = inspect_file(directory, path, on_progress, get_partitions)
+        if get_partitions is not parse_partitions:
+            unconverted = _inspect_unconverted_file(directory, file, on_progress)
     except FileChangedError:
         signature, problem = None, "It is being written. Wait until the delivery is complete."
     except OSError as error:
         signature, problem = None, describe_read_error(error)
     except ValueError as error:
         problem = describe_content_error(error)
-    return _Record(signature, file, problem, status.st_ctime, status.st_mtime)
+    return _Record(
+        signature, file, problem, status.st_ctime, status.st_mtime, unconverted_file=unconverted
+    )
+
+
+def _inspect_unconverted_file(
+    directory: Path, file: BlockFile, on_progress: Callable[[], None]
+) -> BlockFile | None:
+    with suppress(ValueError):  # no snapshot has a file that is unreadable without the log
+        texts, values = dict(parse_partitions(file.path)), dict(file.partitions)
+        if texts != values and texts.keys() == values.keys() and not file.piece:
+            return inspect_file(directory, file.path, on_progress)
+    return None
 
 
 def describe_content_error(error: Exception) -> str:
@@ -358,6 +386,9 @@ def _create_inventory(
     """Each of `known_schemas` keeps its index, so that the entries of unchanged files are equal."""
     entries, problems = [], list(listing.problems)
     used = dict.fromkeys(record.file.schema for record in records.values() if record.file)
+    utc_columns = log.list_unmarked_instants(used) if log else ()
+    unconverted = [x.unconverted_file for x in records.values() if x.file and x.unconverted_file]
+    used |= dict.fromkeys(x.schema for x in unconverted)
     new_schemas = sorted(used.keys() - known_schemas)
     schemas = (*(schema if schema in used else b"" for schema in known_schemas), *new_schemas)
     schema_indices = {schema: index for index, schema in enumerate(schemas)}
@@ -385,6 +416,18 @@ def _create_inventory(
                     record.is_live,
                 )
             )
+    if unconverted:
+        entries += (
+            FileEntry(
+                UNCONVERTED_PREFIX + x.path,
+                x.block_id,
+                x.stop,
+                schema_index=schema_indices[x.schema],
+                is_live=False,
+            )
+            for x in unconverted
+        )
+        entries.sort(key=lambda entry: entry.path)
     problems.sort(key=lambda problem: problem.path)
     piece_paths = {entry.path for entry in entries if entry.piece}
     temporary_paths = tuple(sorted(set(listing.temporary_paths) - piece_paths))
@@ -407,7 +450,7 @@ def _create_inventory(
         equal_partitions=() if log else _find_equal_partitions(records),
         incomplete_jobs=tuple(sorted(listing.incomplete_jobs)),
         decimal_partitions=log.decimal_partitions if log else (),
-        utc_columns=log.list_unmarked_instants(used) if log else (),
+        utc_columns=utc_columns,
         removed_path_hashes=frozenset(map(hash_removed_path, removed_paths)),
         empty_directories=tuple(sorted(listing.empty_directories)),
     )
@@ -437,7 +480,7 @@ def _find_equal_partitions(records: dict[str, _Record]) -> tuple[tuple[str, ...]
 
 
 def _group_by_block(records: dict[str, _Record]) -> dict[str, list[BlockFile]]:
-    files = [record.file for record in records.values() if record.file]
+    files = [file for record in records.values() for file in record.list_blocks()]
     groups: dict[str, list[BlockFile]] = {}
     for file in sorted(files, key=lambda file: (file.piece is not None, file.path)):
         groups.setdefault(file.block_id, []).append(file)

@@ -9,7 +9,13 @@ from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.work_budget import FILES_PER_BLOCK, Work, WorkBudget
 from fewround.datasets.delta_tables import DeltaTables, follows_version, was_created_before
 from fewround.datasets.tombstone_paths import is_rewritten
-from fewround.protocol.datasets import FileEntry, Inventory, Snapshot, TableVersion
+from fewround.protocol.datasets import (
+    UNCONVERTED_PREFIX,
+    FileEntry,
+    Inventory,
+    Snapshot,
+    TableVersion,
+)
 from fewround.storage.partitions import list_staged_columns
 from fewround.store.records import HeldBlock
 
@@ -137,7 +143,7 @@ class FileCheck:
 
     def _is_removed(self, file: FileEntry) -> bool:
         block = self._snapshot.get_block(file.block_id) if file.is_live is False else None
-        return block is not None and block.path == file.path
+        return block is not None and block.path == file.path.removeprefix(UNCONVERTED_PREFIX)
 
     def _is_committed_path(self, worker: str, path: str) -> Generator[int, None, bool]:
         searched, location = (
