@@ -13,3 +13,4 @@
 A second independent tester (a model) found that the first fix dropped real periods which it could not parse
 (`unparsed_period_counts_as_placeholder`, `fiscal_period_counts_as_placeholder`), and missed 998, 0 beside 12, and a placeholder
 among month-first labels. Text is now a placeholder only if it is one of a few words.
+A 0 that becomes a period when 11 arrives is the earliest one (`period_zero_becomes_latest_forever`).

@@ -36,3 +36,7 @@ A month in miles and a month in which people drove 38% less are the same bytes. 
 thousands and a file with many parked cars, if the fitted range includes 0. The column is weak, so the claims do not tell
 them apart either, and a correct delivery must pass. The fit is the pooled one of the delivered rows in each case.
 `test_weak_column_in_a_similar_or_partial_unit_breaks_a_limit` is expected to fail.
+
+The check of single files has the opposite cost: a correct file of a product with values 100 times smaller breaks the limit if
+no recent night had one (`rare_product_file_counts_as_rescaled`). It stays, since the miss published a wrong unit, whereas
+this asks for one review.

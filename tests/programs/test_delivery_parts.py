@@ -131,6 +131,21 @@ def test_weak_column_in_a_similar_or_partial_unit_breaks_a_limit(term, unit):
     assert list_broken_names(run_night_in_unit(term, unit))
 
 
+@pytest.mark.xfail(strict=True, reason="README.md, Known issues: a rare product with small values")
+def test_file_of_a_fitted_product_with_small_values_passes():
+    old, buildings, bicycles = (
+        create_policies(x, seed) for seed, x in enumerate([40_000, 1500, 1500])
+    )
+    old["density"] = (old.density + 5000) * np.where(old.policy % 2, 1000, 1)
+    buildings["density"], bicycles["density"] = (
+        (buildings.density + 5000) * 1000,
+        bicycles.density + 5000,
+    )
+    previous = run_night(fit_claims(frame=old), {"buildings": buildings}, BOUNDS, old=old)
+    document = run_night(previous, {"buildings": buildings, "bicycles": bicycles}, BOUNDS, old=old)
+    assert list_broken_names(document) == []
+
+
 def test_fitted_outlier_makes_no_delivery_small():
     old = OLD.assign(density=np.r_[1e10, OLD.density[1:]])
     document = run_night(fit_claims(frame=old), {"new": create_policies(1500, 1)}, BOUNDS, old=old)

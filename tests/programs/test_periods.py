@@ -44,6 +44,8 @@ CALENDARS = [
     ("month", ["1130", "1230", "0131", "0231", "0331"]),
     ("quarter", ["Q32030", "Q42030", "Q12031", "Q22031", "Q32031"]),
     ("development_month", [197, 198, 199, 200, 201]),
+    ("year", [20202021, 20212022, 20222023, 20232024, 20242025]),
+    ("quarter", ["0921", "1221", "0322", "0622", "0922"]),
 ]
 
 
@@ -167,6 +169,20 @@ def test_placeholder_is_not_the_latest_period(labels, placeholder):
 def test_label_that_continues_the_periods_is_the_latest(labels):
     previous, factor = create_factor("month", labels[:3]), create_factor("month", labels)
     assert list(order_periods(factor, previous)) == labels
+
+
+def test_months_that_count_from_zero_end_with_the_largest():
+    previous = None
+    for count in range(2, 16):
+        factor = create_factor("month", range(count))
+        previous = msgspec.structs.replace(factor, periods=order_periods(factor, previous))
+        assert previous.periods[-1] == count - 1
+
+
+@pytest.mark.xfail(strict=True, reason="README.md, Known issues: digits that are no running number")
+@pytest.mark.parametrize("labels", [["301230", "311230", "010131"], ["512030", "522030", "012031"]])
+def test_digits_that_begin_with_a_day_or_a_week_have_no_wrong_order(labels):
+    assert list(order_periods(create_factor("period", labels))) in ([], labels)
 
 
 def test_terms_in_months_are_no_dates():

@@ -24,7 +24,7 @@ _TOKEN = re.compile(r"[0-9]+|[^\W\d_]+")
 _YEAR = re.compile(r"((?:19|20|21)\d\d)(\d{1,2}|\d{4})?")
 # Digits that end with the year: 012031 and 0131, and 15012031, whose month may be either field.
 _MONTH_AND_YEAR = re.compile(r"[A-Z]?(0?[1-9]|1[0-2])((?:19|20|21)\d\d|1[3-9]|[2-9]\d)")
-_DAY_AND_YEAR = re.compile(r"(?!(19|20|21)\d{5}$)[0-3]?\d[0-3]\d(19|20|21)\d\d")
+_DAY_AND_YEAR = re.compile(r"(?!19|20|21)[0-3]?\d[0-3]\d(19|20|21)\d\d")
 
 # A label's position in time: its year, then its other fields. A label without a year, such as 11,
 # 'Nov' or 'Q4', has the key (0, number), and may recur.
@@ -76,6 +76,8 @@ def order_periods(factor: Factor, previous: Factor | None = None) -> tuple[Label
     if (keys := _parse_labels(factor, labels)) is None:
         added = set(labels).difference(earlier, previous.levels if previous else ())
         return (*(x for x in earlier if x in labels), *added) if len(added) <= 1 else ()
+    if previous and earlier:  # a former placeholder, such as 0 before 11 arrived, is not the latest
+        earlier = (*(x for x in previous.levels if x in labels and x not in earlier), *earlier)
     first = _find_first_key(factor, sorted(keys), _parse_labels(factor, earlier))
     ranks = {label: (key < first, key) for label, key in zip(labels, keys, strict=True)}
     return tuple(sorted(labels, key=ranks.__getitem__))
@@ -180,15 +182,14 @@ def _parse_label(factor: Factor, label: Label) -> _Key | None:
 
 
 def _has_leading_months(factor: Factor) -> bool:
-    """With years of two digits the months must be consecutive: 0131 and 0228 are days."""
+    """Years of two digits need consecutive months or quarters: 0131 and 0228 are days."""
     months = set()
     for label in factor.levels:
         if match := _MONTH_AND_YEAR.fullmatch(str(label)):
             months.add(12 * int(match[2]) + int(match[1]))
         elif label != factor.missing_label and not _resembles_placeholder(label):
             return False
-    first, last = min(months, default=0), max(months, default=0)
-    return last > 12 * 1900 or 1 < len(months) == last - first + 1
+    return max(months, default=0) > 12 * 1900 or set(np.diff(sorted(months))) in ({1}, {3})
 
 
 def _get_cycle(factor: Factor, keys: Sequence[_Key]) -> int | None:
