@@ -21,7 +21,7 @@ _NUMERIC_PLACEHOLDER = re.compile(r"(-\d+|0+|9+[6-9])(\.0)?")
 _TEXT_PLACEHOLDERS = frozenset({"", "missing", "n/a", "na", "none", "null", "other", "unknown"})
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _TOKEN = re.compile(r"[0-9]+|[^\W\d_]+")
-_YEAR = re.compile(r"((?:19|20|21)\d\d)(\d{1,2}|\d{4})?")
+_YEAR = re.compile(r"((?:19|20|21)\d\d)(\d{1,4})?")
 # Digits that end with the year: 012031 and 0131, and 15012031, whose month may be either field.
 _MONTH_AND_YEAR = re.compile(r"[A-Z]?(0?[1-9]|1[0-2])((?:19|20|21)\d\d|1[3-9]|[2-9]\d)")
 _DAY_AND_YEAR = re.compile(r"(?!19|20|21)[0-3]?\d[0-3]\d(19|20|21)\d\d")
