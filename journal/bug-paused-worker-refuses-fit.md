@@ -1,11 +1,10 @@
-# A file that arrived during a worker's pause refused an earlier fit
+# A file that arrives during a worker's pause refuses an earlier fit (open)
 
 - **Found by:** An independent tester (a model), on Delta tables and repeated requests. Scripts: `paused_worker_refuses_earlier_fit`.
 - **Showed:** `uncommitted_changes` named a file that arrived after the submission.
-- **Cause:** The leader assumed that a worker receives a scan when it is sent.
-- **Fix:** If only workers that were unresponsive for over 1 s since the request would refuse the job, they scan again.
-  That reply relates their clocks to the submission, as for a worker that reconnects. Without it, the refusal stands.
-- **Tried:** Using the time of the late reply was rejected: if the reply was delayed instead of the request, files that
-  preceded the job would pass.
-- **Cost:** One more scan before such a refusal; not measured.
-- **Test:** `tests/coordinator/test_core.py`.
+- **Cause:** The leader assumes that a worker receives a scan when it is sent.
+- **Tried:** A second scan of such a worker related its clock to the submission. That was undone, since a tester's
+  `paused_worker_hides_uncommitted_delivery` then got a fit of outdated rows: a copy that began before the submission and
+  ended after it has the change time of a later file. The time of the late reply is no better, as the reply may have been
+  delayed instead of the request.
+- **Test:** `test_paused_worker_is_not_checked_for_files_that_follow_the_job`, an expected failure.

@@ -141,6 +141,27 @@ async def test_refusal_in_a_full_store_survives_a_restart(tmp_path):
 
 
 @run_in_event_loop
+async def test_repeated_requests_leave_the_reserve_of_a_full_store(tmp_path):
+    store = SqliteStore(tmp_path)
+    write_values = store.write
+
+    async def write_to_reserve(*arguments, use_reserve=False):
+        if not use_reserve:
+            raise StoreFullError("The disk is full.")
+        await write_values(*arguments, use_reserve=True)
+
+    async with run_leader(store) as (leader, _):
+        job_id = (await leader.jobs.submit_job(REFIT)).job_id
+        await leader.jobs.cancel_job(job_id)
+        with patch.object(store, "write", write_to_reserve):
+            for index in range(32):
+                await leader.repository.save_request_id(job_id, f"request-{index}")
+            with pytest.raises(StoreFullError):
+                await leader.repository.save_request_id(job_id, REQUEST_ID)
+        await leader.repository.save_request_id(job_id, REQUEST_ID)
+
+
+@run_in_event_loop
 async def test_duplicate_submission_does_not_restart_a_cancelled_job(tmp_path):
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         submission = replace(REFIT, request_id=REQUEST_ID)

@@ -67,6 +67,7 @@ from fewround.store.refusals import RefusalLog, remove_messages
 from fewround.store.verification import attach_snapshots
 
 _CACHED_ASSIGNMENT_BYTES = 2**20
+_MAXIMUM_RESERVE_WRITE_COUNT = 32  # for requests; deletions and elections need the remainder
 _CACHED_SNAPSHOT_COUNT = 8
 _CACHED_BLOCK_COUNT = 2**21  # of snapshots that were replayed, and so may share no memory
 # This many changed blocks replace a fifth of the buckets that two block tables share.
@@ -118,6 +119,7 @@ class Repository:
         self.attempts = AttemptRecord()
         self.refusals = RefusalLog({})
         self._request_ids: dict[str, set[str]] = {}  # by job id, besides that of its status
+        self._reserve_write_count = 0  # consecutive ones of `_save_request_record`
         self._write_lock = asyncio.Lock()
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._blocks: dict[str, tuple[int, PackedBlocks[HeldBlock]]] = {}  # with their sequence
@@ -279,12 +281,22 @@ class Repository:
     @_serialize_write
     async def save_refusal(self, request_id: str, outcome: CommitOutcome) -> None:
         key, record = self.refusals.create_record(request_id, outcome)
+        short_record = remove_messages(record)
+        is_whole = await self._save_request_record(REFUSAL_PREFIX + key, record, short_record)
+        self.refusals.records[key] = record if is_whole else short_record
+
+    async def _save_request_record(self, key: str, record: object, short_record: object) -> bool:
+        """Return False if the store is full, and `short_record` was saved in its reserve."""
         try:
-            await self._store.write({REFUSAL_PREFIX + key: record}, {})
+            await self._store.write({key: record}, {})
         except StoreFullError:
-            record = remove_messages(record)
-            await self._store.write({REFUSAL_PREFIX + key: record}, {}, use_reserve=True)
-        self.refusals.records[key] = record
+            if self._reserve_write_count >= _MAXIMUM_RESERVE_WRITE_COUNT:
+                raise
+            self._reserve_write_count += 1
+            await self._store.write({key: short_record}, {}, use_reserve=True)
+            return False
+        self._reserve_write_count = 0
+        return True
 
     def find_commit(self, name: str, idempotency_key: str) -> KeyedCommit | None:
         """Return the accepted commit with this key, whether or not it made its snapshot."""
@@ -464,7 +476,7 @@ class Repository:
         """It may use the reserve, so that a repeated key returns its job from a full store too."""
         if (job := self._jobs.get(job_id)) and not self.has_request_id(job, request_id):
             key = format_request_key(job_id, request_id)
-            await self._store.write({key: request_id}, {}, use_reserve=True)
+            await self._save_request_record(key, request_id, request_id)
             self._request_ids.setdefault(job_id, set()).add(request_id)
 
     @_serialize_write

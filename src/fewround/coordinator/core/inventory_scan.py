@@ -31,7 +31,6 @@ class InventoryScan:
         self._locations = locations
         self._scan_ids = scan_ids
         self._first_scan_id = next(scan_ids)
-        self._repeated_after_ids: dict[str, int] = {}  # by worker; they replace `_first_scan_id`
         self._awaited_workers = awaited_workers
         self._created_at = self._retransmitted_at = registry.now
 
@@ -46,12 +45,6 @@ class InventoryScan:
         scan_id, is_pending = next(self._scan_ids), worker in self.pending
         return Send(worker, Scan(scan_id, self.dataset, version, self._job_id, is_pending))
 
-    def repeat_scan(self, worker: str) -> Send:
-        """Wait for `worker` again. Replies to earlier requests do not count."""
-        self.answered.discard(worker)
-        self._repeated_after_ids[worker] = next(self._scan_ids)
-        return self.request_scan(worker)
-
     def request_all_scans(self) -> list[Send]:
         return [self.request_scan(worker) for worker in self._registry.list_workers(*Liveness)]
 
@@ -60,8 +53,7 @@ class InventoryScan:
 
         A reply counts as lost unless `locations` has its version of the inventory.
         """
-        first_scan_id = self._repeated_after_ids.get(worker, self._first_scan_id)
-        is_fresh = reply.dataset == self.dataset and reply.scan_id > first_scan_id
+        is_fresh = reply.dataset == self.dataset and reply.scan_id > self._first_scan_id
         is_known = reply.version == self._locations.versions.get(worker)
         if not (is_fresh and is_known and worker in self.pending):
             return None

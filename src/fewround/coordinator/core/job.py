@@ -86,8 +86,6 @@ class JobRun:
         self._file_check = FileCheck(
             job.snapshot, locations, job.table_versions, job.has_local_paths
         )
-        # They were unresponsive while they owed their scan, so it may have begun much later.
-        self._late_workers: set[str] = set()
         self._removal_check = RemovalCheck(job.snapshot, scan, registry, locations)
         # Removed by a later commit, and on no worker.
         self._removed_block_ids: Set[str] = frozenset()
@@ -123,9 +121,6 @@ class JobRun:
         requested_at = self.scan.record_reply(worker, reply)
         if requested_at is None or self.job.committed_ids is None:
             return
-        if not self._registry.is_ready_since(worker, requested_at + _SUBMISSION_MARGIN_SECONDS):
-            self._late_workers.add(worker)
-        self._file_check.uncommitted_paths.pop(worker, None)  # of a scan that this one repeats
         age = requested_at - self._opened_at - _SUBMISSION_MARGIN_SECONDS
         cutoff = reply.received_at - age if age > 0 else math.inf
         inventory = self._locations.inventories[worker]
@@ -192,11 +187,6 @@ class JobRun:
         if not self._file_check.run_checks(self._budget) or self._is_blocked_by_scans():
             return self._start_program() if self._can_start_early and is_admitted else []
         if paths := self._file_check.uncommitted_paths:
-            # Only a timely reply relates the worker's clock to the submission.
-            late_workers = self._late_workers & set(self._registry.list_workers(Liveness.READY))
-            if late_workers.issuperset(paths):
-                self._late_workers.difference_update(paths)
-                return [self.scan.repeat_scan(worker) for worker in paths]
             reason = describe_uncommitted_paths(
                 self.job.snapshot, paths, self._locations.inventories
             )
