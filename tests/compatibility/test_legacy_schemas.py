@@ -1,6 +1,7 @@
 """A new fit on a snapshot of release 0.4.0 has the time zone that its schema omits."""
 
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 from fewround.programs.binding.binding import bind_design
@@ -26,3 +27,16 @@ def test_zoned_int96_is_readable_with_the_type_that_release_0_4_0_committed(tmp_
         step = resume_program(program, [compute_reply(step.request, source)], snapshot)
     assert step.design.factors[0].levels == (1, 2)
     assert dict(step.design.roles.column_types)["start"].time_zone == zone
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_number_column_with_the_text_categories_of_its_files_compares_by_value(is_declared):
+    labels = ("9", "10", "11")
+    source = create_source(pa.table({"x": labels, "y": [1, 2, 3]}))
+    schema = {"x": ColumnDefinition(ColumnType("number", is_declared=is_declared), labels)}
+    snapshot = Snapshot("claims", "1", (), schema=schema)
+    program = bind_design(ModelSpecification(formula="y ~ 1", where="x > 9"))
+    step = resume_program(program, None, snapshot)
+    while isinstance(step, Exchange):
+        step = resume_program(program, [compute_reply(step.request, source)], snapshot)
+    assert step.selected_row_count == 2

@@ -178,12 +178,13 @@ def test_declared_order_outlasts_the_replacement_of_every_file(history):
     ("zones", "expected"),
     [
         (["Europe/Paris", "Europe/Paris"], "Europe/Paris"),
-        (["Europe/Paris", None], None),
+        (["Europe/Paris", None], "Europe/Paris"),
+        (["Europe/Paris", "UTC"], "Europe/Paris"),
         ([None, "Europe/Paris"], None),
         ([None, None], None),
     ],
 )
-def test_int96_of_release_0_4_0_takes_the_zone_that_all_files_name(history, zones, expected):
+def test_int96_of_release_0_4_0_takes_the_zone_of_the_committed_files(history, zones, expected):
     first, second = (pa.array([i], pa.timestamp("s", zone)) for i, zone in enumerate(zones))
     history.data.write_file("a", {"x": first}, flavor="spark")
     history.commit().schema["x"] = ColumnDefinition(ColumnType("timestamp"))

@@ -152,3 +152,11 @@ def test_decimal_has_the_level_of_a_float32_whose_exact_value_is_short():
     columns = {"x": np.float32([1, 1048576.2] * 50), "y": [1, 3] * 50}
     fit = fewround.fit(columns, "y ~ C(x, fallback=1)")
     assert list(fit.predict({"x": [1048576.2]})) == pytest.approx([3], rel=0.01)
+
+
+@pytest.mark.parametrize("value", [12345.67, 654321.1])
+def test_float32_and_its_decimal_of_seven_digits_share_a_level_in_fits_and_tables(value):
+    columns = {"x": [0.5, value, float(np.float32(value))] * 9, "y": [1, 3, 3] * 9}
+    (table,) = fewround.describe(columns, by=["C(x)"])["tables"]
+    assert [(x["labels"], x["row_count"]) for x in table["cells"]] == [([0.5], 9), ([value], 18)]
+    assert len(fewround.fit(columns, "y ~ C(x)").params) == 2

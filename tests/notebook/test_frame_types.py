@@ -76,3 +76,12 @@ def test_ordered_numbers_are_compared_only_if_they_ascend():
     assert count_rows([1, 2, 11, 12]) == 1
     with pytest.raises(fewround.RefusalError, match="do not ascend"):
         count_rows([11, 12, 1, 2])
+
+
+@pytest.mark.parametrize("other", [{}, {"z": 1}, {"z": pd.Series([1, 2], [7, 3])}])
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_arrow_column_of_a_dictionary_keeps_its_time_zone(other, is_chunked):
+    times = pd.to_datetime(["2024-01-31 23:30Z", "2024-01-15 00:00Z"]).tz_convert("Europe/Paris")
+    fit = fewround.fit(pd.DataFrame({"t": times, "y": [500, 100]}), "y ~ C(month(t))")
+    column = pa.chunked_array([pa.array(times)]) if is_chunked else pa.array(times)
+    assert list(fit.predict({"t": column, **other})) == pytest.approx([500, 100], rel=0.01)

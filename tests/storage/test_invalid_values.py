@@ -1,10 +1,13 @@
 """A page that decodes, but has a value that its type or its dictionary excludes."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fewround.storage import checked_reader
 from fewround.storage.reader import BlockUnavailableError
 from fewround.tabular.parquet_tables import iterate_parquet_tables
 
@@ -96,3 +99,38 @@ def test_int32_with_deltas_of_33_bits_as_duckdb_writes_them(data, maximum):
     assert pq.read_metadata(file).row_group(0).column(0).physical_type == "INT32"
     assert pa.concat_tables(iterate_parquet_tables(file, 1))["x"].to_pylist() == values
     assert data.read_values(data.scan_files()["a"], "x") == values
+
+
+def test_dates_with_deltas_of_33_bits_as_duckdb_writes_them(data):
+    values = [1 - 2**31, 2**31 - 1] * 50
+    options = {"use_dictionary": False, "write_statistics": False, "store_schema": False}
+    file = data.write_file("a", {"x": values}, column_encoding="DELTA_BINARY_PACKED", **options)
+    int64_element, date_element = b"\x15\x04\x25\x02\x18\x01x", b"\x15\x02\x25\x02\x18\x01x\x25\x0c"
+    content = file.read_bytes().replace(b"\x15\x04\x19", b"\x15\x02\x19")
+    footer_size = (int.from_bytes(content[-8:-4], "little") + 2).to_bytes(4, "little")
+    file.write_bytes(content[:-8].replace(int64_element, date_element) + footer_size + b"PAR1")
+    (table,) = iterate_parquet_tables(file, 100)
+    assert table["x"] == pa.chunked_array([values], pa.date32())
+
+
+@pytest.mark.parametrize("nested_type", [pa.uint32(), pa.int64(), pa.string(), pa.decimal128(20)])
+def test_nested_column_with_the_name_of_a_narrow_integer_keeps_its_type(data, nested_type):
+    nested = pa.StructArray.from_arrays([pa.array([2**31]).cast(nested_type)], ["x"])
+    file = data.write_file(
+        "a", {"first": nested, "x": pa.array([12345], "int16"), "last": nested}, compression="none"
+    )
+    assert list(iterate_parquet_tables(file, 1)) == [pq.read_table(file)]
+    file.write_bytes(
+        file.read_bytes().replace(np.int32(12345).tobytes(), np.int32(2**20).tobytes())
+    )
+    with pytest.raises(ValueError, match="outside the range of int16"):
+        list(iterate_parquet_tables(file, 1))
+
+
+def test_narrow_integers_of_a_file_share_one_widened_footer(data, monkeypatch):
+    columns = {name: np.arange(100, dtype=np.int16) for name in "abc"}
+    data.write_file("a", columns, use_dictionary=False, column_encoding="DELTA_BINARY_PACKED")
+    entry, spy = data.scan_files()["a"], Mock(wraps=checked_reader._widen_integers)
+    monkeypatch.setattr(checked_reader, "_widen_integers", spy)
+    assert sum(x.row_count for x in data.iterate_batches(entry, list(columns), 0, None)) == 100
+    assert spy.call_count == 1

@@ -40,3 +40,21 @@ def test_observations_with_the_label_of_a_total_are_read(tmp_path, label, period
         frame = create_cells(seed).assign(cover=covers, year=2024, policies=1)
         frame.to_csv(tmp_path / "a.csv", index=False)
         assert len(read_table(tmp_path / "a.csv")) == len(frame)
+
+
+def test_small_integers_whose_sums_match_by_chance_are_read(tmp_path):
+    frame = pd.DataFrame({"years": [*range(1, 13), *range(4, 11), 8, 10, 11]})
+    frame["second_age"] = [*range(30, 42), *[None] * 10]
+    frame = frame.assign(exposure=0.5, year=2024).sample(frac=1, random_state=0)
+    frame.to_csv(tmp_path / "a.csv", index=False)
+    assert len(read_table(tmp_path / "a.csv")) == len(frame)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_unsorted_subtotals_of_one_column_are_refused_beside_means(tmp_path, seed):
+    cells = create_cells(seed).round(2).assign(year=2024)
+    functions = {"exposure": "sum", "claims": "mean", "year": "mean"}
+    frame = pd.concat([cells, cells.groupby("region", as_index=False).agg(functions)])
+    frame.sample(frac=1, random_state=seed).to_csv(tmp_path / "a.csv", index=False)
+    with pytest.raises(RefusalError, match="totals"):
+        read_table(tmp_path / "a.csv")

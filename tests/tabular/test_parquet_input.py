@@ -28,3 +28,16 @@ def test_periods_and_uuids_are_written_as_text(row_count):
     table = table.append_column(pa.field("unregistered", "int64", metadata=metadata), [[648, None]])
     expected = [f'"2024-01","{key}","2024-01"', ",,"]
     assert format_csv(table[:row_count], False).decode().splitlines() == expected[:row_count]
+
+
+@pytest.mark.parametrize(
+    ("frequency", "expected"),
+    [("A-DEC", "2024"), ("H", "1970-01-03 06:00"), ("2T", "1970-01-01 00:54"), ("Q-DEC", "1983Q3")],
+)
+def test_periods_of_pandas_before_2_2_are_written_as_text(frequency, expected):
+    metadata = {
+        "ARROW:extension:name": "pandas.period",
+        "ARROW:extension:metadata": f'{{"freq":"{frequency}"}}',
+    }
+    table = pa.table([[54]], schema=pa.schema([pa.field("x", "int64", metadata=metadata)]))
+    assert format_csv(table, False).decode() == f'"{expected}"\n'

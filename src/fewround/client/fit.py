@@ -144,9 +144,9 @@ class Fit:
 
         from fewround.results.scoring import Scorer
 
-        if isinstance(frame, dict) and any(isinstance(x, pd.Series) for x in frame.values()):
-            frame = pd.DataFrame(frame)
         index = frame.index if isinstance(frame, pd.DataFrame) else None
+        if isinstance(frame, dict) and any(isinstance(x, pd.Series) for x in frame.values()):
+            index = pd.DataFrame(frame).index
         scorer = Scorer(self._verified_result)
         means = scorer.predict_frame(frame)
         for notice in scorer.list_notices():

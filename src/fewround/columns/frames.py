@@ -24,11 +24,16 @@ def convert_frame(frame: Any, column_names: Collection[str]) -> pa.Table:
         table = frame if isinstance(frame, pa.Table) else pa.table(frame)
         _check_unique_names(table.column_names, column_names)
         return table
+    # pandas would read an Arrow or Polars column through NumPy, without its zone or categories.
+    items = frame.items() if isinstance(frame, dict) else ()
+    arrays = {str(name): value for name, value in items if _is_arrow_column(value)}
     frame = pd.DataFrame([dict(frame)] if _is_single_row(frame) else frame)
     names = list(map(str, frame.columns))
     _check_unique_names(names, column_names)
     columns = {
-        name: _convert_series(frame.iloc[:, index])
+        name: _convert_arrow_column(name, arrays[name])
+        if name in arrays
+        else _convert_series(frame.iloc[:, index])
         for index, name in enumerate(names)
         if name in column_names
     }
@@ -51,14 +56,22 @@ def _convert_polars_frame(frame: Any, column_names: Collection[str]) -> pa.Table
     names = list(frame.collect_schema())
     used_names = [name for name in names if name in column_names]
     selected = frame.lazy().select(used_names or names[:1]).collect()
-    columns = {}
-    for name in used_names:
-        try:
-            columns[name] = pa.chunked_array(selected[name])
-        except pa.ArrowException:
-            message = f"Arrow lacks the type {selected[name].dtype} of column {name!r}. Cast it."
-            raise RefusalError("invalid_value", message, [name]) from None
+    columns = {name: _convert_arrow_column(name, selected[name]) for name in used_names}
     return _create_table(names, columns, len(selected))
+
+
+def _is_arrow_column(value: Any) -> bool:
+    return isinstance(value, pa.Array) or is_arrow_stream(value)
+
+
+def _convert_arrow_column(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
+    if isinstance(column, pa.Array | pa.ChunkedArray):
+        return column
+    try:
+        return pa.chunked_array(column)
+    except pa.ArrowException:
+        message = f"Arrow lacks the type {column.dtype} of column {name!r}. Cast it."
+        raise RefusalError("invalid_value", message, [name]) from None
 
 
 def _check_unique_names(names: Iterable[str], used_names: Collection[str]) -> None:

@@ -166,7 +166,9 @@ class SchemaChange:
         if all(key in held for key in keys):
             earlier = self._list_definitions((key, held[key]) for key in keys)
             for name in names:
-                files = [*earlier[name], *self._delivered[name]]
+                # As in any dataset, a delivery converts to the type of the committed values.
+                has_values = not all(item.has_only_nulls for item in earlier[name])
+                files = earlier[name] if has_values else self._delivered[name]
                 self.schema[name] = restore_zone(self.schema[name], files)
 
     def _receives_first_values(self, name: str, kept: ColumnDefinition) -> bool:

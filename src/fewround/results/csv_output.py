@@ -1,6 +1,7 @@
 """CSV in which a spreadsheet cannot mistake text for a formula."""
 
 import json
+import re
 from typing import Any
 
 import pyarrow as pa
@@ -15,6 +16,8 @@ from fewround.results.rating_tables import list_rating_rows
 # Apostrophes before the sign also match, so that removing the added one restores every text.
 _FORMULA_PATTERN = r"^'*[\s\p{Z}]*[=+\-@＝＋－＠]"
 _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
+# By the name that pandas stored before version 2.2.
+_PERIOD_UNITS = {"A": "Y", "H": "h", "T": "min", "S": "s", "L": "ms", "U": "us", "N": "ns"}
 
 
 def format_csv(table: pa.Table, has_header: bool = True) -> bytes:
@@ -48,6 +51,7 @@ def _format_extension(field: pa.Field, column: pa.ChunkedArray) -> Any:
         frequency = field.type.freq
     else:
         frequency = json.loads(field.metadata[b"ARROW:extension:metadata"])["freq"]
+    frequency = re.sub("[A-Za-z]+", lambda x: _PERIOD_UNITS.get(x[0], x[0]), frequency, count=1)
     ordinals = column.cast(pa.int64())
     entries = ordinals.unique().drop_null()
     texts = [str(pd.Period(ordinal=entry, freq=frequency)) for entry in entries.to_pylist()]

@@ -14,7 +14,7 @@ from fewround.columns.logical_types import get_unknown_extension
 from fewround.parquet.footer import ChunkLocation, list_row_groups, locate_chunks
 from fewround.parquet.page_formats import UnsupportedChunkError, ValueFormat, find_value_format
 from fewround.protocol.rows import Column
-from fewround.storage.checked_reader import CheckedReader
+from fewround.storage.checked_reader import CheckedReader, FooterCache
 from fewround.storage.checksums import VerifiedFile
 from fewround.storage.chunks import ChunkDecoder, ChunkSeries, has_mixed_text_pages
 from fewround.storage.records import (
@@ -74,6 +74,7 @@ class FileDecoder:
         # By column: the current row group, and its decoder unless it needs Arrow.
         self._chunks: dict[str, tuple[int, ChunkDecoder | None]] = {}
         self._arrow_cursors: dict[str, ArrowCursor] = {}
+        self._footer_cache: FooterCache = {}
         self._dense_names: set[str] = set()  # the columns that Arrow cannot read as a dictionary
 
     def decode_column(self, name: str, start: int, stop: int) -> Column:
@@ -152,7 +153,9 @@ class FileDecoder:
             metadata = self._schema.metadata
             if not dictionary_columns and pa.types.is_dictionary(self._schema.get_field(name).type):
                 metadata = read_footer(self._file, uses_arrow_schema=False)
-            reader = open_checked_reader(self._file, metadata, dictionary_columns)
+            reader = open_checked_reader(
+                self._file, metadata, dictionary_columns, self._footer_cache
+            )
             cursor = ArrowCursor(
                 reader, group_index, self._boundaries[group_index], column_indices, row_count
             )

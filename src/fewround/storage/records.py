@@ -27,7 +27,7 @@ from fewround.storage.categoricals import (
     list_unstored_orders,
     read_dictionaries,
 )
-from fewround.storage.checked_reader import CheckedReader
+from fewround.storage.checked_reader import CheckedReader, FooterCache
 from fewround.storage.checksums import (
     FileChangedError,
     Signature,
@@ -167,10 +167,13 @@ def open_arrow_reader(
 
 
 def open_checked_reader(
-    file: VerifiedFile, metadata: pq.FileMetaData, dictionary_columns: list[int] | None
+    file: VerifiedFile,
+    metadata: pq.FileMetaData,
+    dictionary_columns: list[int] | None,
+    footer_cache: FooterCache | None = None,
 ) -> CheckedReader:
     open_reader = partial(open_arrow_reader, file, dictionary_columns=dictionary_columns)
-    return CheckedReader(open_reader, metadata)
+    return CheckedReader(open_reader, metadata, footer_cache=footer_cache)
 
 
 def get_parquet_schema(metadata: pq.FileMetaData) -> pq.ParquetSchema:

@@ -1,6 +1,8 @@
 """Recognizes rows of totals, which would enter a fit as huge observations."""
 
+import math
 from collections.abc import Iterable, Mapping
+from fractions import Fraction
 
 import numpy as np
 import pyarrow as pa
@@ -15,6 +17,7 @@ ROUNDING_TOLERANCE = 1e-3  # relative: a spreadsheet adds the values before it r
 EXACT_TOLERANCE = 1e-9
 MAXIMUM_TOTAL_SHARE = 0.45  # of a file's rows
 CONCLUSIVE_TERM_COUNT = 10  # so many nonzero values do not add up to the next one by chance
+MAXIMUM_MATCH_PROBABILITY = 1e-5  # that random rows have the exact sums of totals
 
 
 def check_last_row(columns: Mapping[str, pa.Array]) -> None:
@@ -105,7 +108,7 @@ def list_totalled_columns(
     # Two halves of the data have equal sums too. `check_last_row` has an override.
     if not 0 < len(rows) <= MAXIMUM_TOTAL_SHARE * row_count or rows[0] == row_count - 1:
         return []
-    names, tested_count = [], 0
+    names, tested_count, probability = [], 0, 1.0
     for name, values in numbers.items():
         with np.errstate(all="ignore"):
             totals = values[rows]
@@ -121,13 +124,26 @@ def list_totalled_columns(
             terms = np.delete(values, rows)
             distinct_count = np.count_nonzero(np.unique(terms))
             if error <= EXACT_TOLERANCE and distinct_count >= CONCLUSIVE_TERM_COUNT:
-                return [name]
+                probability *= estimate_sum_probability(values, rows)
+                if has_grand_total or probability <= MAXIMUM_MATCH_PROBABILITY:
+                    return [name]
             if np.count_nonzero(terms) >= max(
                 int(np.count_nonzero(totals)) + 1, minimum_term_count
             ):
                 names.append(name)
     is_conclusive = len(names) > 1 or (not minimum_term_count and len(rows) == 1)
     return names if is_conclusive and 2 * len(names) > tested_count else []
+
+
+def estimate_sum_probability(values: NDArray[np.float64], rows: NDArray[np.intp]) -> float:
+    """Return the normal approximation of the chance that as many random rows have the same sum."""
+    # All sums are multiples of `step`, such as 1 for counts and 0.01 for amounts.
+    millionths = (round(Fraction(x) * 10**6) for x in np.unique(values)[:1000].tolist())
+    step = math.gcd(*millionths) / 10**6
+    with np.errstate(all="ignore"):
+        deviation = values.std() * np.sqrt(len(rows) * (1 - len(rows) / len(values)))
+        score = (values[rows].sum() - len(rows) * values.mean()) / deviation
+        return float(step * np.exp(-(score**2) / 2) / (deviation * np.sqrt(2 * np.pi)))
 
 
 def find_subtotal(

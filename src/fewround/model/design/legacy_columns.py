@@ -22,7 +22,7 @@ from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import apply_function
 from fewround.expressions.orders import ORDERING_OPERATORS, find_ordered_columns
 from fewround.expressions.syntax import parse_expression
-from fewround.model.design.design import Design, Factor
+from fewround.model.design.design import Design, Factor, Roles
 from fewround.protocol.rows import Column
 from fewround.protocol.schema import ColumnType
 
@@ -106,6 +106,43 @@ def list_reading_nodes(
         if any(x.operator == "column" and x.constants[0] in names for x in node.arguments):
             nodes.append(node)
     return list(dict.fromkeys(nodes))
+
+
+def add_evaluation_nodes(
+    roles: Roles,
+    fitted: Sequence[Design],
+    conditions: Sequence[Expression],
+    values: Sequence[Expression] = (),
+) -> Roles:
+    """Give the current reading to the nodes that an evaluation of `fitted` adds.
+
+    A column that selected the fitted rows keeps its reading, so that a condition can select their
+    complement. So does its order, if that selected them.
+    """
+    names, saved_conditions, saved_values = roles.legacy_columns, set(), set()
+    for design in fitted:
+        saved = design.roles
+        nodes = list_reading_nodes(
+            [saved.where.expression] if saved.where else [], saved.legacy_columns
+        )
+        saved_conditions |= set(nodes).difference(saved.new_condition_nodes)
+        unfiltered = structs.replace(design, roles=structs.replace(saved, where=None))
+        saved_values |= set(list_reading_nodes(_list_expressions(unfiltered), names))
+    selecting_names = set(list_columns(*saved_conditions)).intersection(names)
+    unordered_names = {name for name, item in roles.column_types if item.kind == "text"}
+    unordered_names.difference_update(*map(find_ordered_columns, saved_conditions))
+
+    def is_new(node: Expression) -> bool:
+        kept_names = selecting_names - unordered_names.intersection(find_ordered_columns(node))
+        return kept_names.isdisjoint(list_columns(node))
+
+    new_values = (x for x in list_reading_nodes(values, names) if x not in saved_values)
+    new_conditions = filter(is_new, list_reading_nodes(conditions, names))
+    return structs.replace(
+        roles,
+        new_condition_nodes=(*roles.new_condition_nodes, *new_conditions),
+        new_value_nodes=(*roles.new_value_nodes, *filter(is_new, new_values)),
+    )
 
 
 def rename_current_columns(

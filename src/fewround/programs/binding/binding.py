@@ -37,6 +37,7 @@ from fewround.programs.binding.levels import (
     choose_levels,
     create_observed_factor,
     match_saved_forms,
+    merge_label_forms,
 )
 from fewround.programs.binding.monotonic_levels import order_monotonic_levels
 from fewround.programs.binding.saved_comparisons import restore_band_comparisons
@@ -292,7 +293,8 @@ def _create_extra_factor(component: Component, statistics: ColumnStatistics) -> 
     labelled = Component(
         name=component.name, expression=component.expression, missing_label=missing_label
     )
-    return create_observed_factor(labelled, statistics.factors[component.name])
+    observed = create_observed_factor(labelled, statistics.factors[component.name])
+    return merge_label_forms(observed, labelled)
 
 
 def _list_queries(components: Sequence[Component]) -> list[InputQuery]:

@@ -165,7 +165,10 @@ def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tupl
 def _check_ascending_order(name: str, definition: ColumnDefinition) -> None:
     """Only a frame has the order of numbers or times, so a dataset compares their values."""
     labels = list(definition.categories)
-    if not definition.is_unordered and labels != sorted(labels):
+    is_converted_text = definition.type.is_declared or (
+        definition.type.kind in ("number", "boolean") and any(isinstance(x, str) for x in labels)
+    )
+    if not (definition.is_unordered or is_converted_text) and labels != sorted(labels):
         message = (
             f"The categories of column {name!r} do not ascend, but < and > compare its values."
             " List them with `in [...]`, or make the column plain or ordered text."

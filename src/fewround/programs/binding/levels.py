@@ -126,6 +126,11 @@ def _choose_forms(observed: Factor, component: Component) -> Factor:
     return replace(observed, levels=(*levels, *stated))
 
 
+def merge_label_forms(observed: Factor, component: Component) -> Factor:
+    """Return `observed` with one level for a float32 and its decimal."""
+    return match_saved_forms(observed, _choose_forms(observed, component))
+
+
 def match_saved_forms(observed: Factor, saved: Factor | None) -> Factor:
     """Return `observed` with each label in the form that it has in `saved`."""
     if saved is None:
