@@ -66,7 +66,7 @@ pending=$records.json
 legacy_digest=$(printf '%s\0' "$night" "$@" | compute_digest)
 
 commit_options=() format_options=()
-explicit_key='' parent='' file_list='' has_row_count=false is_incremental=false
+explicit_key='' parent='' file_list='' has_row_count=false has_removal=false is_relative=false
 declare -A single_options
 while (($#)); do
     option=$1
@@ -88,11 +88,13 @@ while (($#)); do
         --parent=*) parent=${option#*=} ;;
         --files=*) file_list=${option#*=} ;;
         --expect-rows=*) has_row_count=true commit_options+=("$option") ;;
-        --incremental) is_incremental=true commit_options+=("$option") ;;
+        --incremental) is_relative=true commit_options+=("$option") ;;
+        --remove=*) has_removal=true commit_options+=("$option") ;;
         *) commit_options+=("$option") ;;
     esac
 done
 $has_row_count || [[ $file_list ]] || exit_with 2 "$usage"
+! $has_row_count || is_relative=false # --expect-rows states the whole result
 
 text_descriptor=$((1 + ${#format_options[@]})) # --json reserves standard output
 mkdir -p "$output_directory"
@@ -186,6 +188,11 @@ if previous=${previous:-$later_published} && [[ $previous ]]; then
         command=(refit "$published") origin=refit
     else
         command+=(--previous "$published")
+        if [[ $(query_json "$published" 'document["manifest"]["dataset"] != sys.argv[2]' "$dataset") ]]; then
+            for index in "${!earlier_nights[@]}"; do # a snapshot of another dataset is no parent
+                [[ ${earlier_nights[index]:-} != "$previous" ]] || earlier_nights=("${earlier_nights[@]:0:index}")
+            done
+        fi
     fi
     limits=(--max-rate-change "${MAX_RATE_CHANGE:-0.05}")
     limits+=(${MAX_DELIVERY_RATIO:+--max-delivery-ratio "$MAX_DELIVERY_RATIO"})
@@ -248,6 +255,40 @@ fetch_snapshot_ids() {
     query_json "$snapshot_ids.json" '"\n".join(x["id"] for x in document["snapshots"])' >"$snapshot_ids"
 }
 
+# Another output directory may have committed this night and later ones. A request that delivers no
+# new file may therefore be delayed, and keeps its base if its result depends on the parent: if it
+# removes a file that may still be on a disk, or if it is relative and changes no listed file.
+choose_parent_from_dry_run() {
+    local latest effect
+    fewround dataset commit "$dataset" "${commit_options[@]}" --dry-run --json \
+        >"$outcome" 2>"$outcome.log" || (($? != 1)) || exit_with 1 "$(<"$outcome.log")"
+    latest=$(query_json "$outcome" 'document["previous_snapshot"] or "none"')
+    parent=$latest
+    effect=$(query_json "$outcome" '"unchanged" if not document["column_types"] and all(x["kind"] == "renamed" and
+            x["path"].encode() not in open(sys.argv[2], "rb").read() for x in document["changes"]) else
+        "removal" if {x["kind"] for x in document["changes"]} - {"renamed"} == {"removed"} and (
+            document["silent_workers"] or document["omitted_counts"].get("tombstoned") or
+            {x["id"] for x in document["changes"]} & {x["id"] for x in document["tombstoned"]}) else ""' \
+        "${file_list:-/dev/null}")
+    [[ $effect == removal ]] || { $is_relative && [[ $effect == unchanged ]]; } || return 0
+    fetch_snapshot_ids
+    find_base
+    if [[ ! $base ]]; then # a first night: only the last commit may be its own
+        base=$(grep -A 1 -Fx "$latest" "$snapshot_ids" | sed -n 2p)
+        $is_relative || base=${base:+none}
+    fi
+    parent=${base:-$latest}
+    [[ $parent == "$latest" ]] ||
+        parent_notice="After stale_parent, pass --parent $latest if that snapshot has no later night's rows."
+}
+
+# Set $base, unless it is set, to the snapshot of the nearest earlier night that has one.
+find_base() {
+    for name in "${earlier_nights[@]}"; do
+        base=${base:-$(read_night_snapshot "$name")}
+    done
+}
+
 # The default parent is the latest snapshot. A list of changes needs its own base instead, and a
 # delayed call must not undo a later commit.
 parent_notice='' base='' is_list_relative=false outcome=$temporary_directory/outcome
@@ -259,31 +300,19 @@ if [[ ! $snapshot && ! $parent ]]; then
     for candidate in $candidates; do
         ! grep -qFx "$candidate" "$snapshot_ids" || base=$candidate
     done
-    if $is_incremental && ! $has_row_count && ((${#earlier_nights[@]})); then
+    if $is_relative && ((${#earlier_nights[@]})); then
         parent=${base:-$(read_night_snapshot "${earlier_nights[0]}")} is_list_relative=true
         parent_notice="--incremental requires that ${earlier_nights[0]} has the latest snapshot,"
         parent_notice+=" since another may lack its rows or have a later night's rows."
         parent_notice+=" If it has not, run that night first, or pass --expect-rows or a whole list."
         [[ $parent ]] || refuse_commit 3
     elif [[ ${later_nights[*]} || ($is_retry && ${earlier_nights[*]} && ${commit_options[*]} =~ --(remove|reinstate)=) ]]; then
-        for name in "${earlier_nights[@]}"; do
-            base=${base:-$(read_night_snapshot "$name")}
-        done
+        find_base
         parent=${base:-none}
         parent_notice="A delayed night cannot follow a later commit, unless you pass --parent."
         parent_notice+=${later_nights[0]:+" $output_directory has records of the later night ${later_nights[0]}."}
-    elif $is_incremental && ! $has_row_count && grep -q '[^[:space:]]' "$file_list"; then
-        # If the list of a first night is already committed, it must be the last commit's.
-        fetch_snapshot_ids
-        base=${base:-$(sed -n 2p "$snapshot_ids")}
-        if [[ $base ]]; then
-            fewround dataset commit "$dataset" "${commit_options[@]}" --dry-run --json \
-                >"$outcome" 2>"$outcome.log" || (($? != 1)) || exit_with 1 "$(<"$outcome.log")"
-            if [[ $(query_json "$outcome" 'not any(document[x] for x in ("changes", "column_types", "obstacles"))') ]]; then
-                parent=$base
-                parent_notice="The latest snapshot may have a later night's rows. If not, pass --parent or --expect-rows."
-            fi
-        fi
+    elif $has_removal || { $is_relative && grep -q '[^[:space:]]' "$file_list"; }; then
+        choose_parent_from_dry_run
     fi
 fi
 

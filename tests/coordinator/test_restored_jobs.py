@@ -11,14 +11,22 @@ from tests.coordinator.test_jobs import run_leader
 from tests.coordinator.test_repeated_requests import REFIT, set_files, wait_until
 from tests.support.stores import run_in_event_loop
 
+PATH_LIST = dict.fromkeys(["a", "b"])
+
 
 @pytest.mark.parametrize(
-    ("is_restored", "expect_rows", "is_committed"),
-    [(True, None, False), (True, 200, True), (False, None, True)],
+    ("is_restored", "statement", "is_committed"),
+    [
+        (True, {}, False),
+        (True, {"expect_rows": 200}, True),
+        (False, {}, True),
+        (True, {"files": PATH_LIST}, False),
+        (False, {"files": PATH_LIST}, True),
+    ],
 )
 @run_in_event_loop
-async def test_restored_job_needs_a_stated_result(tmp_path, is_restored, expect_rows, is_committed):
-    submission = replace(REFIT, commit=CommitRequest(expect_rows=expect_rows))
+async def test_restored_job_needs_a_stated_result(tmp_path, is_restored, statement, is_committed):
+    submission = replace(REFIT, commit=CommitRequest(**statement))
     async with run_leader(store := SqliteStore(tmp_path)) as (leader, _):
         job_id = (await leader.jobs.submit_job(submission)).job_id
         leader.jobs.active[job_id].task.cancel()

@@ -245,7 +245,6 @@ def test_records_are_read_from_a_directory_with_an_equals_sign(nights):
     nights.run_night(2, "--incremental", "--idempotency-key=corrected", listed=[2])
 
 
-@pytest.mark.xfail(strict=True, reason="The preceding night's snapshot is its parent.")
 def test_first_incremental_night_of_another_dataset_is_published(nights):
     nights.dataset += "-new"
     nights.cluster.client.create_dataset(nights.dataset, 1)

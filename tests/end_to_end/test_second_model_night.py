@@ -12,6 +12,7 @@ from tests.support.cluster import create_environment, run_cluster
 
 NIGHTLY_SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.sh"
 ROW_COUNT = 3000
+INCREMENTAL_OPTIONS = ("--incremental", "--files=/dev/stdin")
 
 
 @pytest.fixture(scope="module")
@@ -39,11 +40,14 @@ class SecondModel:
         self.cluster.client.commit_dataset(self.dataset, expect_rows=file_count * ROW_COUNT)
 
     def run_night(self, night, *options, corrected=(), prefixes=("",)):
+        lines = [f"{x}{name}.parquet\n" for x in prefixes for name in (night, *corrected)]
+        return self.run_script(night, *INCREMENTAL_OPTIONS, *options, lines=lines)
+
+    def run_script(self, night, *options, lines=()):
         """Return the published row count, or None if the night is refused."""
         environment = create_environment(self.cluster.configuration_path)
         environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
-        options = ["--incremental", "--files=/dev/stdin", *options]
-        lines = [f"{x}{name}.parquet\n" for x in prefixes for name in (night, *corrected)]
+        environment["PATH"] = f"{self.directory / 'bin'}:{environment['PATH']}"
         exit_code = subprocess.run(
             [NIGHTLY_SCRIPT, self.dataset, "model.toml", "fits", str(night), *options],
             env=environment | {"MAX_RATE_CHANGE": "0.9"},
@@ -110,3 +114,95 @@ def test_committed_night_of_worker_local_paths_is_published(cluster, tmp_path, p
             model.deliver_file(night, seed=10 * night + index, worker=f"w{index}")
         model.commit_as_first_model(2 * night)
         assert model.run_night(night, prefixes=prefixes) == 2 * night * ROW_COUNT
+
+
+@pytest.mark.parametrize("is_first_night", [False, True])
+def test_delayed_removal_keeps_a_later_delivery(cluster, tmp_path, is_first_night):
+    model = SecondModel(cluster, tmp_path)
+    model.deliver_file(1)
+    model.commit_as_first_model(1)
+    assert is_first_night or model.run_night(1) == ROW_COUNT
+    model.get_path(1).unlink()
+    for night in (2, 3):
+        model.deliver_file(night)
+        cluster.client.commit_dataset(model.dataset, remove=["1.parquet"])
+    options = ["--files=/dev/stdin", "--remove=*", *["--incremental"] * is_first_night]
+    assert model.run_script(2, *options, lines=["2.parquet\n"]) is None
+    assert cluster.client.get_dataset(model.dataset)["row_count"] == 2 * ROW_COUNT
+
+
+def test_timely_removal_follows_a_manual_commit(cluster, tmp_path):
+    model = SecondModel(cluster, tmp_path)
+    model.deliver_file(1)
+    assert model.run_night(1) == ROW_COUNT
+    model.deliver_file(2)
+    model.commit_as_first_model(2)
+    model.deliver_file(3)
+    assert model.run_script(3, f"--expect-rows={2 * ROW_COUNT}", "--remove=1.*") == 2 * ROW_COUNT
+
+
+@pytest.mark.parametrize("has_later_delivery", [False, True])
+def test_first_night_that_only_removes_gets_no_later_rows(cluster, tmp_path, has_later_delivery):
+    model = SecondModel(cluster, tmp_path)
+    for night in (1, 2):
+        model.deliver_file(night)
+    model.commit_as_first_model(2)
+    model.get_path(1).unlink()
+    model.commit_as_first_model(1)
+    if has_later_delivery:
+        model.deliver_file(4)
+        model.commit_as_first_model(2)
+    expected = None if has_later_delivery else ROW_COUNT
+    assert model.run_script(3, *INCREMENTAL_OPTIONS, "--remove=1.parquet") == expected
+
+
+def test_rewrite_within_the_removed_glob_is_shared(cluster, tmp_path):
+    model = SecondModel(cluster, tmp_path)
+    model.deliver_file(1)
+    assert model.run_night(1) == ROW_COUNT
+    options = (f"--expect-rows={ROW_COUNT}", "--remove=*")
+    assert model.run_script(2, *options) is None  # the rewrite has not arrived
+    model.get_path(1).unlink()
+    model.deliver_file(2)
+    cluster.run_command("dataset", "commit", model.dataset, *options)
+    assert model.run_script(2, *options) == ROW_COUNT
+
+
+def test_first_night_shares_a_commit_that_precedes_its_dry_run(cluster, tmp_path):
+    model = SecondModel(cluster, tmp_path)
+    for night in (1, 2):
+        model.deliver_file(night)
+        model.commit_as_first_model(night)
+    model.deliver_file(3)
+    executable = Path(sys.executable).with_name("fewround")
+    (wrapper := tmp_path / "bin/fewround").parent.mkdir()
+    wrapper.write_text(
+        f'#!/bin/sh\ncase "$*" in *--dry-run*) "{executable}" dataset commit {model.dataset} >&2\n'
+        f'esac\nexec "{executable}" "$@"\n'
+    )
+    wrapper.chmod(0o755)
+    assert model.run_night(3) == 3 * ROW_COUNT
+
+
+def test_delayed_first_night_commits_no_unlisted_rename(cluster, tmp_path):
+    model = SecondModel(cluster, tmp_path)
+    for night in (1, 2):
+        model.deliver_file(night)
+        model.commit_as_first_model(night)
+    expected = cluster.client.get_dataset(model.dataset)["snapshot"]
+    model.get_path(1).rename(model.get_path(3))
+    model.run_night(2)
+    assert cluster.client.get_dataset(model.dataset)["snapshot"] == expected
+
+
+@pytest.mark.xfail(strict=True, reason="A list without hashes matches both versions of a file.")
+def test_delayed_night_omits_a_later_correction_of_a_listed_file(cluster, tmp_path):
+    model = SecondModel(cluster, tmp_path)
+    model.deliver_file(1)
+    assert model.run_night(1) == ROW_COUNT
+    model.deliver_file(2)
+    model.commit_as_first_model(2)
+    write_table(create_table(2 * ROW_COUNT, 10), model.get_path(2))
+    model.commit_as_first_model(3)
+    lines = ["1.parquet\n", "2.parquet\n"]
+    assert model.run_script(2, "--files=/dev/stdin", lines=lines) in (None, 2 * ROW_COUNT)

@@ -434,11 +434,11 @@ class JobService:
             job.may_resume.is_set()
             and self._repository.is_restored_since(status.submitted_at)
             and request.expect_rows is None
-            and request.files is None
+            and (request.files is None or not all(request.files.values()))
         ):
             message = (
                 "The store was restored after this job's submission, so its commit may have run "
-                "already, on other files. Submit it again with --expect-rows or --files."
+                "already, on other files. Submit it again when the delivery is complete."
             )
             raise RefusalError("commit_refused", message)
         commit = partial(
