@@ -432,3 +432,22 @@ def test_modification_times_order_files_whose_change_times_do_not(dataset):
         dataset.expect_refusal("skipped_files", disks, files=[M3.path], incremental=True)
     for file in (M2, M3):
         dataset.commit({"a": [M1, second, third]}, files=[file.path], incremental=True)
+
+
+def test_sidecar_on_a_mount_point_hides_no_missing_volume(dataset):
+    dataset.create_and_commit({"a": [M1]})
+    dataset.run(dataset.open_repository().add_members("claims", {"b"}, is_new=True))
+    disks = {"a": [M1, M2], "b": [FileProblem("README.txt", "No footer.", 1.0, True)]}
+    options = {"files": {M2.path: M2.block_id}, "incremental": True}
+    dataset.expect_refusal("empty_members", disks, **options)
+    dataset.commit(disks, expect_rows=200, **options)
+
+
+def test_silent_replica_does_not_explain_a_truncated_worker_local_file(dataset):
+    dataset.create(2, replica_count=2, worker_local_paths=True)
+    dataset.commit({"a": [M1], "b": [M1]}, expect_rows=100)
+    third, problem = replace(M3, changed_at=30.0), FileProblem(M1.path, "No footer.", 20.0, True)
+    options = {"files": {f"{x}:{M3.path}": M3.block_id for x in "cd"}, "incremental": True}
+    disks = {"a": [M1], "c": [third], "d": [third]}
+    dataset.expect_refusal("skipped_files", disks | {"c": [problem, third]}, **options)
+    dataset.commit(disks, **options)

@@ -2,6 +2,7 @@
 
 import os
 import time
+from argparse import ArgumentParser, Namespace
 
 import numpy as np
 import pyarrow as pa
@@ -9,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 import xxhash
 
+from fewround.cli.block_command import add_block_list_arguments, run_block_list
 from fewround.client.errors import CommitRefusedError
 from tests.support.cluster import run_cluster
 
@@ -143,3 +145,164 @@ def test_repeated_key_with_remove_and_reinstate_returns_its_snapshot(cluster):
     options = {"remove": ["run-2*"], "reinstate": ["*"], "expect_rows": ROW_COUNT}
     dataset.assert_commit(idempotency_key="undo", **options)
     dataset.assert_commit("unchanged", idempotency_key="undo", **options)
+
+
+def test_reused_temporary_directory_hides_no_interrupted_copy(cluster):
+    dataset = Dataset(cluster, "reused-directory")
+    dataset.write_month("m1.parquet", 1)
+    dataset.assert_commit()
+    dataset.write_month(".~tmp~/m2.parquet", 2, is_truncated=True)
+    files = {"m3.parquet": dataset.write_month("m3.parquet", 3)}
+    dataset.get_path(".~tmp~/_SUCCESS").touch()
+    dataset.get_path(".~tmp~/_SUCCESS").rename(dataset.get_path("_SUCCESS"))
+    dataset.assert_commit("refused", files=files, incremental=True)
+
+
+@pytest.mark.parametrize("history", ["empty-tree", "temp-dir", "partial"])
+def test_incremental_list_accepts_an_empty_tree_or_a_later_copy(cluster, history):
+    dataset = Dataset(cluster, history)
+    dataset.write_month("2024/m1.parquet", 1)
+    dataset.assert_commit()
+    if history != "partial":
+        dataset.get_path(".tmp/0").mkdir()
+    files = {"2024/m2.parquet": dataset.write_month("2024/m2.parquet", 2)}
+    if history != "empty-tree":
+        path = "2024/m3.parquet" if history == "partial" else ".tmp/m3.parquet.Xa81Zq"
+        dataset.write_month("_source", 3, is_truncated=True)
+        os.utime(dataset.get_path("_source"), (0.5, 0.5))
+        dataset.get_path("_source").rename(dataset.get_path(path))
+    dataset.assert_commit(files=files, incremental=True)
+
+
+@pytest.mark.parametrize("path", [".m2.parquet.Xa81Zq", "m2.parquet"])
+def test_chmod_hides_no_interrupted_copy(cluster, path):
+    dataset = Dataset(cluster, f"chmod-{len(path)}")
+    dataset.write_month("m1.parquet", 1)
+    dataset.assert_commit()
+    dataset.write_month(path, 2, is_truncated=True)
+    os.utime(dataset.get_path(path), (0, 0))
+    files = {"m3.parquet": dataset.write_month("m3.parquet", 3)}
+    dataset.assert_commit("refused", files=files, incremental=True)
+    dataset.get_path("_SUCCESS").touch()
+    time.sleep(0.03)  # `chmod` must have a later timestamp
+    dataset.get_path(path).chmod(0o640)
+    dataset.assert_commit("refused", files=files, incremental=True)
+
+
+def test_row_count_of_an_earlier_night_hides_no_redelivery(cluster):
+    dataset = Dataset(cluster, "redelivery")
+    for month in (1, 2):
+        dataset.write_month(f"m{month}.parquet", month)
+    dataset.assert_commit()
+    dataset.get_path("m1.parquet").unlink()
+    dataset.assert_commit(remove=["m1*"])
+    files = {"m3.parquet": dataset.write_month("m3.parquet", 3)}
+    dataset.write_month("m1.parquet", 1)
+    dataset.assert_commit(files=files, incremental=True, expect_rows=2 * ROW_COUNT)
+    files = {"m4.parquet": dataset.write_month("m4.parquet", 4)}
+    dataset.assert_commit("refused", files=files, incremental=True)
+    dataset.assert_commit(files=files, incremental=True, expect_rows=3 * ROW_COUNT)
+
+
+def test_moved_backfill_skips_no_earlier_night(cluster):
+    dataset = Dataset(cluster, "backfill")
+    files = {"m0/part.parquet": dataset.write_month("_backfill/part.parquet", 0)}
+    dataset.write_month("m1.parquet", 1)
+    dataset.assert_commit()
+    earlier = {"m2.parquet": dataset.write_month("m2.parquet", 2)}
+    dataset.get_path("_backfill").rename(dataset.get_path("m0"))
+    dataset.assert_commit("refused", files=files, incremental=True)
+    dataset.assert_commit(files=files | earlier, incremental=True)
+
+
+def test_renamed_partition_is_no_older_version(cluster):
+    dataset = Dataset(cluster, "renamed")
+    for month in (1, 2):
+        dataset.write_month(f"region=nrth/m{month}.parquet", month)
+    dataset.assert_commit()
+    dataset.get_path("region=nrth").rename(dataset.get_path("region=north"))
+    dataset.assert_commit(expect_rows=2 * ROW_COUNT)
+
+
+def test_backup_of_a_nested_partition_is_refused(cluster):
+    dataset = Dataset(cluster, "nested", key=["policy_id", "year", "month"])
+    for year in (2023, 2024):
+        dataset.write_month(f"year={year}/month=03/part.parquet", year)
+    dataset.assert_commit()
+    dataset.write_month(backup := "year=2024/month=03_before_fix/part.parquet", 2024)
+    dataset.write_month("year=2024/month=03/part.parquet", 2024, seed=1)
+    dataset.assert_commit("refused")
+    dataset.get_path(backup).unlink()
+    dataset.assert_commit()
+
+
+@pytest.mark.xfail(strict=True, reason="The copy has other keys, and resembles a new partition.")
+@pytest.mark.parametrize("label", ["spare", "north_before_fix"])
+def test_copy_with_an_unrelated_label_or_a_replaced_original_is_refused(cluster, label):
+    dataset = Dataset(cluster, label, key=["policy_id", "region"])
+    for seed in range(1 if label == "spare" else 2):
+        dataset.write_month("region=north/part.parquet", 1, seed=seed)
+        dataset.assert_commit()
+    dataset.write_month(f"region={label}/part.parquet", 1)
+    dataset.assert_commit("refused")
+
+
+@pytest.mark.xfail(strict=True, reason="The equal part resembles an archived copy.")
+def test_remove_keeps_an_equal_part_among_unrelated_names(cluster):
+    dataset = Dataset(cluster, "equal-part")
+    for run, options in enumerate([{}, {"remove": ["run-0/*"]}]):
+        for month, name in enumerate(["north", "south"]):
+            dataset.get_path(f"run-0/{name}-0.parquet").unlink(missing_ok=True)
+            dataset.write_month(f"run-{run}/{name}-{run}.parquet", month, seed=run * month)
+        dataset.assert_commit(expect_rows=2 * ROW_COUNT, **options)
+
+
+@pytest.mark.xfail(strict=True, reason="Only a later file of its worker shows the stated result.")
+def test_stated_result_accepts_a_stale_temporary_file_of_another_worker(cluster):
+    dataset = Dataset(cluster, "stale")
+    dataset.write_month("m1.parquet", 1, "w1")
+    dataset.assert_commit()
+    dataset.write_month(".m9.parquet.Xa81Zq", 9, "w1", is_truncated=True)
+    for month, row_count in [(2, 2 * ROW_COUNT), (3, None)]:
+        files = {f"m{month}.parquet": dataset.write_month(f"m{month}.parquet", month)}
+        dataset.assert_commit(files=files, incremental=True, expect_rows=row_count)
+
+
+@pytest.mark.xfail(strict=True, reason="Modification and arrival times must have the same order.")
+def test_backlog_that_is_copied_in_another_order_commits(cluster):
+    dataset = Dataset(cluster, "backlog")
+    dataset.write_month("m1.parquet", 1)
+    dataset.assert_commit()
+    files = {"m9.parquet": dataset.write_month("_source", 9)}
+    dataset.write_month("m10.parquet", 10)
+    dataset.get_path("_source").rename(dataset.get_path("m9.parquet"))
+    dataset.assert_commit(files=files, incremental=True)
+
+
+@pytest.mark.xfail(strict=True, reason="An old disk has the same times and row counts.")
+def test_window_accepts_a_month_that_is_older_than_the_expired_one(cluster):
+    dataset = Dataset(cluster, "window")
+    for month, directory in enumerate(["_source", "m1", "m2"]):
+        dataset.write_month(f"{directory}/part.parquet", month)
+    dataset.assert_commit()
+    dataset.get_path("m1/part.parquet").unlink()
+    dataset.get_path("_source").rename(dataset.get_path("m3"))
+    dataset.assert_commit(expect_rows=2 * ROW_COUNT)
+
+
+@pytest.mark.xfail(strict=True, reason="A worker with other files does not scan the directory.")
+def test_later_month_adds_a_declared_column_with_a_temporary_prefix(cluster):
+    dataset = Dataset(cluster, "declared")
+    dataset.write_month("month=1/part.parquet", 1)
+    dataset.assert_commit()
+    dataset.write_month("month=2/_temp_band=cold/part.parquet", 2)
+    dataset.assert_commit(column_types={"_temp_band": "text"})
+
+
+@pytest.mark.xfail(strict=True, reason="`block list` does not know the declared columns.")
+def test_block_list_accepts_a_column_with_a_temporary_prefix(tmp_path):
+    (directory := tmp_path / "_temp_band=cold").mkdir()
+    pq.write_table(pa.table({"x": [1]}), directory / "part.parquet")
+    parser = ArgumentParser()
+    add_block_list_arguments(parser)
+    assert run_block_list(parser.parse_args([str(tmp_path)], Namespace(json=False))) == 0

@@ -1,6 +1,7 @@
 """The time at which a file has entered a dataset's directory."""
 
 import itertools
+import os
 import time
 from types import SimpleNamespace
 
@@ -84,3 +85,44 @@ def test_directory_that_changes_after_its_return_has_arrived_without_state(tmp_p
     (directory / "_SUCCESS").touch()
     (returned,) = Scanner(tmp_path / "data", tmp_path / "lost").scan_dataset("claims").files
     assert returned.changed_at > committed.changed_at
+
+
+def test_only_directory_that_returns_with_a_new_file_has_arrived(tmp_path):
+    write_part(directory := tmp_path / "data/claims/month=1")
+    scanner = Scanner(tmp_path / "data", tmp_path / "state")
+    (committed,) = scanner.scan_dataset("claims").files
+    archive = directory.rename(tmp_path / "archive")
+    scanner.scan_dataset("claims")
+    write_part(archive.rename(directory) / "late")
+    assert all(x.changed_at > committed.changed_at for x in scanner.scan_dataset("claims").files)
+
+
+def test_arrival_during_a_restart_is_later_than_the_reported_rename_time(tmp_path):
+    root = tmp_path / "data/claims"
+    write_part(tmp_path / "archive")
+    write_part(root / "month=2")
+    scanner = Scanner(tmp_path / "data", tmp_path / "state")
+    scanner.scan_dataset("claims")
+    os.utime(root / "month=2", (1, 1))
+    time.sleep(0.05)
+    commit_time = scanner.scan_dataset("claims").latest_rename_time
+    ((tmp_path / "archive").rename(root / "month=1") / "_SUCCESS").touch()
+    inventory = Scanner(tmp_path / "data", tmp_path / "state").scan_dataset("claims")
+    assert inventory.files[0].changed_at > commit_time
+
+
+@pytest.mark.xfail(strict=True, reason="A redelivery changes the same status change time.")
+@pytest.mark.parametrize("change", ["chmod", "rename", "rsync"])
+def test_file_that_stays_on_a_stopped_worker_has_not_arrived(tmp_path, change):
+    """Otherwise a removed file counts as delivered again. With rsync, the state is lost."""
+    write_part(directory := tmp_path / "data/claims/year=2024/month=1")
+    (committed,) = Scanner(tmp_path / "data", tmp_path / "state").scan_dataset("claims").files
+    if change == "chmod":
+        (directory / "part").chmod(0o640)
+    elif change == "rename":
+        directory.rename(tmp_path / "archive").rename(directory)
+    else:
+        write_part(directory.with_name("month=2"))
+        os.utime(directory.parent, (1, 1))
+    scanner = Scanner(tmp_path / "data", tmp_path / ("lost" if change == "rsync" else "state"))
+    assert scanner.scan_dataset("claims").files[0] == committed

@@ -1,6 +1,7 @@
 """What a request and the answering workers prove about the files of the other workers."""
 
 from fewround.datasets.difference import Difference
+from fewround.datasets.skipped_files import SIDECAR_PATH
 from fewround.protocol.file_table import find_file
 
 
@@ -84,7 +85,8 @@ def list_emptied_new_members(difference: Difference) -> set[str]:
     return {
         x
         for x in workers
-        if not (replicas.inventories[x].temporary_paths or replicas.inventories[x].problems)
+        if not replicas.inventories[x].temporary_paths
+        and all(SIDECAR_PATH.search(problem.path) for problem in replicas.inventories[x].problems)
     }
 
 

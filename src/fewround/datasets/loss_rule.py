@@ -101,7 +101,13 @@ def _list_older_rewrites(difference: Difference) -> Iterator[HeldBlock]:
         groups["."] = [x for x in groups["."] if _list_directories(x.path)[1] not in added]
     for directory, blocks in added.items():
         latest_time = max((block.modified_at for block in dropped[directory]), default=0.0)
-        older = [block for block in blocks if 0 < block.modified_at < latest_time]
+        # A file of a renamed partition has another id, but the same time and row count.
+        versions = {(x.modified_at, x.row_count) for x in dropped[directory]}
+        older = [
+            x
+            for x in blocks
+            if 0 < x.modified_at < latest_time and (x.modified_at, x.row_count) not in versions
+        ]
         if _count_rows(dropped[directory]) in (_count_rows(blocks), _count_rows(older)):
             yield from older
 

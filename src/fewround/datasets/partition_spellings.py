@@ -75,7 +75,7 @@ def check_partition_spellings(difference: Difference, schema: Schema) -> list[Ob
         if len(others := spellings[compute_group_key(name, value)]) > 1
         and not is_committed(directory)
     }
-    for pair in _find_copied_directories(difference, values, row_counts):
+    for pair in _find_copied_directories(difference, values):
         for directory in delivered.keys() & pair:
             if not is_committed(directory) and all(x in delivered or is_committed(x) for x in pair):
                 conflicts.setdefault(directory, " and ".join(sorted(pair)))
@@ -101,9 +101,7 @@ def create_partition_filter(paths: Iterable[str]) -> Callable[[str], bool]:
 
 
 def _find_copied_directories(
-    difference: Difference,
-    values: dict[str, tuple[str, str]],
-    row_counts: Counter[tuple[str, str]],
+    difference: Difference, values: dict[str, tuple[str, str]]
 ) -> Iterator[tuple[str, str]]:
     """Yield each directory whose value extends another's, with that one, if it resembles a copy.
 
@@ -115,23 +113,43 @@ def _find_copied_directories(
     equal_groups = {frozenset(group) for x in inventories for group in x.equal_partitions}
 
     @cache
-    def count_former_rows() -> dict[tuple[str, str], int]:
-        names = {name for name, _ in directories}
-        dropped = _list_values((difference.previous[key] for key in difference.dropped), names)[1]
-        counts = _list_values(difference.latest.iterate_blocks() if dropped else (), names)[1]
-        return {item: counts[item] for item in dropped}
+    def count_rows() -> list[defaultdict[str, Counter[str | None]]]:
+        dropped = [difference.previous[key] for key in difference.dropped]
+        former = difference.latest.iterate_blocks() if dropped else ()
+        return [
+            _count_rows_by_parent(x) for x in (difference.blocks.iterate_blocks(), former, dropped)
+        ]
+
+    def has_equal_row_count(directory: str, original: str, is_period: bool) -> bool:
+        present, former, dropped = count_rows()
+        return any(
+            (parent in dropped[original] and row_count == former[original][parent])
+            or (is_period and row_count == present[original][parent])
+            for parent, row_count in present[directory].items()
+            if row_count >= _MINIMUM_COPY_ROW_COUNT and present[original][parent]
+        )
 
     for directory, (name, value) in values.items():
-        row_count = row_counts[name, value]
         for stem, affix in _list_affixes(value):
             if original := directories.get((name, stem)):
-                original_counts = [count_former_rows().get((name, stem))]
-                if _PERIOD.fullmatch(stem) and any(map(str.isalpha, affix)):
-                    original_counts.append(row_counts[name, stem])
-                if (row_count >= _MINIMUM_COPY_ROW_COUNT and row_count in original_counts) or any(
+                is_period = bool(_PERIOD.fullmatch(stem)) and any(map(str.isalpha, affix))
+                if has_equal_row_count(directory, original, is_period) or any(
                     group >= {directory, original} for group in equal_groups
                 ):
                     yield directory, original
+
+
+def _count_rows_by_parent(blocks: Iterable[HeldBlock]) -> defaultdict[str, Counter[str | None]]:
+    """Return the row count of each directory name by its parent's path. None has the total."""
+    path_row_counts = Counter[str]()
+    for block in blocks:
+        path_row_counts[dirname(block.path)] += block.row_count
+    row_counts: defaultdict[str, Counter[str | None]] = defaultdict(Counter)
+    for path, row_count in path_row_counts.items():
+        names = path.split("/")
+        for index, name in enumerate(names):
+            row_counts[name].update({"/".join(names[:index]): row_count, None: row_count})
+    return row_counts
 
 
 def _list_affixes(value: str) -> Iterator[tuple[str, str]]:

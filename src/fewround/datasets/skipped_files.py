@@ -17,7 +17,7 @@ from fewround.protocol.commit import Obstacle
 from fewround.protocol.file_table import find_file
 
 # Documentation, manifests, checksums and completion markers that accompany a delivery.
-_SIDECAR_PATH = re.compile(
+SIDECAR_PATH = re.compile(
     r"(\.(txt|md|rst|pdf|html|log|json|ya?ml|toml|xml|crc|md5|sha\d+|md5sum|sig|asc|ok|ready)"
     r"|(^|[/.])(readme|licen[cs]e|manifest|(md5|sha\d+)sums|success|done))$",
     re.I,
@@ -49,15 +49,19 @@ def check_skipped_files(difference: Difference) -> Iterator[Obstacle]:
 def list_redelivered_files(difference: Difference) -> Iterator[tuple[str, str, float]]:
     """Yield the path, worker and arrival time of each removed file that has arrived again.
 
-    There are none unless the request is an incremental list that says nothing about them.
+    There are none unless the request is an incremental list that says nothing about them. Its
+    row count concerns only those that arrived before the listed files.
     """
     replicas, request = difference.replicas, difference.request
-    if not request.incremental or difference.is_count_stated:
+    if not request.incremental:
         return
+    delivery = _Delivery(difference)
     for key in {*difference.tombstones, *(difference.reinstated & difference.left_out)}:
         if not match_globs(request.remove, replicas.list_names(key)):
             for worker, file in replicas.iterate_files(key):
                 is_recent = file.changed_at > difference.dataset.get_commit_time(worker)
+                if is_recent and difference.is_count_stated:
+                    is_recent = delivery.precedes_time(worker, file.changed_at)
                 if is_recent and not file.piece:  # `block split` is no delivery
                     yield file.path, worker, file.changed_at
 
@@ -99,7 +103,7 @@ class _Delivery:
                     problem.modified_at is None or problem.modified_at > self._latest_times[0]
                 )
                 if (problem.is_content_invalid or is_on_all_replicas) and not (
-                    _SIDECAR_PATH.search(problem.path)
+                    SIDECAR_PATH.search(problem.path)
                     or (is_modified_later and self.precedes_time(worker, problem.changed_at))
                     or self._is_known_path(worker, problem.path)
                 ):
@@ -149,12 +153,17 @@ class _Delivery:
         location = f"{worker}:{path}" if replicas.has_local_paths else path
         return location in self._known_locations or any(
             not replicas.has_local_paths
-            or len(block.holders) < replicas.dataset.replica_count
+            or len({*block.holders, *self._list_silent_holders(key)})
+            < replicas.dataset.replica_count
             or location in block.former_locations
             or location in block.locations
             for key in replicas.copies.find_identities(path)
             if (block := self._difference.blocks.get(key) or replicas.whole.get(key))
         )
+
+    def _list_silent_holders(self, key: str) -> list[str]:
+        block = self._difference.previous.get(key)
+        return [x for x in self._replicas.silent_workers if block and x in block.holders]
 
     def _has_finished_copy(self, worker: str, path: str, created_at: float) -> bool:
         """Return whether the `NAME` of a temporary `.NAME` or `.NAME.SUFFIX` has arrived."""

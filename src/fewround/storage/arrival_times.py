@@ -26,6 +26,40 @@ def find_renamed_files(
         yield from ((path, times[x]) for x in _list_ancestors(path) if x in times)
 
 
+def find_moved_files(listing: Listing, known_paths: Set[str], listed_at: float) -> dict[str, float]:
+    """Return the arrival time of each new path whose file is older than the scan at `listed_at`.
+
+    All get the time of the first rename, since one `mv` moves a backlog in the order of its names.
+    """
+    paths = [x for x in listing.files.keys() - known_paths if listing.files[x].st_ctime < listed_at]
+    known = {x for path in (known_paths if paths else ()) for x in _list_ancestors(path)}
+    times = {
+        directory: changed_at
+        for directory, (changed_at, modified_at) in listing.directory_times.items()
+        if changed_at > max(modified_at, listed_at) and directory not in known
+    }
+    rename_times = (
+        min((times[x] for x in _list_ancestors(path) if x in times), default=listed_at)
+        for path in paths
+    )
+    return dict.fromkeys(paths, min(rename_times, default=listed_at))
+
+
+def find_returned_files(listing: Listing, previous: Listing) -> Iterator[tuple[str, float]]:
+    """Yield each unchanged file whose top-level directory was absent from the same root inode."""
+    if listing.root_inode == previous.root_inode and not previous.problems:
+        returned = listing.directory_times.keys() - previous.directory_times.keys()
+        for path in listing.unchanged_paths if returned else ():
+            if (directory := path.partition("/")[0]) in returned:
+                yield path, listing.directory_times[directory][0]
+
+
+def keep_temporary_times(listing: Listing, previous: Listing) -> None:
+    """Restore the time of each temporary path whose files differ at most in `st_ctime`."""
+    for path, _ in listing.temporary_digests.items() & previous.temporary_digests.items():
+        listing.temporary_times[path] = previous.temporary_times[path]
+
+
 def find_mounted_files(listing: Listing, previous: Listing, listed_at: float) -> set[str]:
     """Return the files that have appeared below an empty directory, without a change to any."""
     empty_paths = {path for path, _ in previous.empty_directories if listing.directory_times}

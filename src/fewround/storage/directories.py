@@ -60,6 +60,8 @@ class Listing:
     problems: list[FileProblem] = field(default_factory=list)
     temporary_paths: list[str] = field(default_factory=list)
     temporary_times: dict[str, float] = field(default_factory=dict)  # as in `Inventory`
+    temporary_digests: dict[str, int] = field(default_factory=dict)  # which `chmod` keeps
+    root_inode: tuple[int, int] | None = None  # with its device
     # By subdirectory, its status change and modification times.
     directory_times: dict[str, tuple[float, float]] = field(default_factory=dict, compare=False)
     latest_rename_time: float = 0.0
@@ -108,6 +110,8 @@ def list_files(
                 listing.directory_times[path] = changed_at, status.st_mtime
                 if changed_at > status.st_mtime:  # a rename keeps the modification time
                     listing.latest_rename_time = max(listing.latest_rename_time, changed_at)
+            else:
+                listing.root_inode = status.st_dev, status.st_ino
             is_table_root = log is not None and not ancestors
             if _HIVE_TRANSACTION_NAME.fullmatch(path.rpartition("/")[2]):
                 raise ValueError(_describe_table("part of a transactional Hive"))
@@ -120,8 +124,8 @@ def list_files(
                 else:
                     pending.append((child, child_ancestors))
             listing.temporary_paths += [_escape_path(prefix + name) for name in jobs.unfinished]
-            for name, created_at in _list_creation_times(full_path, jobs.unfinished):
-                listing.temporary_times[_escape_path(prefix + name)] = created_at
+            for name in jobs.unfinished:
+                _add_temporary_time(listing, _escape_path(prefix + name), Path(full_path, name))
             names = (x for x in jobs.unfinished if not log and list_staged_columns(f"{x}/"))
             staged += [(prefix + x, child_ancestors) for x in names if Path(full_path, x).is_dir()]
             listing.incomplete_jobs += jobs.incomplete_jobs
@@ -159,16 +163,26 @@ def _pop_partitions(
     return directories
 
 
-def _list_creation_times(directory: str, names: set[str]) -> Iterator[tuple[str, float]]:
-    """Yield an upper bound for each of `names`, except for empty directories, which hide no rows.
+def _iterate_temporary_files(path: Path) -> Iterator[tuple[float, tuple[int, ...]]]:
+    """Yield an upper bound of each file's creation time, and its signature without `st_ctime`.
 
-    A write changes the time of its file, but not that of the file's directory.
+    A write changes the time of its file, but not that of the file's directory. An unreadable
+    directory or a link counts as a file.
     """
-    for name in names:
-        path = Path(directory, name)
-        with suppress(FileNotFoundError):  # its writer has renamed it
-            if not (path.is_dir() and os.access(path, os.R_OK) and not any(path.iterdir())):
-                yield name, min(path.lstat().st_ctime, path.parent.stat().st_ctime)
+    with suppress(FileNotFoundError, NotADirectoryError):  # its writer has renamed it
+        status = path.lstat()
+        if stat.S_ISDIR(status.st_mode) and os.access(path, os.R_OK | os.X_OK):
+            for child in path.iterdir():
+                yield from _iterate_temporary_files(child)
+        else:
+            yield min(status.st_ctime, path.parent.stat().st_ctime), get_signature(status)[:3]
+
+
+def _add_temporary_time(listing: Listing, key: str, path: Path) -> None:
+    """A directory without files hides no rows, and gets no time."""
+    if files := list(_iterate_temporary_files(path.resolve() if path.is_dir() else path)):
+        listing.temporary_times[key] = min(created_at for created_at, _ in files)
+        listing.temporary_digests[key] = hash(frozenset(signature for _, signature in files))
 
 
 def _select_table_files(

@@ -26,7 +26,13 @@ from fewround.protocol.datasets import (
 )
 from fewround.protocol.schema import DatasetName
 from fewround.resources import count_usable_cores
-from fewround.storage.arrival_times import find_mounted_files, find_renamed_files
+from fewround.storage.arrival_times import (
+    find_mounted_files,
+    find_moved_files,
+    find_renamed_files,
+    find_returned_files,
+    keep_temporary_times,
+)
 from fewround.storage.checksums import FileChangedError, Signature, get_signature
 from fewround.storage.delta_log import DeltaLog, read_delta_log
 from fewround.storage.directories import Listing, describe_read_error, list_files
@@ -119,6 +125,7 @@ class Scanner:
             listing = list_files(directory, state.record_step, signatures, log)
             if listing.files or listing.unchanged_paths:
                 state.listed_at = start_time
+            keep_temporary_times(listing, state.listing)
             others = dataclasses.replace(listing, files={}, unchanged_paths=[])
             has_same_files = not listing.files and len(listing.unchanged_paths) == len(previous)
             if (
@@ -130,24 +137,28 @@ class Scanner:
             records = {path: previous[path] for path in listing.unchanged_paths}
             get_partitions = partial(_get_partitions, log, previous) if log else parse_partitions
             records |= _create_records(directory, listing.files, state.record_step, get_partitions)
+            move_times = find_moved_files(listing, previous.keys(), previous_time)
             for path in listing.files.keys() - find_mounted_files(
                 listing, state.listing, previous_time
             ):
                 known = previous.get(path)
                 if known and previous is state.records and _is_same_file(known, records[path]):
                     records[path] = replace(records[path], changed_at=known.changed_at)
-                _advance_time(records, path, known.changed_at if known else previous_time)
+                _advance_time(records, path, known.changed_at if known else move_times.get(path, 0))
             # The last scan is unknown or was empty. Records of another format are not lost ones.
             if previous is not state.records and (
                 previous or not os.path.lexists(self._records_directory / dataset)
             ):
                 for path, renamed_at in find_renamed_files(listing, previous.keys(), previous_time):
                     _advance_time(records, path, renamed_at)
+            for path, returned_at in find_returned_files(listing, state.listing):
+                _advance_time(records, path, returned_at)
             if log:
                 _apply_log(records, previous, log)
             if state.decoding_problems:
                 _apply_decoding_problems(records, state.decoding_problems)
-            if records and records != previous:
+            # A commit records `latest_rename_time`, so the saved `listed_at` must not be earlier.
+            if records and (records != previous or listing.latest_rename_time > previous_time):
                 self._save_records(dataset, records)
             inventory = _create_inventory(records, listing, log, state.inventory.schemas)
             state.set_records(records)
@@ -240,6 +251,8 @@ def _advance_time(records: dict[str, _Record], path: str, changed_at: float) -> 
 
 def _is_same_file(known: _Record, record: _Record) -> bool:
     """Return whether at most the status change time of a plain file differs, as after `chmod`."""
+    if known.problem and record.problem and known.signature and record.signature:
+        return known.is_live is None and known.signature[:3] == record.signature[:3]
     if known.file is None or record.file is None or known.is_live is not None:
         return False
     is_same_inode = known.file.signature[:3] == record.file.signature[:3]
@@ -355,9 +368,22 @@ def _create_record(
         signature, problem = None, describe_read_error(error)
     except ValueError as error:
         problem = describe_content_error(error)
+    modified_at = _read_modification_time(directory / path, status) if problem else status.st_mtime
     return _Record(
-        signature, file, problem, status.st_ctime, status.st_mtime, unconverted_file=unconverted
+        signature, file, problem, status.st_ctime, modified_at, unconverted_file=unconverted
     )
+
+
+def _read_modification_time(path: Path, status: os.stat_result) -> float:
+    """`rsync --partial` clears the seconds of `st_mtime`, and then renames the partial file.
+
+    The time of that rename replaces it, if neither the file nor its directory has changed since.
+    """
+    if status.st_mtime < 1:
+        with suppress(OSError):
+            if abs(path.parent.stat().st_mtime - status.st_ctime) < _TIMESTAMP_RESOLUTION:
+                return status.st_ctime
+    return status.st_mtime
 
 
 def _inspect_unconverted_file(
