@@ -1,6 +1,7 @@
 """A pure premium's checks of claim counts and leaks."""
 
 import numpy as np
+import pandas as pd
 import pytest
 
 from fewround import RefusalError
@@ -82,6 +83,26 @@ def test_severity_of_a_removed_and_rewritten_file_is_refused(tmp_path_factory, n
         client.commit_dataset("policies")
         with pytest.raises(RefusalError, match="to one snapshot"):
             client.evaluate(frequency, severity=severity, snapshot="latest", where="delivery == 1")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="No record relates the rows of two datasets"
+)
+def test_severity_of_another_dataset_with_the_evaluated_claims_is_refused(tmp_path_factory):
+    path = write_delivery(root := tmp_path_factory.mktemp("data"), 0)
+    rows = pd.read_parquet(path)
+    frames = {"training": rows[:1500], "test": rows[1500:], "claims": rows.query("claims > 0")}
+    with run_cluster(root, tmp_path_factory.mktemp("state")) as cluster:
+        client = cluster.client
+        for name, frame in frames.items():
+            (directory := root / "worker" / name).mkdir()
+            frame.to_parquet(directory / path.name, index=False)
+            client.create_dataset(name, 1)
+            client.commit_dataset(name)
+        frequency = client.fit("training", "claims ~ 1", exposure="exposure")
+        severity = client.fit("claims", "total ~ 1", exposure="claims", **SEVERITY_OPTIONS)
+        with pytest.raises(RefusalError):
+            client.evaluate(frequency, severity=severity, dataset="test")
 
 
 def test_earlier_severity_of_a_rolling_window_is_no_leak(tmp_path_factory):

@@ -303,9 +303,74 @@ def test_integer_exposure_of_cells_that_all_have_claims_is_no_claim_count():
 
 def test_prior_weights_of_single_claims_are_no_claim_count():
     rows = WEIGHTED_ROWS.query("claims == 1")
-    severity = fewround.fit(rows, "amount ~ 1", family="gamma", weights="w")
-    evaluation = fewround.evaluate(fewround.fit(rows, "claims ~ 1"), rows, severity=severity)
-    assert evaluation["actual"] == pytest.approx(rows.amount.sum())
+    with pytest.raises(RefusalError, match=r"I\(amount / claims\)"):
+        compute_actual(rows, "claims", {}, "amount", "w")
+    for response, weights in [("I(amount / claims)", "w"), ("amount", "claims * w")]:
+        actual = compute_actual(rows, "claims", {}, response, weights)
+        assert actual == pytest.approx(rows.amount.sum())
+
+
+def compute_actual(rows, frequency_response, options, response, weights):
+    frequency = fewround.fit(rows, f"{frequency_response} ~ 1", **options)
+    severity = fewround.fit(
+        rows, f"{response} ~ 1", family="gamma", weights=weights, where="claims > 0"
+    )
+    return fewround.evaluate(frequency, rows, severity=severity)["actual"]
+
+
+SINGLE_CLAIM_ROWS = ROWS.assign(
+    days=365, w=1 + ROWS.policy % 2, recency=0.93 ** (2024 - ROWS.year)
+).query("claims <= 1")
+
+
+def test_exact_rate_does_not_take_the_severity_weights_as_its_count():
+    rows, options = SINGLE_CLAIM_ROWS, {"weights": "days"}
+    actual = compute_actual(rows, "I(claims / days)", options, "amount", "claims * w")
+    assert actual == pytest.approx(rows.amount.sum())
+
+
+@pytest.mark.parametrize(
+    ("response", "frequency_weights", "weights"),
+    [
+        ("I(claims / exposure)", "exposure * recency", "claims"),
+        ("I(claims / exposure)", "exposure * w", "claims"),
+        ("rate", "days * recency", "claims"),
+        ("claims", "recency", "round(100 * claims * recency) / 100"),
+    ],
+)
+def test_prior_weights_are_no_rounding_error(response, frequency_weights, weights):
+    rows = SINGLE_CLAIM_ROWS.assign(rate=lambda x: x.claims / x.days)
+    with pytest.raises(RefusalError, match="weights is unknown"):
+        compute_actual(rows, response, {"weights": frequency_weights}, "amount", weights)
+    options = {"exposure": "exposure", "weights": "recency"}
+    actual = compute_actual(rows, "claims", options, "amount", weights)
+    assert actual == pytest.approx((rows.amount * rows.recency).sum())
+
+
+@pytest.mark.parametrize("decimal_count", [2, 4])
+@pytest.mark.parametrize("scale", [1, 40, 500])
+def test_rounded_rate_may_be_float32(scale, decimal_count):
+    rows = ROWS.assign(years=np.ceil(4 * ROWS.exposure) * scale / 4)
+    rows = rows.assign(rate=(rows.claims / rows.years).round(decimal_count).astype(np.float32))
+    actual = compute_actual(rows, "rate", {"weights": "years"}, "cost", "claims")
+    assert actual == pytest.approx(rows.amount.sum())
+
+
+@pytest.mark.parametrize(
+    ("count", "response", "weights", "where"),
+    [
+        ("has_claim", "cost", "claims", "claims > 0"),
+        ("has_claim", "cost", "claims * w", "claims >= 0"),
+        ("has_claim", "I(amount / claims)", None, "claims >= 0"),
+        ("claims", "cost", "has_claim", "claims >= 0"),
+    ],
+)
+def test_indicator_does_not_turn_mean_costs_into_amounts(count, response, weights, where):
+    rows = WEIGHTED_ROWS.assign(has_claim=ROWS.claims.clip(upper=1)).query(where)
+    with pytest.raises(RefusalError, match="has no claim count"):
+        compute_actual(rows, count, {}, response, weights)
+    actual = compute_actual(rows, "claims", {}, "I(amount / claims)", weights)
+    assert actual == pytest.approx(rows.amount.sum())
 
 
 def test_models_that_read_a_column_in_other_zones_are_refused():

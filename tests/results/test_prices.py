@@ -284,6 +284,23 @@ def test_nulls_that_count_as_a_level_have_their_own_group():
     assert "(null)" in [group["label"] for group in evaluation["tables"][-1]["groups"]]
 
 
+@pytest.mark.parametrize("terms", ["broker", "broker + isnull(broker)"])
+def test_named_term_and_its_column_have_separate_tables(terms):
+    rows = ROWS.assign(broker=ROWS.region.where(~ROWS.is_rare))
+    fit = fewround.fit(rows, f"claims ~ {terms}", terms={"broker": "C(broker, missing='A')"})
+    assert list(fewround.evaluate(fit, rows, by="broker").tables) == ["broker", "I(broker)"]
+
+
+@pytest.mark.parametrize(
+    "factor",
+    ["C(region)", "C(region, Treatment(reference='B'))", "C(region, levels=['C', 'B', 'A'])"],
+)
+def test_factor_with_two_spellings_has_no_shift(factor):
+    fits = (fit_terms(f"{x} + power + region:power").result for x in ("region", factor))
+    shifts = [x.shift for x in compare_fits(*fits).coefficients]
+    assert shifts == pytest.approx([0] * 6, abs=0.05)
+
+
 @pytest.mark.parametrize("omitted_counts", [{}, {"skipped_files": 1}, {"added": 500}])
 def test_truncated_commit_leaves_the_changed_blocks_unknown(omitted_counts):
     first = fit_terms("age").result

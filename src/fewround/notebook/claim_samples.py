@@ -9,7 +9,8 @@ from scipy.special import bdtrc, betaincinv
 
 from fewround.columns.hashing import hash_rows
 from fewround.columns.operations import get_values
-from fewround.model.design.design import Design, Input
+from fewround.model.design.column_types import copy_column_types
+from fewround.model.design.design import Design, Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.notebook.frame_rows import FramePart
 from fewround.programs.review.row_queries import create_call
@@ -32,22 +33,33 @@ def sample_claims(design: Design, parts: Iterable[FramePart]) -> ClaimSample:
 def has_leaked_claims(
     designs: Sequence[Design],
     samples: Sequence[ClaimSample],
-    where: Input | None,
+    selection: Roles,
     parts: Iterable[FramePart],
+    excluded_row_count: int,
 ) -> bool:
     """Return whether the second fit had significantly more of the selected claims than the first.
 
-    If the second had more claims in all, the first must also have significantly many of them.
+    `excluded_row_count` rows of the first fit's frame were not fitted, and may be claims too. If
+    the first fit's matches may be due to chance, the second's surplus of claims counts against it.
     """
-    designs = [replace(x, roles=replace(x.roles, where=where)) for x in designs]
+    roles = copy_column_types(replace(designs[0].roles, where=selection.where), selection)
+    designs = [
+        replace(designs[0], roles=roles),
+        replace(designs[1], roles=replace(designs[1].roles, where=None)),
+    ]
     (first, second), (first_hashes, second_hashes) = samples, _hash_claims(designs, parts)
-    share = 0.0
-    if second.row_count <= first.row_count or _exceeds_share(first_hashes, first.hashes, 0.0):
-        known, row_counts = _match_sample(first_hashes, first.hashes)
-        if not len(known):
-            return False
+    if first.row_count == second.row_count and _match_sample(second_hashes, second.hashes)[0].all():
+        return False  # both had these claims; an edited column changes the first fit's hashes
+    known, row_counts = _match_sample(first_hashes, first.hashes)
+    share = 1.0
+    if len(known):
         share = float(max(np.mean(known > 0), np.average(known > 0, weights=row_counts)))
         share = _bound_share(share * len(known), len(known))
+    surplus = second.row_count - first.row_count - excluded_row_count
+    if surplus > 0 and not _exceeds_share(first_hashes, first.hashes, 0.0):
+        claim_count = len(second_hashes)
+        shared_count = claim_count - surplus
+        share = min(share, _bound_share(shared_count, claim_count)) if shared_count > 0 else 0.0
     return _exceeds_share(second_hashes, second.hashes, share)
 
 

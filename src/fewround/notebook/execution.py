@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar, cast
 
 import msgspec
 import numpy as np
@@ -22,7 +22,7 @@ from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.execution import run_request
 from fewround.programs.execution import complete_result, resume_program
 from fewround.protocol.datasets import Block, Snapshot
-from fewround.protocol.exchange import ROUND_NAME, Exchange, Program
+from fewround.protocol.exchange import ROUND_NAME, Exchange, Program, Steps
 from fewround.protocol.results import (
     FRAME_BLOCK_ID,
     Coverage,
@@ -35,18 +35,31 @@ from fewround.protocol.results import (
 from fewround.protocol.tokens import compute_estimate_digest
 from fewround.results.checksums import add_checksum
 
+_Value = TypeVar("_Value")
 _DATASET, _SNAPSHOT_ID, _WORKER = "frame", "1", "local"
 _get_key = partial(SketchKey, b"frame")  # public, because no reply leaves the process
+
+
+def _create_snapshot(frame: Frame) -> Snapshot:
+    block = Block(FRAME_BLOCK_ID, FRAME_BLOCK_ID, frame.row_count)
+    return Snapshot(_DATASET, _SNAPSHOT_ID, (block,))
+
+
+def query_frame(steps: Steps[_Value], frame: Frame) -> _Value:
+    """Return the value of `steps`, which are not a job and have no manifest."""
+    program, snapshot, parts = cast(Program, steps), _create_snapshot(frame), frame.divide_rows()
+    step = resume_program(program, None, snapshot)
+    while isinstance(step, Exchange):
+        aggregates = [run_request(step.request, x, x.cache, _get_key) for x in parts]
+        step = resume_program(program, aggregates, snapshot)
+    return cast(_Value, step)
 
 
 def run_on_frame(program: Program, frame: Frame) -> Result:
     if not frame.row_count:
         raise RefusalError("invalid_value", "The frame has no rows.")
     job_id, started_at = secrets.token_hex(8), time.time()
-    snapshot = Snapshot(
-        _DATASET, _SNAPSHOT_ID, (Block(FRAME_BLOCK_ID, FRAME_BLOCK_ID, frame.row_count),)
-    )
-    parts = frame.divide_rows()
+    snapshot, parts = _create_snapshot(frame), frame.divide_rows()
     entries: list[ExchangeEntry] = []
     column_names: set[str] = set()
     with threadpool_limits(1), ThreadPoolExecutor(len(parts)) as executor:

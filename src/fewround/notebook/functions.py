@@ -18,12 +18,16 @@ from fewround.client.submissions import (
 )
 from fewround.errors import RefusalError
 from fewround.model.design.saved import load_model
-from fewround.model.formula.parser import parse_where
 from fewround.notebook.claim_samples import has_leaked_claims
-from fewround.notebook.execution import run_on_frame
+from fewround.notebook.execution import query_frame, run_on_frame
 from fewround.notebook.frame_rows import Frame
 from fewround.programs.jobs import create_program
-from fewround.programs.review.pure_premium import create_leak_refusal
+from fewround.programs.review.pure_premium import (
+    bind_selection,
+    create_leak_refusal,
+    create_severity_condition,
+)
+from fewround.programs.review.row_queries import count_true_rows, create_call
 from fewround.protocol.api import AnySubmission
 from fewround.protocol.job_kinds import list_fit_references
 from fewround.protocol.results import (
@@ -33,7 +37,6 @@ from fewround.protocol.results import (
     convert_to_document,
     encode_json,
 )
-from fewround.protocol.specification import join_conditions
 
 _DATASET = "frame"
 _CLUSTER_OPTIONS = frozenset(
@@ -113,20 +116,25 @@ def _check_severity_frame(
     for other in (severity.manifest, evaluation.manifest):
         if own.snapshot_row_count == other.snapshot_row_count and own.may_share_rows(other):
             return
-    try:
-        describe(frame, where=join_conditions(evaluation.where, severity.model.fitted_condition))
-    except RefusalError as error:
-        if "where" in error.reason.terms:  # it selects no row
-            return
+    designs, rows = [load_model(item)[0] for item in (frequency, severity)], Frame(frame)
+    selection = query_frame(bind_selection(designs[0], designs[1], evaluation.where), rows)
+    condition = create_severity_condition(designs[0].roles, designs[1].roles)
+    is_excluded = create_call("not", create_call("fillna", condition, False))
+    if query_frame(count_true_rows(selection, is_excluded), rows) == [evaluation.row_count]:
+        return
     other = severity.manifest
     is_evaluated = other.snapshot_row_count == evaluation.manifest.snapshot_row_count
     is_evaluated &= other.may_share_rows(evaluation.manifest)
     if is_evaluated or other.snapshot_row_count > own.snapshot_row_count:
         raise create_leak_refusal("frame")
-    if own.claim_sample and other.claim_sample:
-        designs = [load_model(item)[0] for item in (frequency, severity)]
-        samples, where = (own.claim_sample, other.claim_sample), parse_where(evaluation.where)
-        if has_leaked_claims(designs, samples, where, Frame(frame).divide_rows()):
+    # The frequency model's frame with an edited column has other hashes, but the same rows.
+    digests = evaluation.manifest.column_digests
+    matches = [digests[name] == x for name, x in own.column_digests.items() if name in digests]
+    is_edited = own.snapshot_row_count == rows.row_count and 2 * sum(matches) > len(matches)
+    if own.claim_sample and other.claim_sample and not is_edited:
+        samples = own.claim_sample, other.claim_sample
+        excluded_count = own.snapshot_row_count - frequency.row_count
+        if has_leaked_claims(designs, samples, selection, rows.divide_rows(), excluded_count):
             raise create_leak_refusal("frame")
     logging.getLogger("fewround").warning(
         "The two models were fitted to different frames. The figures are too good if the severity"

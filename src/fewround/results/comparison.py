@@ -7,7 +7,7 @@ factor outside its term. Both fits evaluate the same contrasts, whatever their o
 
 import itertools
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, get_args
@@ -62,10 +62,10 @@ class _IndexedFit:
         self.design, self.coefficients = design, np.array([x.estimate for x in fit.coefficients])
         self.covariance = None if fit.covariance is None else np.array(fit.covariance, float)
         self.substitutions = _relate_polynomials(self.design, basis) if basis else {}
-        self.level_indices = {
-            factor.expression: {level: index for index, level in enumerate(factor.levels)}
-            for factor in self.design.factors
-        }
+        self.levels = {factor.expression: set(factor.levels) for factor in design.factors}
+        self.level_indices = [
+            {level: index for index, level in enumerate(factor.levels)} for factor in design.factors
+        ]
         self.terms: dict[VariableKey, list[tuple[Term, float]]] = defaultdict(list)
         for term in self.design.terms:
             for key, weight in self.expand_variable(term):
@@ -112,9 +112,9 @@ class _IndexedFit:
         self, contrast: _Contrast, factors: dict[Expression, _CommonFactor]
     ) -> ContrastEstimate | None:
         """Return the estimate and its standard error, or None if this fit lacks the contrast."""
-        signed_levels = {key: [(factors[key].reference, 1)] for key in self.level_indices}
+        signed_levels = {key: [(factors[key].reference, 1)] for key in self.levels}
         for key, level, is_treatment in contrast.cell:
-            if level not in self.level_indices.get(key, ()):
+            if level not in self.levels.get(key, ()):
                 return None
             signed_levels[key] = [(level, 1), *[(factors[key].reference, -1)] * is_treatment]
         differenced = {key for key, _, is_treatment in contrast.cell if is_treatment}
@@ -125,9 +125,9 @@ class _IndexedFit:
                 continue
             for cell in itertools.product(*(signed_levels[key] for key in keys)):
                 position = 0
-                for key, (level, _) in zip(keys, cell, strict=True):
-                    position = position * len(self.level_indices[key])
-                    position += self.level_indices[key][level]
+                for index, (level, _) in zip(term.factor_indices, cell, strict=True):
+                    position = position * len(self.level_indices[index])
+                    position += self.level_indices[index][level]
                 sign = math.prod(sign for _, sign in cell)
                 weights[term.parameter_indices[position]] += weight * sign
         if not (indices := [index for index, weight in weights.items() if weight and index >= 0]):
@@ -186,18 +186,20 @@ def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
 
 
 def _number_repeated_factors(design: Design, other: Design) -> Design:
-    """Give each factor an `expression` that only it and its counterpart in `other` have.
+    """Give the factors with equal values and levels one `expression`, as in `other`.
 
     Factors with one expression can have other levels. They correspond by name, and then in order.
     """
     names = {(factor.name, factor.expression) for factor in other.factors}
-    counts, numbered = Counter[Expression](), {}
+    level_sets: dict[Expression, dict[frozenset[Label], int]] = defaultdict(dict)
+    numbered = {}
     for factor in sorted(
         design.factors, key=lambda x: (0, x.name) if (x.name, x.expression) in names else (1, "")
     ):
-        expression = Expression("factor", (factor.expression,), (counts[factor.expression],))
+        indices = level_sets[factor.expression]
+        index = indices.setdefault(frozenset(factor.levels), len(indices))
+        expression = Expression("factor", (factor.expression,), (index,))
         numbered[factor.name] = msgspec.structs.replace(factor, expression=expression)
-        counts[factor.expression] += 1
     return msgspec.structs.replace(design, factors=tuple(numbered[x.name] for x in design.factors))
 
 

@@ -1,6 +1,10 @@
 """The columns whose stored values two fits interpret differently."""
 
+from collections.abc import Iterable
+
+from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.design.design import Roles
+from fewround.protocol.rows import UTC_ZONE
 
 
 def find_conflicting_columns(first: Roles, second: Roles) -> set[str]:
@@ -19,7 +23,23 @@ def find_conflicting_columns(first: Roles, second: Roles) -> set[str]:
             for order in orders
             if order is not None
         }
-        has_other_zone = (old.time_zone, old.stores_utc) != (new.time_zone, new.stores_utc)
+        has_other_zone = len({(x.time_zone or UTC_ZONE, x.stores_utc) for x in (old, new)}) > 1
         if old.kind == new.kind and (has_other_zone or len(sequences) > 1):
             names.add(name)
     return names
+
+
+def find_hash_conflicts(first: Roles, second: Roles, expressions: Iterable[Expression]) -> set[str]:
+    """Return the columns that `expressions` hash, and that the two read with different kinds."""
+    kinds = {name: item.kind for name, item in first.column_types}
+    names = {name for name, x in second.column_types if kinds.get(name, x.kind) != x.kind}
+    return names & _find_hashed_columns(expressions)
+
+
+def _find_hashed_columns(expressions: Iterable[Expression]) -> set[str]:
+    return set[str]().union(
+        *(
+            list_columns(x) if x.operator == "hash" else _find_hashed_columns(x.arguments)
+            for x in expressions
+        )
+    )

@@ -1,6 +1,7 @@
 """The inputs of a pure premium's two models that count claims, as the evaluated rows show."""
 
 import itertools
+from functools import partial, reduce
 
 from msgspec.structs import replace
 
@@ -13,7 +14,8 @@ from fewround.protocol.exchange import Steps
 COUNT_ROUNDING = 1e-3  # relative; a stored logarithm or exposure may be rounded
 _RATE_ROUNDING = 0.005  # of a rate that is stored with two decimals
 _INTEGER_ROUNDING = 0.01
-_MAXIMUM_INTEGER_ROUNDING = 0.25  # half of all numbers are this near to an integer
+_RATE_DECIMALS = range(1, 7)
+_FLOAT_ROUNDING = 2e-7  # relative; a rate may be stored as float32
 _EXCESS_RATIO = 1.5  # an input that mostly exceeds the claim count by this factor is no count
 
 
@@ -51,21 +53,27 @@ def _find_claim_count(
     conditions = (_create_equality(other, own.expression) for other, own in pairs)
     if any(matches := (yield from _test_claim_rows(selection, response, *conditions))):
         return pairs[matches.index(True)][1]
-    error = create_call("multiply", weights.expression, _RATE_ROUNDING)
-    error = create_call("add", error, _INTEGER_ROUNDING)
+    numerator = rate.arguments[0] if rate.operator == "divide" else product
     is_integer, has_integer_weights, is_exact, is_rounded, *matches = yield from _test_claim_rows(
         selection,
         response,
         *(_create_integer_test(x) for x in (rate, weights.expression, product)),
-        _create_integer_test(product, create_call("minimum", error, _MAXIMUM_INTEGER_ROUNDING)),
-        *(_create_distance_test(x, product, create_call("maximum", error, 0.5)) for x in counts),
+        *(
+            _create_rounded_rate_test(rate, x, weights.expression)
+            for x in (create_call("round", product), *counts)
+        ),
+        *(_create_equality(x, numerator) for x in counts),
     )
-    if any(matches):
+    # If the rate's numerator is the claim count and `product` is not, `weights` is no exposure.
+    has_prior_weights = any(matches[len(counts) :])
+    if any(matches) and not (is_integer or has_prior_weights):
         other = create_call("round", create_call("fillna", counts[matches.index(True)], product))
         # A rate that was rounded to 0 can have claims.
-        may_have_claim = create_call("greater", create_call("add", product, error), 0.5)
+        limit = create_product((create_call("add", rate, _RATE_ROUNDING), weights.expression))
+        may_have_claim = create_call("greater", limit, 0.5)
         return Input(weighted.name, create_call("where", may_have_claim, other, 0))
-    if (is_rounded and not is_integer) or (is_exact and not has_integer_weights):
+    is_rate = (is_exact and not has_integer_weights) if is_integer else (is_exact or is_rounded)
+    if is_rate and not has_prior_weights:
         return Input(weighted.name, create_call("round", product))
     message = (
         f"Neither {response.name} nor {weighted.name} equals the severity model's claim count,"
@@ -86,10 +94,17 @@ def find_amount(
     weighted = _multiply_inputs(*filter(None, (count, frequency.weights))).expression
     pairs = [(own, count.expression), (own, weighted), (count.expression, ONE)]
     pairs += [(denominator, count.expression), (denominator, own)]
-    matches = yield from _test_claim_rows(
-        selection, count, *itertools.starmap(_create_equality, pairs)
+    names = set(list_columns(count.expression))
+    operands = own.arguments if own.operator == "multiply" else ()
+    pairs += [(x, count.expression) for x in operands if set() < set(list_columns(x)) <= names]
+    has_integer_divisor, has_rounded_weights, *matches = yield from _test_claim_rows(
+        selection,
+        count,
+        _create_integer_test(denominator),
+        _create_rounding_test(own, weighted),
+        *itertools.starmap(_create_equality, pairs),
     )
-    is_count, is_weighted, has_one_claim, divides_by_count, divides_by_own = matches
+    is_count, is_weighted, has_one_claim, divides_by_count, divides_by_own, *matches = matches
     is_weighted &= not is_count
     counts_claims = is_count or (
         not is_weighted and (yield from _is_claim_count(own, selection, count))
@@ -98,11 +113,16 @@ def find_amount(
         return Input(response.name, response.expression.arguments[0])
     if severity.exposure or (divisor and divides_by_own):
         return response if counts_claims else None
+    if divisor and has_one_claim and has_integer_divisor and list_columns(denominator):
+        return None  # `count` may be an indicator, and `divisor` the claim count
     if is_weighted:
         return _multiply_inputs(response, count)
     if own_count and counts_claims and (is_count or (yield from _is_subset(own, selection, count))):
         return _multiply_inputs(response, own_count)
-    return response if has_one_claim else None  # a mean cost is then the amount
+    # A mean cost of one claim is the amount. But `count` may be an indicator, so `own` must not
+    # hide another count: it is absent, `weighted`, or an explicit product with `count`.
+    is_explained = is_count or has_rounded_weights or any(matches)
+    return response if has_one_claim and is_explained else None
 
 
 def _is_claim_count(value: Expression, selection: Roles, count: Input) -> Steps[bool]:
@@ -110,7 +130,8 @@ def _is_claim_count(value: Expression, selection: Roles, count: Input) -> Steps[
 
     An exposure can also be an integer, but it exceeds `count` in most rows with a claim, or in most
     rows without one. A count that was raised to 1 in the latter still varies with the claims. If
-    every row has a claim, `count` must not exceed `value` in most rows either.
+    every row has a claim, `count` must not exceed `value` in most rows either. An indicator,
+    which stays 1 where `count` is higher, is no count.
     """
     has_claim = create_call("greater", count.expression, 0)
     is_excess, is_deficit = (
@@ -125,12 +146,17 @@ def _is_claim_count(value: Expression, selection: Roles, count: Input) -> Steps[
         "zero_excess": create_call("and", create_call("not", has_claim), is_excess),
         "deficit": is_deficit,
         "fraction": create_call("and", has_claim, is_fraction),
+        "one_for_several": create_call(
+            "and", _create_equality(value, ONE), create_call("greater", count.expression, 1.5)
+        ),
         "above_one": create_call("greater", value, 1),
         "above_floor": create_call("greater", value, create_call("maximum", count.expression, 1)),
     }
     row_counts = yield from count_true_rows(selection, *conditions.values())
     counts = dict(zip(conditions, row_counts, strict=True))
     if counts["fraction"] or 2 * counts["claim_excess"] > counts["claim"]:
+        return False
+    if counts["one_for_several"] and not counts["above_one"]:
         return False
     if not counts["zero"]:
         return 2 * counts["deficit"] <= counts["claim"]
@@ -172,12 +198,29 @@ def _create_equality(first: Expression, second: Expression) -> Expression:
     return _create_distance_test(first, second, create_call("multiply", second, COUNT_ROUNDING))
 
 
-def _create_integer_test(
-    value: Expression, margin: Expression | float = _INTEGER_ROUNDING
-) -> Expression:
-    """Return the condition that `value` is within `margin` of a positive integer."""
+def _create_integer_test(value: Expression) -> Expression:
+    """Return the condition that `value` is within `_INTEGER_ROUNDING` of a positive integer."""
     nearest = create_call("maximum", create_call("round", value), 1)
-    return _create_distance_test(value, nearest, margin)
+    return _create_distance_test(value, nearest, _INTEGER_ROUNDING)
+
+
+def _create_rounded_rate_test(
+    rate: Expression, count: Expression, exposure: Expression
+) -> Expression:
+    is_rounded = _create_rounding_test(rate, create_call("divide", count, exposure))
+    return create_call("and", _create_integer_test(count), is_rounded)
+
+
+def _create_rounding_test(stored: Expression, exact: Expression) -> Expression:
+    """Return the condition that `stored` is `exact`, rounded to one of `_RATE_DECIMALS`."""
+    error, conditions = create_call("multiply", stored, _FLOAT_ROUNDING), []
+    for unit in (10.0**-x for x in _RATE_DECIMALS):
+        unit_count = create_call("round", create_call("divide", stored, unit))
+        rounded = create_call("multiply", unit_count, unit)
+        is_nearest = _create_distance_test(stored, exact, create_call("add", error, unit / 2))
+        is_multiple = _create_distance_test(stored, rounded, error)
+        conditions.append(create_call("and", is_multiple, is_nearest))
+    return reduce(partial(create_call, "or"), conditions)
 
 
 def _test_claim_rows(selection: Roles, count: Input, *conditions: Expression) -> Steps[list[bool]]:

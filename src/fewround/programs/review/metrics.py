@@ -160,7 +160,9 @@ def choose_groupings(
         if component.expression in known or component.name in names:
             continue
         if component.name in factors:
-            if factors[component.name] == component.expression or not design.specification.terms:
+            terms = design.specification.terms
+            is_same = factors[component.name] == component.expression
+            if not terms or (is_same and component.name not in terms):
                 continue
             text = f"I({text})"  # a named term has the name of this column
         if text.replace(" ", "").startswith("C("):
@@ -192,7 +194,7 @@ def choose_groupings(
         )
         is_integer = kinds == {"integer"}
         bandings.append(_Banding(variable, choose_edges(minimum, maximum, is_integer), is_integer))
-    return bandings, categorical
+    return bandings, [f"I({text})" if text in factors else text for text in categorical]
 
 
 def _locate_scores(ranges: ScoreRanges) -> tuple[float, float]:

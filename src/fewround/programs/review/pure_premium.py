@@ -9,14 +9,16 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import (
     Expression,
+    create_constant,
     list_columns,
     list_summands,
 )
 from fewround.model.design.column_types import add_column_types, copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.selection import ColumnPlan
-from fewround.model.design.type_conflicts import find_conflicting_columns
+from fewround.model.design.type_conflicts import find_conflicting_columns, find_hash_conflicts
 from fewround.model.formula.parser import parse_where
+from fewround.programs.binding.column_types import bind_column_types
 from fewround.programs.review.claim_counts import (
     COUNT_ROUNDING,
     convert_frequency_roles,
@@ -88,8 +90,9 @@ def multiply_models(
     if amount is None:
         message = (
             f"The severity model has no claim count that equals {count.name} in the evaluated rows,"
-            " so the claim amounts are unknown. Give a mean cost that count as its weights, or an"
-            " amount that count as its exposure."
+            " so the claim amounts are unknown. Fit the frequency model to the claim count, and"
+            " the severity model to the amount divided by that count, as in I(amount / claims),"
+            " without an exposure."
         )
         raise RefusalError("invalid_model", message, ["severity"])
     return design, np.concatenate([frequency_estimate, estimate])
@@ -99,7 +102,8 @@ def _merge_column_types(frequency: Design, severity: Design) -> Roles:
     """Return the roles of `frequency`, with types in which both models keep their predictions."""
     expressions = [x.expression for x in severity.factors]
     expressions += [x.expression for x in severity.variables]
-    names = set(ColumnPlan(severity.roles, expressions).value_names)
+    plan = ColumnPlan(severity.roles, expressions)
+    names = set(plan.value_names)
     own_names, other_names = (set(x.roles.legacy_columns) for x in (frequency, severity))
     own_types, other_types = (dict(x.roles.column_types) for x in (frequency, severity))
     own_nodes, other_nodes = (x.roles.new_value_nodes for x in (frequency, severity))
@@ -120,9 +124,38 @@ def _merge_column_types(frequency: Design, severity: Design) -> Roles:
             " Fit both with one type of it."
         )
         raise RefusalError("invalid_model", message, conflicts)
+    _check_hashed_columns(frequency.roles, severity.roles, plan.expressions)
     roles = add_column_types(frequency.roles, other_types)
     roles = replace(roles, new_value_nodes=tuple(dict.fromkeys(own_nodes + other_nodes)))
     return replace(roles, legacy_columns=tuple(sorted(own_names | (other_names & names))))
+
+
+def _check_hashed_columns(frequency: Roles, severity: Roles, expressions: list[Expression]) -> None:
+    if names := sorted(find_hash_conflicts(frequency, severity, expressions)):
+        message = (
+            f"The two models read column {names[0]!r} with different types, so hash() gives them"
+            " different values. Fit both with one type of it."
+        )
+        raise RefusalError("invalid_model", message, names)
+
+
+def bind_selection(frequency: Design, severity: Design, where: str | None) -> Steps[Roles]:
+    """Return the roles that select the rows of `where` as the product of the models does."""
+    types = _merge_column_types(frequency, severity)
+    plan = ColumnPlan(copy_column_types(Roles(where=parse_where(where)), types), ())
+    roles, _ = yield from bind_column_types(plan.roles, plan.names, plan.find_ordered_names())
+    return roles
+
+
+def create_severity_condition(frequency: Roles, severity: Roles) -> Expression:
+    """Return `severity.where`, without the conjuncts that the types of `frequency` would change."""
+
+    def relax_condition(node: Expression) -> Expression:
+        if node.operator == "and":
+            return replace(node, arguments=tuple(map(relax_condition, node.arguments)))
+        return create_constant(True) if find_hash_conflicts(frequency, severity, [node]) else node
+
+    return relax_condition(severity.where.expression) if severity.where else create_constant(True)
 
 
 def _add_factor(factors: list[Factor], factor: Factor) -> int:
@@ -197,8 +230,8 @@ def _check_rows_are_unseen(
     """Refuse a `selection` that `frequency` was not fitted to, if `severity` used its claims."""
     fitted, where = frequency.roles.where, severity.roles.where
     has_claim = create_call("greater", count.expression, 0)
-    is_used = create_call("and", has_claim, where.expression) if where else has_claim
-    is_used = create_call("fillna", is_used, False)
+    condition = create_severity_condition(frequency.roles, severity.roles)
+    is_used = create_call("fillna", create_call("and", has_claim, condition), False)
     if severity_block_ids:  # a `where` that cannot be evaluated excludes no claim
         is_excluded = create_call("and", has_claim, create_call("not", is_used))
         claim_count, excluded_count = yield from count_true_rows(
@@ -211,6 +244,7 @@ def _check_rows_are_unseen(
     flags = map(_create_indicator, (fitted.expression, is_used))
     in_frequency, in_severity = yield from find_ranges(selection, *flags)
     if in_frequency and not in_frequency.maximum and (not in_severity or in_severity.maximum):
+        _check_hashed_columns(frequency.roles, severity.roles, [where.expression] if where else [])
         message = (
             "The frequency model was not fitted to the evaluated rows, but the severity model's"
             " `where` and `holdout` do not exclude their claims, so the figures would be too good."

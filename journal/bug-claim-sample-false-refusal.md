@@ -1,0 +1,10 @@
+# The claim sample refused training rows
+
+- **Found by:** an independent tester (a model), on the fixes to results. Scripts: `claim_sample_refuses_training_rows`.
+- **Showed:** Rows of both frames were refused as a leak.
+- **Cause:** One surplus claim set the share of a frequency model of factors to 0, and an edited column changed its hashes.
+- **Fix:** The surplus, less the rows that the frequency fit excluded, lowers the share in proportion. There is no leak if
+  both fits have equally many claims and the severity has all evaluated ones, or if the evaluated frame has the row count and most
+  column digests of the frequency frame.
+- **Cost:** Those cases only get the warning. Part of an edited frame is still refused if the fits have different claim totals.
+- **Test:** `programs/test_pure_premium_frames.py`.
