@@ -10,13 +10,17 @@ Each other lead has two histories with the same paths, times, store and request:
 |---|---|---|
 | Commits | A backfill that `rsync -a` copies to its holders | A restore with `rsync -a` that returns a file which was deleted before any commit saw it. A stated result refuses it |
 | `unlisted_files` | A list made while a worker's volume is not mounted | The deletion of a worker's last file. Pass `--remove` |
-| `older_versions` | An old disk with an earlier month in place of the latest | A window whose new month was written before its expired one. Pass `--remove` |
+| `older_versions` | An old disk with an earlier month in place of the latest | A window whose new month was written before its expired one (`equal_window_is_older_version`). Pass `--remove` |
 | `skipped_files` | An empty list after a night that was not committed | An empty list before a night that has already arrived. Commit that night's list, with both nights' `--remove` |
 | `ambiguous_partitions` | A correction that is staged as `T1_temp` beside `T1` | Two labels with these names. Pass `--allow-repeats` once |
 
 An old disk commits only if that file is its sole difference: a missing file, a tombstone or a missing replica refuses it.
 The file's status change time does not help. A restore sets it to the present, and a backfill that is staged and then
 moved with its directory keeps an old one. The xfail `test_file_of_an_old_disk_that_no_commit_has_seen_is_refused` shows it.
+
+`declared_temp_partition_remedy_fails` is open, and no fix was tried: a worker with other files does not scan a new
+directory such as `_temp_band=cold`, so declaring its column does not help. The xfail
+`test_later_month_adds_a_declared_column_with_a_temporary_prefix` shows it.
 
 The same tester recorded four histories of dd8f094, with 32,327 requests and 179 faults. The largest drift of 1,621 fits
 was 0.0044 standard errors. Five correct deliveries were refused: three for the load's own `--remove`, and two that

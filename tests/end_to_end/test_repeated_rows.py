@@ -391,3 +391,25 @@ def test_more_replicas_than_workers_are_rejected(cluster):
     words = ["dataset", "create", "invalid", "--workers", 2, "--replicas", 3]
     assert "replica count (3) exceeds" in cluster.run_command(*words, exit_code=2).stderr
     assert "invalid" not in cluster.client.list_datasets()
+
+
+def test_small_keyless_copy_is_found_beside_a_large_new_file(site):
+    tables = [pa.table({"policy_id": 100_000 * month + np.arange(100_000)}) for month in range(3)]
+    site.commit_tables(tables[:2])
+    site.write_file("large", tables[2])
+    for row_count in (4, 6, 10):
+        site.write_file("small", tables[0].slice(0, row_count))
+        assert "small" in site.expect_refusal()["paths"]
+    site.write_file("small", pa.table({"policy_id": -np.arange(1, 7)}))
+    assert site.commit() == 300_006
+
+
+def test_key_without_the_partition_column_decides_on_a_similar_label(site):
+    site.write_file("cover=fire/part", POLICIES[0])
+    site.cluster.client.create_dataset(site.name, 1, key=["policy_id"])
+    site.commit()
+    site.write_file("cover=fire/part", POLICIES[0].set_column(1, "claims", POLICIES[1]["claims"]))
+    site.write_file("cover=fire_theft/part", POLICIES[0])
+    site.expect_refusal()
+    site.write_file("cover=fire_theft/part", POLICIES[1])
+    assert site.commit() == 2 * ROW_COUNT

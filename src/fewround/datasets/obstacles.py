@@ -91,7 +91,7 @@ _MESSAGES: dict[ObstacleCode, str] = {
     "ambiguous_partitions": (
         "These directories may name one value, as after a second export or a backup copy: "
         "{examples}. Delete or rename one of each. If the values are distinct, add --allow-repeats "
-        "GLOB for the new files. Unless one has a backup suffix, --column-type NAME=text also "
+        "GLOB for the new files. Unless one has a prefix or suffix, --column-type NAME=text also "
         "accepts them."
     ),
     "ambiguous_replicas": (

@@ -129,7 +129,10 @@ def _find_copied_directories(
             if row_count >= _MINIMUM_COPY_ROW_COUNT and present[original][parent]
         )
 
+    key_columns = difference.dataset.key_columns
     for directory, (name, value) in values.items():
+        if key_columns and name not in key_columns:  # a copy would repeat keys
+            continue
         for stem, affix in _list_affixes(value):
             if original := directories.get((name, stem)):
                 is_period = bool(_PERIOD.fullmatch(stem)) and any(map(str.isalpha, affix))

@@ -30,14 +30,18 @@ def list_search_hashes(index: HashIndex, maximum_hash: int, row_limit: int) -> H
     return lowest.hashes[index.get_records(lowest.blocks)["row_count"] < row_limit]
 
 
-def list_undecided_hashes(new: HashIndex, committed: HashIndex, minimum_count: int = 1) -> Entries:
+def list_undecided_hashes(
+    new: HashIndex, committed: HashIndex, minimum_count: int = 1, has_key: bool = True
+) -> Entries:
     """Return the search hashes of the new blocks whose samples are too small to show a copy.
 
     A sampled row that no committed block has shows that its block is not inside one of them. Blocks
     with fewer than `minimum_count` distinct rows are omitted.
     """
     lowest = new.get_column("lowest_hash")
-    is_undecided = new.get_column("size") < LOWEST_HASH_COUNT
+    # Without a key, a few matches are no evidence beside a large new file.
+    size_limit = LOWEST_HASH_COUNT if has_key else _SUFFICIENT_SAMPLE_SIZE
+    is_undecided = new.get_column("size") < size_limit
     sampled = np.flatnonzero(is_undecided & (lowest <= new.maximum_hash))
     sampled = sampled[np.argsort(lowest[sampled])]
     is_undecided[sampled] = committed.count_blocks(lowest[sampled]) > 0

@@ -322,7 +322,7 @@ async def _search_kept_blocks(
         return set()
 
     def list_hashes() -> dict[str, list[int]]:
-        entries = list_undecided_hashes(new, committed.index, match_count)
+        entries = list_undecided_hashes(new, committed.index, match_count, has_key)
         hashes = defaultdict(list)
         order = np.argsort(entries.blocks)
         keys = new.get_ids(entries.blocks[order])
@@ -332,22 +332,35 @@ async def _search_kept_blocks(
                 hashes[key].append(value)
         return hashes
 
-    def iterate_kept_blocks() -> Iterator[HeldBlock]:
-        may_overlap = create_partition_filter(difference.blocks[key].path for key in hashes)
-        for key, block in difference.latest.entries.iterate_items():
-            is_kept = block.row_count and key not in difference.dropped
-            if is_kept and (has_key or may_overlap(block.path)):
-                yield block
+    def is_searched(key: str, block: HeldBlock) -> bool:
+        is_kept = block.row_count > 0 and key not in difference.dropped
+        return is_kept and (has_key or may_overlap(block.path))
 
     if not (hashes := await asyncio.to_thread(list_hashes)):
         return set()
     request = replace(template, search_hashes=tuple(sorted(set().union(*hashes.values()))))
-    groups = iterate_groups(iterate_kept_blocks(), request.maximum_hash)
+    paths = (difference.blocks[key].path for key in hashes)
+    may_overlap = await asyncio.to_thread(create_partition_filter, paths)
     block_ids: defaultdict[int, set[str]] = defaultdict(set)  # by found hash
-    while group := await asyncio.to_thread(next, groups, None):
-        for block_id, sample in (await exchanges.collect_samples(request, group)).items():
-            for value in sample.found_hashes:
-                block_ids[value].add(block_id)
+
+    def search_index() -> None:
+        index, values = committed.index, np.array(request.search_hashes, np.uint64)
+        entries = index.find_entries(values, index.block_count)
+        order = np.argsort(entries.blocks)
+        keys = index.get_ids(entries.blocks[order])
+        for key, value in zip(keys, entries.hashes[order].tolist(), strict=True):
+            if (block := difference.latest.get(key)) and is_searched(key, block):
+                block_ids[value].add(key)
+
+    if not has_key and request.search_hashes[-1] <= committed.index.maximum_hash:
+        await asyncio.to_thread(search_index)
+    else:
+        blocks = (x for key, x in difference.latest.entries.iterate_items() if is_searched(key, x))
+        groups = iterate_groups(blocks, request.maximum_hash)
+        while group := await asyncio.to_thread(next, groups, None):
+            for block_id, sample in (await exchanges.collect_samples(request, group)).items():
+                for value in sample.found_hashes:
+                    block_ids[value].add(block_id)
     return {
         (key, block_id)
         for key, values in hashes.items()
