@@ -66,7 +66,7 @@ pending=$records.json
 legacy_digest=$(printf '%s\0' "$night" "$@" | compute_digest)
 
 commit_options=() format_options=()
-explicit_key='' parent='' file_list='' has_row_count=false has_removal=false is_relative=false
+explicit_key='' parent='' file_list='' has_row_count=false has_globs=false is_relative=false
 declare -A single_options
 while (($#)); do
     option=$1
@@ -89,7 +89,7 @@ while (($#)); do
         --files=*) file_list=${option#*=} ;;
         --expect-rows=*) has_row_count=true commit_options+=("$option") ;;
         --incremental) is_relative=true commit_options+=("$option") ;;
-        --remove=*) has_removal=true commit_options+=("$option") ;;
+        --remove=* | --reinstate=*) has_globs=true commit_options+=("$option") ;;
         *) commit_options+=("$option") ;;
     esac
 done
@@ -257,7 +257,7 @@ fetch_snapshot_ids() {
 
 # Another output directory may have committed this night and later ones. A request that delivers no
 # new file may therefore be delayed, and keeps its base if its result depends on the parent: if it
-# removes a file that may still be on a disk, or if it is relative and changes no listed file.
+# reinstates a file, removes one that may still be on a disk, or is relative and changes no listed file.
 choose_parent_from_dry_run() {
     local latest effect
     fewround dataset commit "$dataset" "${commit_options[@]}" --dry-run --json \
@@ -266,13 +266,16 @@ choose_parent_from_dry_run() {
     parent=$latest
     effect=$(query_json "$outcome" '"unchanged" if not document["column_types"] and all(x["kind"] == "renamed" and
             x["path"].encode() not in open(sys.argv[2], "rb").read() for x in document["changes"]) else
+        "reinstatement" if {x["kind"] for x in document["changes"]} - {"renamed", "removed"} == {"reinstated"} else
         "removal" if {x["kind"] for x in document["changes"]} - {"renamed"} == {"removed"} and (
             document["silent_workers"] or document["omitted_counts"].get("tombstoned") or
             {x["id"] for x in document["changes"]} & {x["id"] for x in document["tombstoned"]}) else ""' \
         "${file_list:-/dev/null}")
-    [[ $effect == removal ]] || { $is_relative && [[ $effect == unchanged ]]; } || return 0
+    [[ $effect == removal || $effect == reinstatement ]] || { $is_relative && [[ $effect == unchanged ]]; } || return 0
     fetch_snapshot_ids
     find_base
+    # One commit cannot both reinstate a file and remove it again.
+    [[ $effect != reinstatement || ! $base || $(grep -A 1 -Fx "$latest" "$snapshot_ids") != *"$base" ]] || return 0
     if [[ ! $base ]]; then # a first night: only the last commit may be its own
         base=$(grep -A 1 -Fx "$latest" "$snapshot_ids" | sed -n 2p)
         $is_relative || base=${base:+none}
@@ -311,7 +314,7 @@ if [[ ! $snapshot && ! $parent ]]; then
         parent=${base:-none}
         parent_notice="A delayed night cannot follow a later commit, unless you pass --parent."
         parent_notice+=${later_nights[0]:+" $output_directory has records of the later night ${later_nights[0]}."}
-    elif $has_removal || { $is_relative && grep -q '[^[:space:]]' "$file_list"; }; then
+    elif $has_globs || { $is_relative && grep -q '[^[:space:]]' "$file_list"; }; then
         choose_parent_from_dry_run
     fi
 fi

@@ -14,3 +14,6 @@
   is refused.
 - **Test.** `end_to_end/test_second_model_night.py`. Its `xfail` test is open: a list without hashes is the same request
   whether a correction belongs to this night or to the next.
+- **Also fixed.** A delayed `--reinstate` undid a later removal. A night that only reinstates now needs `--parent` if it
+  is the first, or follows two other commits.
+- **Open refusals** (`xfail`). A first night that repeats a committed rewrite, or finds the next delivery's rename.

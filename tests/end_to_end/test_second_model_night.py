@@ -206,3 +206,34 @@ def test_delayed_night_omits_a_later_correction_of_a_listed_file(cluster, tmp_pa
     model.commit_as_first_model(3)
     lines = ["1.parquet\n", "2.parquet\n"]
     assert model.run_script(2, "--files=/dev/stdin", lines=lines) in (None, 2 * ROW_COUNT)
+
+
+@pytest.mark.parametrize("is_delayed", [False, True])
+def test_delayed_reinstatement_keeps_a_later_removal(cluster, tmp_path, is_delayed):
+    model = SecondModel(cluster, tmp_path)
+    for night in (1, 2):
+        model.deliver_file(night)
+    options = (f"--expect-rows={2 * ROW_COUNT}", "--reinstate=2.parquet")
+    removal = (f"--expect-rows={ROW_COUNT}", "--remove=2.parquet")
+    assert model.run_script(1, *options) == 2 * ROW_COUNT
+    for commit_options in [removal, *[options, removal] * is_delayed]:
+        cluster.run_command("dataset", "commit", model.dataset, *commit_options)
+    assert model.run_script(2, *options) == (None if is_delayed else 2 * ROW_COUNT)
+
+
+@pytest.mark.xfail(strict=True, reason="A first night has no snapshot that its request refers to.")
+@pytest.mark.parametrize("change", ["rewrite", "next_rename"])
+def test_first_night_takes_the_commit_of_its_delivery(cluster, tmp_path, change):
+    model = SecondModel(cluster, tmp_path)
+    model.deliver_file(1)
+    model.commit_as_first_model(1)
+    model.deliver_file(2)
+    if change == "rewrite":
+        model.get_path(1).unlink()
+        options = (f"--expect-rows={ROW_COUNT}", "--remove=*")
+        cluster.run_command("dataset", "commit", model.dataset, *options)
+        assert model.run_script(2, *options) == ROW_COUNT
+    else:
+        model.commit_as_first_model(2)
+        model.get_path(1).rename(model.get_path(3))
+        assert model.run_night(2) == 2 * ROW_COUNT
