@@ -169,7 +169,8 @@ def test_incremental_list_accepts_an_empty_tree_or_a_later_copy(cluster, history
     if history != "empty-tree":
         path = "2024/m3.parquet" if history == "partial" else ".tmp/m3.parquet.Xa81Zq"
         dataset.write_month("_source", 3, is_truncated=True)
-        os.utime(dataset.get_path("_source"), (0.5, 0.5))
+        if history == "partial":  # rsync clears the time only of a file that it keeps
+            os.utime(dataset.get_path("_source"), (0.5, 0.5))
         dataset.get_path("_source").rename(dataset.get_path(path))
     dataset.assert_commit(files=files, incremental=True)
 

@@ -29,7 +29,10 @@ def check_skipped_files(difference: Difference) -> Iterator[Obstacle]:
     delivery = _Delivery(difference)
     unlisted = (key for key in difference.left_out if not difference.was_committed(key))
     if skipped := [key for key in unlisted if not delivery.precedes_block(key)]:
-        yield from report_blocks("skipped_files", (difference.replicas.blocks[x] for x in skipped))
+        hint = "If they are later, add --expect-rows, or list all files without --incremental."
+        blocks = (difference.replicas.blocks[x] for x in skipped)
+        for obstacle in report_blocks("skipped_files", blocks):
+            yield replace(obstacle, message=f"{obstacle.message} {hint}")
     elif not difference.is_count_stated and (
         files := [
             *delivery.list_skipped_problems(),
@@ -83,10 +86,13 @@ class _Delivery:
             for worker, file in self._replicas.iterate_files(key)
             if worker in self._change_times
         )
-        # The directories that are moved in between two scans have equal arrival times.
-        return modified_at > self._latest_times[0] and (
-            changed_at > self._latest_times[1] or min(delays, default=-1.0) >= 0
-        )
+        is_modified_later, delay = modified_at > self._latest_times[0], min(delays, default=-1.0)
+        has_arrived_later = changed_at > self._latest_times[1] or delay > 0
+        # A row count only decides between two orders, since a skipped night may not change it.
+        if self._difference.is_count_stated:
+            return is_modified_later or has_arrived_later
+        # The directories of one `mv` have equal arrival times.
+        return is_modified_later and (has_arrived_later or delay == 0)
 
     def precedes_time(self, worker: str, changed_at: float) -> bool:
         return changed_at > self._change_times.get(worker, self._latest_times[1])
@@ -116,8 +122,9 @@ class _Delivery:
             paths = self._difference.list_temporary_paths(worker)
             for path in inventory.temporary_times.keys() & paths:
                 created_at = inventory.temporary_times[path]
+                earliest_time = inventory.earliest_temporary_times.get(path, created_at)
                 if not (
-                    self.precedes_time(worker, created_at)
+                    self.precedes_time(worker, earliest_time)
                     or self._has_finished_copy(worker, path, created_at)
                     or self._has_later_committed_file(worker, created_at)
                 ):
@@ -153,17 +160,12 @@ class _Delivery:
         location = f"{worker}:{path}" if replicas.has_local_paths else path
         return location in self._known_locations or any(
             not replicas.has_local_paths
-            or len({*block.holders, *self._list_silent_holders(key)})
-            < replicas.dataset.replica_count
+            or len(block.holders) < replicas.dataset.replica_count
             or location in block.former_locations
             or location in block.locations
             for key in replicas.copies.find_identities(path)
             if (block := self._difference.blocks.get(key) or replicas.whole.get(key))
         )
-
-    def _list_silent_holders(self, key: str) -> list[str]:
-        block = self._difference.previous.get(key)
-        return [x for x in self._replicas.silent_workers if block and x in block.holders]
 
     def _has_finished_copy(self, worker: str, path: str, created_at: float) -> bool:
         """Return whether the `NAME` of a temporary `.NAME` or `.NAME.SUFFIX` has arrived."""

@@ -117,8 +117,9 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
     removed_path_hashes: frozenset[int] = frozenset()
     empty_directories: tuple[tuple[str, float], ...] = ()  # each path with its modification time
     latest_rename_time: float = 0.0  # of a directory; a later scan may give it to its files
-    # By temporary path that may hide rows, an upper bound of its creation time.
+    # By temporary path that may hide rows, an upper bound of its last file's creation time.
     temporary_times: dict[str, float] = {}
+    earliest_temporary_times: dict[str, float] = {}  # the minimum of all times of its files
     # For each set of blocks with equal bytes, the directory names in which their paths differ.
     equal_partitions: tuple[tuple[str, ...], ...] = ()
 

@@ -1,10 +1,12 @@
 """When files have entered a dataset with their directory, whose rename keeps their own times."""
 
 from collections.abc import Iterator, Set
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from posixpath import join
 
 from fewround.storage.directories import Listing
+
+_MAXIMUM_RENAME_INTERVAL = 0.1  # seconds between two renames of one command
 
 
 def find_renamed_files(
@@ -29,20 +31,21 @@ def find_renamed_files(
 def find_moved_files(listing: Listing, known_paths: Set[str], listed_at: float) -> dict[str, float]:
     """Return the arrival time of each new path whose file is older than the scan at `listed_at`.
 
-    All get the time of the first rename, since one `mv` moves a backlog in the order of its names.
+    Renames in quick succession share a time, since `mv` moves a backlog in the order of its names.
     """
     paths = [x for x in listing.files.keys() - known_paths if listing.files[x].st_ctime < listed_at]
     known = {x for path in (known_paths if paths else ()) for x in _list_ancestors(path)}
-    times = {
-        directory: changed_at
-        for directory, (changed_at, modified_at) in listing.directory_times.items()
-        if changed_at > max(modified_at, listed_at) and directory not in known
-    }
-    rename_times = (
-        min((times[x] for x in _list_ancestors(path) if x in times), default=listed_at)
-        for path in paths
-    )
-    return dict.fromkeys(paths, min(rename_times, default=listed_at))
+    times = {}
+    for path in paths:
+        ancestors = (
+            listing.directory_times.get(x) for x in _list_ancestors(path) if x not in known
+        )
+        times[path] = min((x[0] for x in ancestors if x and x[0] > listed_at), default=listed_at)
+    first_times: dict[float, float] = {}
+    for earlier, later in pairwise(sorted(set(times.values()))):
+        if later - earlier < _MAXIMUM_RENAME_INTERVAL:
+            first_times[later] = first_times.get(earlier, earlier)
+    return {path: first_times.get(time, time) for path, time in times.items()}
 
 
 def find_returned_files(listing: Listing, previous: Listing) -> Iterator[tuple[str, float]]:

@@ -60,6 +60,7 @@ class Listing:
     problems: list[FileProblem] = field(default_factory=list)
     temporary_paths: list[str] = field(default_factory=list)
     temporary_times: dict[str, float] = field(default_factory=dict)  # as in `Inventory`
+    earliest_temporary_times: dict[str, float] = field(default_factory=dict)
     temporary_digests: dict[str, int] = field(default_factory=dict)  # which `chmod` keeps
     root_inode: tuple[int, int] | None = None  # with its device
     # By subdirectory, its status change and modification times.
@@ -163,8 +164,8 @@ def _pop_partitions(
     return directories
 
 
-def _iterate_temporary_files(path: Path) -> Iterator[tuple[float, tuple[int, ...]]]:
-    """Yield an upper bound of each file's creation time, and its signature without `st_ctime`.
+def _iterate_temporary_files(path: Path) -> Iterator[tuple[float, os.stat_result]]:
+    """Yield an upper bound of each file's creation time, and its status.
 
     A write changes the time of its file, but not that of the file's directory. An unreadable
     directory or a link counts as a file.
@@ -175,14 +176,15 @@ def _iterate_temporary_files(path: Path) -> Iterator[tuple[float, tuple[int, ...
             for child in path.iterdir():
                 yield from _iterate_temporary_files(child)
         else:
-            yield min(status.st_ctime, path.parent.stat().st_ctime), get_signature(status)[:3]
+            yield min(status.st_ctime, path.parent.stat().st_ctime), status
 
 
 def _add_temporary_time(listing: Listing, key: str, path: Path) -> None:
     """A directory without files hides no rows, and gets no time."""
     if files := list(_iterate_temporary_files(path.resolve() if path.is_dir() else path)):
-        listing.temporary_times[key] = min(created_at for created_at, _ in files)
-        listing.temporary_digests[key] = hash(frozenset(signature for _, signature in files))
+        listing.temporary_times[key] = max(created_at for created_at, _ in files)
+        listing.earliest_temporary_times[key] = min(min(time, x.st_mtime) for time, x in files)
+        listing.temporary_digests[key] = hash(frozenset(get_signature(x)[:3] for _, x in files))
 
 
 def _select_table_files(

@@ -469,6 +469,7 @@ def _create_inventory(
         temporary_paths=temporary_paths,
         latest_rename_time=listing.latest_rename_time,
         temporary_times=listing.temporary_times,
+        earliest_temporary_times=listing.earliest_temporary_times,
         schemas=schemas,
         table=table,
         version_times=log.version_times if log else (),

@@ -1,0 +1,12 @@
+# No list of a backlog committed after one rsync
+
+- **Found by:** an independent tester (a model), on the fixes to the commit rules.
+- **Script:** `backlog_in_one_rsync_is_refused`.
+- **Showed:** `day=9` and `day=10` refused each other as `skipped_files`, even with `--expect-rows`.
+- **Cause:** rsync copies in the order of the names, so modification and arrival times disagreed.
+- **Fix:** with the right `--expect-rows`, either time may show that an unlisted file is later. The message names this
+  remedy, and the whole list.
+- **Rejected:** a row count that waives the check, since a skipped night of a window need not change the count.
+- **Limit:** without a count the list is still refused. A backfill that follows a night leaves the same times.
+- **Cost:** if the times disagree, a list with a count can pass over a night that leaves the count unchanged.
+- **Test:** `tests/coordinator/test_delivery_order.py`.

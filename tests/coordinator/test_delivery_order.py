@@ -1,0 +1,133 @@
+"""The order of incremental deliveries, from real file times through a scan to the commit."""
+
+import os
+import time
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fewround.coordinator.datasets import commit_dataset
+from fewround.protocol.api import CommitRequest
+from fewround.storage.scanner import Scanner
+
+
+class Disk:
+    """One worker. Each delivery is a directory with a file `part` of one row."""
+
+    def __init__(self, directory, dataset):
+        self.directory, self.root, self.dataset = directory, directory / "data/claims", dataset
+        self.restart_scanner()
+
+    def restart_scanner(self):
+        self.scanner = Scanner(self.directory / "data", self.directory / "state")
+
+    def write_parts(self, *names):
+        for name in names:
+            (self.root / name).mkdir(parents=True)
+            pq.write_table(pa.table({"x": [name]}), self.root / name / "part")
+            time.sleep(0.05)  # the next change must have a later time
+
+    def commit_list(self, *names, incremental=True, **options):
+        """Return the obstacles' codes."""
+        inventory, paths = self.scanner.scan_dataset("claims"), [f"{x}/part" for x in names]
+        files = {x.path: x.block_id for x in inventory.files if x.path in paths}
+        request = CommitRequest(files=files, incremental=incremental, **options)
+        commit = commit_dataset(self.dataset.open_repository(), "claims", request, {"a": inventory})
+        return [obstacle.code for obstacle in self.dataset.run(commit).obstacles]
+
+
+@pytest.fixture
+def disk(tmp_path, dataset):
+    dataset.create(1)
+    disk = Disk(tmp_path, dataset)
+    disk.write_parts("m1")
+    assert not disk.commit_list("m1", incremental=False)
+    return disk
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_chmod_does_not_hide_an_interrupted_copy(disk, restarts):
+    disk.write_parts(".tmp", "m3")
+    disk.scanner.scan_dataset("claims")
+    for path in [disk.root, *disk.root.rglob("*")]:
+        path.chmod(0o750)
+    disk.scanner.scan_dataset("claims")
+    if restarts:
+        disk.restart_scanner()
+    time.sleep(0.05)
+    for path in (".tmp", ".tmp/part"):
+        (disk.root / path).chmod(0o755)
+    assert disk.commit_list("m3") == ["skipped_files"]
+
+
+def test_abandoned_file_does_not_hide_an_interrupted_copy_in_its_directory(disk):
+    disk.write_parts(".tmp/abandoned", "m2")
+    assert not disk.commit_list("m2", expect_rows=2)
+    disk.write_parts("m3")
+    assert not disk.commit_list("m3")
+    disk.write_parts(".tmp/m4", "m5")
+    assert disk.commit_list("m5") == ["skipped_files"]
+
+
+@pytest.mark.parametrize("has_marker", [False, True])
+@pytest.mark.parametrize("second_name", ["m2", "../m2"], ids=["written", "moved"])
+def test_moved_backfill_follows_the_earlier_night(disk, second_name, has_marker):
+    disk.write_parts("../backfill", "../m2")
+    disk.scanner.scan_dataset("claims")
+    if second_name == "m2":
+        disk.write_parts("m2")
+    else:
+        (disk.root / second_name).rename(disk.root / "m2")
+    time.sleep(0.2)
+    (disk.root / "../backfill").rename(disk.root / "backfill")
+    if has_marker:
+        (disk.root / "backfill/_SUCCESS").touch()
+    assert disk.commit_list("backfill") == ["skipped_files"]
+    assert not disk.commit_list("m2", expect_rows=2)
+    assert not disk.commit_list("backfill")
+
+
+def copy_backlog(disk):
+    """Imitate `rsync -a`, which copies in the order of the names."""
+    disk.write_parts("m10", "m9")
+    for month in (10, 9):
+        os.utime(disk.root / f"m{month}/part", (month, month))
+        time.sleep(0.05)
+
+
+def test_row_count_orders_a_backlog_whose_times_disagree(disk):
+    copy_backlog(disk)
+    assert disk.commit_list("m10") == ["skipped_files"]
+    assert "skipped_files" in disk.commit_list("m10", expect_rows=3)
+    assert not disk.commit_list("m9", expect_rows=2)
+    assert not disk.commit_list("m10", expect_rows=3)
+
+
+def test_only_a_whole_list_omits_a_file_that_is_earlier_by_both_times(disk):
+    disk.write_parts("m3", "m2")
+    assert disk.commit_list("m2", expect_rows=2) == ["skipped_files"]
+    assert not disk.commit_list("m1", "m2", incremental=False)
+    assert not disk.commit_list("m3")
+
+
+@pytest.mark.parametrize("incremental", [False, True])
+def test_stated_result_commits_beside_unfinished_and_removed_files(disk, incremental):
+    disk.write_parts("removed")
+    assert not disk.commit_list("removed")
+    assert not disk.commit_list(remove=("removed/*",))
+    os.utime(disk.root / "removed/part")
+    (disk.root / "truncated").write_bytes(b"PAR1")
+    disk.write_parts(".tmp", "m2")
+    assert disk.commit_list("m2") == ["skipped_files"]
+    if incremental:
+        assert not disk.commit_list("m2", expect_rows=2)
+    else:
+        assert not disk.commit_list("m1", "m2", incremental=False)
+
+
+@pytest.mark.xfail(strict=True, reason="An earlier copy has the same times after a chmod.")
+def test_later_temporary_file_with_an_old_modification_time_is_ignored(disk):
+    disk.write_parts("m2", ".~tmp~")
+    os.utime(disk.root / ".~tmp~/part", (1, 1))
+    assert not disk.commit_list("m2")
