@@ -17,6 +17,21 @@ Only the last two medians are outside the range of 0.4.0. Both releases read the
 
 That commit has the bounded sums, the checksums of the store and most rules of a commit. It lacks the checksum of a
 result and the later fixes. The benchmark sets no limit and has no `fallback`, so it does not time the exchange over a
-delivery's parts or the stored level totals. Nothing was timed on separate machines or with many small files.
+delivery's parts or the stored level totals.
+
+## A night with limits and a `fallback`
+
+`benchmarks/nightly.py year --rows 2e7 --workers 8 --cores 8 --nights 5 --fit-interval 2` ran in the same way, with commit 5d4f6fe.
+
+| Step | 0.4.0 | 5d4f6fe | Ratio |
+|---|---|---|---|
+| First commit | 0.376 (0.344 to 0.421) | 0.386 (0.385 to 0.409) | 1.03 |
+| Cold fit | 0.406 (0.392 to 0.431) | 0.490 (0.489 to 0.503) | 1.21 |
+| A night's commit | 0.080 (0.069 to 0.084) | 0.090 (0.087 to 0.091) | 1.13 |
+| Refit from stored sums | 0.136 (0.123 to 0.146) | 0.175 (0.173 to 0.191) | 1.29 |
+| Loaded fit | 0.216 (0.214 to 0.218) | 0.230 (0.207 to 0.235) | 1.06 |
+
+A refit reads 0.17% of the rows, not 0.11%, since the limit reads the new files once more. Nothing was timed on separate
+machines or with many small files.
 
 Each `bug-*.md` file has the cost of its own fix, or says that it was not measured.
