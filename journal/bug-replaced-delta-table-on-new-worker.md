@@ -7,5 +7,6 @@
 - **Fix:** It also belongs to a version that an answering worker has rebuilt. A saved version has hashes of the last 8 table
   ids that it replaced, and a new copy of one is outdated.
 - **Limit:** If the logs have no common version left, `--reinstate` accepts the copy as a diverged table.
-- **Cost:** One field of format 4, of up to 40 bytes for each worker.
+- **Cost:** One field of format 4, of up to 40 bytes for each worker. A new shard that has the id of a replaced table needs
+  `--reinstate` and a stated result once.
 - **Test:** `test_lagging_copy_on_a_new_worker_is_no_shard`.

@@ -141,3 +141,20 @@ def test_empty_shard_keeps_its_own_version(dataset, tmp_path, is_recreated):
     assert workers.commit_files("abc" if is_recreated else "ac", expect_rows=2) == 2
     workers.write_month(2, name="b")
     assert workers.commit_files("abc") == 3
+
+
+def test_new_shard_with_a_replaced_id_commits_once_confirmed(dataset, tmp_path):
+    workers = Workers(dataset, tmp_path / "workers")
+    schema = pa.schema({"x": pa.int64(), "month": pa.int64()})
+    DeltaTable.create(workers.data["a"].directory, schema, partition_by=["month"])
+    workers.copy_directory("a", "b")
+    workers.write_month(1)
+    assert workers.commit_files() == 1
+    shutil.rmtree(workers.data["a"].directory)
+    workers.write_month(2)
+    assert workers.commit_files(expect_rows=1) == 1
+    workers.write_month(3, name="b")
+    assert workers.commit_files("ab") == {"outdated_table"}
+    assert workers.commit_files("ab", expect_rows=2, reinstate=("*",)) == 2
+    workers.write_month(4, name="b")
+    assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (3, False)

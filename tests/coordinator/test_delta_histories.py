@@ -166,7 +166,7 @@ def test_removal_beside_a_silent_worker_keeps_the_invariants(dataset, seed):
     test_snapshot_has_one_version_of_each_table(dataset, seed)
 
 
-@pytest.mark.parametrize("seed", [*range(scale_count(100)), 194])
+@pytest.mark.parametrize("seed", sorted({*range(scale_count(100)), 194, 659}))
 def test_lagging_copy_on_a_new_worker_is_no_shard(dataset, seed):
     checker = HistoryChecker(dataset, seed)
     history, generator = checker.history, checker.history.generator

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Mapping, Set
 from functools import cached_property
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -238,6 +239,28 @@ class DeltaTables:
         first_time = min(file.modified_at for file in inventory.files if file.is_live)
         return any(file.is_live and file.modified_at < first_time for file in other_inventory.files)
 
+    def _find_replacement(self, worker: str) -> TableVersion | None:
+        """Return the committed version of a table that had the id of `worker` before a rebuild.
+
+        Return None if `worker` replicates a shard that still has that id.
+        """
+        table = self.tables[worker]
+        id_hash, workers = table.id_hash, self._workers_by_id[table.table_id]
+        candidates = chain(
+            (x for x in self.committed.values() if id_hash in x.replaced_ids),
+            (
+                x
+                for x in self._committed_by_id[table.table_id]
+                if x in self._rebuilt_versions and not follows_version(table, x)
+            ),
+        )
+        rebuilt = next(candidates, None)
+        shards = (x for x in workers if x in self.committed and self.committed[x] != rebuilt)
+        is_replica = rebuilt and any(
+            self.has_common_files(worker, x) or self.has_common_files(x, worker) for x in shards
+        )
+        return None if is_replica else rebuilt
+
     def _find_missed_version(self, worker: str) -> TableVersion | None:
         table, own = self.tables[worker], self.committed.get(worker)
         others = self._committed_by_id[table.table_id]
@@ -253,12 +276,12 @@ class DeltaTables:
             for version in (x for x in others if x.version > table.version):
                 if (other := self.find_follower(version)) and is_ahead(self.tables[other], table):
                     return version
+        may_be_replaced = table.paths_digest and (not own or was_created_before(table, own))
+        if may_be_replaced and (rebuilt := self._find_replacement(worker)):
+            return own or rebuilt
         if has_same_id or any(follows_version(table, x) for x in others):
             return None
         if own and was_created_before(table, own):
             return own
-        if not (own or others) and table.paths_digest:
-            id_hash = table.id_hash
-            return next((x for x in self.committed.values() if id_hash in x.replaced_ids), None)
         # A new copy of another worker's table.
         return next((x for x in others if not self._is_independent(worker, x)), None)
