@@ -7,6 +7,6 @@
 - **Fix:** Those of `where`, `holdout` and `fold_by` are copied only if the new fit repeats that option.
   `Roles.new_condition_nodes` and `new_value_nodes` list the nodes that the new fit, or `terms --add`, adds. They read
   their columns as any new fit does, and so do clusters. Two lists are needed because a new `where` can equal a saved
-  term. `evaluate --where` keeps the saved reading, so that it can select the complement of the fitted rows.
+  term. `evaluate` has [its own rule](bug-evaluate-legacy-conditions.md).
 - **Cost:** Two fields in a design. Such a column is interpreted twice; not measured.
 - **Test:** `tests/compatibility/test_legacy_columns.py`.

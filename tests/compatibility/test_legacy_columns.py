@@ -109,6 +109,22 @@ def test_new_condition_follows_the_order_of_a_column_that_a_saved_term_compares(
     assert fit.result.row_count == len(TABLE)
 
 
+def test_evaluation_follows_the_order_of_a_column_that_a_saved_term_compares():
+    saved = fewround.Fit(read_fixture("comparison")["fit"])
+    result = fewround.evaluate(saved, TABLE, where="risk >= 'medium'", by=["risk > 'medium'"])
+    assert result["row_count"] == 80
+    assert result["expected"] == pytest.approx(saved.predict(TABLE)[INDICES % 3 > 0].sum())
+    assert [group["row_count"] for group in result["tables"][-1]["groups"]] == [40, 40]
+
+
+@pytest.mark.parametrize("name", ["text holdout", "decimal holdout"])
+def test_evaluation_can_select_the_complement_of_a_saved_holdout(name):
+    saved = fewround.Fit(read_fixture(name)["fit"])
+    result = fewround.evaluate(saved, TABLE, where=MODELS[name]["holdout"].replace("==", ">"))
+    assert result["row_count"] == saved.result.row_count
+    assert result["ratio"] == pytest.approx(1, abs=1e-3)
+
+
 def test_saved_term_keeps_its_reading_beside_an_equal_new_condition():
     saved, where = fewround.Fit(read_fixture("comparison")["fit"]), "risk >= 'medium'"
     expected = fewround.fit(TABLE, "y ~ I(risk == 'medium')", where=where)

@@ -43,8 +43,8 @@ def test_observations_with_the_label_of_a_total_are_read(tmp_path, label, period
 
 
 def test_small_integers_whose_sums_match_by_chance_are_read(tmp_path):
-    frame = pd.DataFrame({"years": [*range(1, 13), *range(4, 11), 8, 10, 11]})
-    frame["second_age"] = [*range(30, 42), *[None] * 10]
+    frame = pd.DataFrame({"years": [*range(13), *range(4, 11), 8, 10, 11]})
+    frame["second_age"] = [*range(30, 43), *[None] * 10]
     frame = frame.assign(exposure=0.5, year=2024).sample(frac=1, random_state=0)
     frame.to_csv(tmp_path / "a.csv", index=False)
     assert len(read_table(tmp_path / "a.csv")) == len(frame)

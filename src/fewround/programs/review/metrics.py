@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column, list_columns, resolve_alternatives
 from fewround.model.design.design import Design, Input, Variable
+from fewround.model.design.legacy_columns import add_evaluation_nodes
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.selection import create_selection_roles
 from fewround.model.formula.parser import parse_factor, parse_where
@@ -70,10 +71,16 @@ def evaluate_fit(
     for condition in (where, holdout):  # each must be valid by itself
         parse_where(condition)
     where = join_conditions(where, holdout)
+    fitted = [design]
     if severity is not None:
+        other, other_estimate = _load_working_model(severity)
+        fitted.append(other)
         design, estimate = yield from multiply_models(
-            design, estimate, *_load_working_model(severity), where, severity_block_ids
+            design, estimate, other, other_estimate, where, severity_block_ids
         )
+    conditions = [item.expression] if (item := parse_where(where)) else []
+    values = [parse_factor(text).expression for text in by]
+    design = replace(design, roles=add_evaluation_nodes(design.roles, fitted, conditions, values))
     bandings, extra_factors = yield from choose_groupings(design, where, by)
     result = yield from _evaluate_rows(
         design, estimate, where, bandings, extra_factors, severity is not None

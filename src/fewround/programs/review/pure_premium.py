@@ -15,6 +15,7 @@ from fewround.expressions.nodes import (
 )
 from fewround.model.design.column_types import add_column_types, copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles
+from fewround.model.design.legacy_columns import add_evaluation_nodes
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.design.type_conflicts import find_conflicting_columns, find_hash_conflicts
 from fewround.model.formula.parser import parse_where
@@ -53,7 +54,7 @@ def multiply_models(
     if frequency.specification.family == "gamma":
         message = "The first model has the gamma family. Name the frequency model first."
         raise RefusalError("invalid_model", message, ["frequency"])
-    roles = _merge_column_types(frequency, severity)
+    roles = _merge_roles(frequency, severity, where)
     selection = copy_column_types(Roles(where=parse_where(where)), roles)
     roles, count = yield from convert_frequency_roles(roles, severity.roles, selection)
     yield from _check_rows_are_unseen(frequency, severity, selection, count, severity_block_ids)
@@ -96,6 +97,12 @@ def multiply_models(
         )
         raise RefusalError("invalid_model", message, ["severity"])
     return design, np.concatenate([frequency_estimate, estimate])
+
+
+def _merge_roles(frequency: Design, severity: Design, where: str | None) -> Roles:
+    conditions = [item.expression] if (item := parse_where(where)) else []
+    roles = _merge_column_types(frequency, severity)
+    return add_evaluation_nodes(roles, [frequency, severity], conditions)
 
 
 def _merge_column_types(frequency: Design, severity: Design) -> Roles:
@@ -141,7 +148,7 @@ def _check_hashed_columns(frequency: Roles, severity: Roles, expressions: list[E
 
 def bind_selection(frequency: Design, severity: Design, where: str | None) -> Steps[Roles]:
     """Return the roles that select the rows of `where` as the product of the models does."""
-    types = _merge_column_types(frequency, severity)
+    types = _merge_roles(frequency, severity, where)
     plan = ColumnPlan(copy_column_types(Roles(where=parse_where(where)), types), ())
     roles, _ = yield from bind_column_types(plan.roles, plan.names, plan.find_ordered_names())
     return roles
