@@ -410,6 +410,8 @@ def test_key_without_the_partition_column_decides_on_a_similar_label(site):
     site.commit()
     site.write_file("cover=fire/part", POLICIES[0].set_column(1, "claims", POLICIES[1]["claims"]))
     site.write_file("cover=fire_theft/part", POLICIES[0])
-    site.expect_refusal()
+    with pytest.raises(CommitRefusedError, match="repeat"):
+        site.commit(expect_rows=2 * ROW_COUNT)
     site.write_file("cover=fire_theft/part", POLICIES[1])
-    assert site.commit() == 2 * ROW_COUNT
+    site.expect_refusal("ambiguous_partitions")
+    assert site.commit(expect_rows=2 * ROW_COUNT) == 2 * ROW_COUNT

@@ -131,7 +131,8 @@ def _find_copied_directories(
 
     key_columns = difference.dataset.key_columns
     for directory, (name, value) in values.items():
-        if key_columns and name not in key_columns:  # a copy would repeat keys
+        # A copy repeats keys, or exceeds the stated row count if the correction has new keys.
+        if key_columns and name not in key_columns and difference.is_count_stated:
             continue
         for stem, affix in _list_affixes(value):
             if original := directories.get((name, stem)):
