@@ -6,5 +6,5 @@
   enough memory for one round.
 - **Fix:** Both are counted for each job. After two ends, a job's tasks run alone in that process, and the third fails
   them there. The pool now isolates that attempt too, so that a concurrent job is charged at most twice.
-- **Cost:** Three unrelated kills of one process during a job's tasks fail that job, unless another worker has the rows.
+- **Cost:** It caused [two regressions](bug-unrelated-worker-kills.md), now fixed.
 - **Test:** `tests/worker/test_fault_isolation.py` and `tests/worker/test_pool.py`.

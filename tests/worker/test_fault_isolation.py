@@ -102,6 +102,33 @@ async def test_job_ends_few_processes_across_its_exchanges(tmp_path):
     assert sum(map(len, runs)) == 3
 
 
+@pytest.mark.parametrize(("threshold_bytes", "expected_count"), [(0, 3), (2**40, 6)])
+@run_in_event_loop
+async def test_completed_exchange_clears_ends_without_memory_growth(
+    tmp_path, monkeypatch, threshold_bytes, expected_count
+):
+    monkeypatch.setattr("fewround.worker.job_attempts._MEMORY_GROWTH_BYTES", threshold_bytes)
+    tasks, end_count = [replace(TASK, token=Token(1, "job", index, "")) for index in range(7)], 0
+    for index in range(6):
+        end_count += len(await interrupt_tasks(tmp_path / "file", "run_job_task", [tasks[index]]))
+        attempts = TaskAttempts(tmp_path / "file")
+        for task in tasks[index : index + 2]:
+            await attempts.run_job_task(task, AsyncMock(return_value=REPLY))
+        attempts._writer.shutdown()
+    assert end_count == expected_count
+
+
+@run_in_event_loop
+async def test_last_attempt_admits_higher_priority_and_is_not_charged_for_it(tmp_path):
+    for _ in range(2):
+        await interrupt_tasks(tmp_path / "file", "run_job_task", [TASK])
+    attempts = TaskAttempts(tmp_path / "file")._jobs
+    async with asyncio.timeout(30), attempts.admit_attempt(TASK):
+        async with attempts.admit_attempt(replace(OTHER_TASK, rank=(-1, 0.0))):
+            assert attempts.list_charged_keys() == {"other"}
+        assert attempts.list_charged_keys() == {"job"}
+
+
 @run_in_event_loop
 async def test_idle_task_that_ended_children_does_not_run_again(tmp_path):
     attempts = TaskAttempts(tmp_path / "file")

@@ -86,8 +86,13 @@ async def test_failed_child_is_replaced_and_its_rows_count_once(data, monkeypatc
     assert not psutil.pid_exists(process_ids[0])
 
 
+@pytest.mark.parametrize("has_memory_growth", [True, False])
 @run_in_event_loop
-async def test_job_ends_few_children_across_its_exchanges_and_fails_alone(data, monkeypatch):
+async def test_job_fails_alone_only_if_its_memory_ends_children(
+    data, monkeypatch, has_memory_growth
+):
+    threshold_bytes = 0 if has_memory_growth else 2**40
+    monkeypatch.setattr("fewround.worker.job_attempts._MEMORY_GROWTH_BYTES", threshold_bytes)
     call_method, fatal_tokens = pool.CallChannel.call_method, set()
 
     async def end_child_once_per_exchange(channel, name, *arguments):
@@ -97,6 +102,8 @@ async def test_job_ends_few_children_across_its_exchanges_and_fails_alone(data, 
                 await asyncio.sleep(0.2)  # so that it overlaps every attempt that is not isolated
             elif token not in fatal_tokens:
                 fatal_tokens.add(token)
+                await channel.started.wait()
+                await asyncio.sleep(0.05)  # exceeds the interval of the memory samples
                 os.kill(process_ids[0], signal.SIGKILL)
         return await call_method(channel, name, *arguments)
 
@@ -111,8 +118,11 @@ async def test_job_ends_few_children_across_its_exchanges_and_fails_alone(data, 
         tasks = [replace(task, token=Token(1, job_id, index, "")) for job_id in ("other", "job")]
         other_reply, reply = await asyncio.gather(*map(engine.run_task, tasks))
         await check_answer(other_reply, data, task)
-    assert len(fatal_tokens) == 3
-    assert "child process ended 3 times" in reply.message
+    assert len(fatal_tokens) == (3 if has_memory_growth else 5)
+    if has_memory_growth:
+        assert "child process ended 3 times" in reply.message
+    else:
+        await check_answer(reply, data, task)
 
 
 @run_in_event_loop

@@ -3,8 +3,9 @@
 import asyncio
 import os
 import socket
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence, Set
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import chain
 from typing import Any
@@ -29,7 +30,6 @@ from fewround.worker.assignment import (
     divide_stored_ranges,
     group_segments,
 )
-from fewround.worker.attempt_lock import AttemptLock
 from fewround.worker.child import HEARTBEAT_SECONDS, FilesByBlock, spawn_replacement
 from fewround.worker.engine import (
     ATTEMPT_COUNT,
@@ -38,6 +38,7 @@ from fewround.worker.engine import (
     IDLE_RANK,
     EngineSettings,
 )
+from fewround.worker.job_attempts import JobAttempts
 from fewround.worker.read_timeout import start_daemon_thread
 
 # For the start, which may compile the kernels, and for silence: until a heartbeat is 10 s overdue.
@@ -52,6 +53,7 @@ class _Child:
 
     def __init__(self, process_id: int, connection: socket.socket, scanner: Scanner) -> None:
         self.process_id = process_id
+        self.is_end_recorded = False
         self.channel = CallChannel(connection, self)
         self._scanner = scanner
         self._files: FilesByBlock = {}  # what the process has been sent
@@ -95,9 +97,16 @@ class EnginePool:
         self._children = [self._adopt_child(*item) for item in enumerate(processes)]
         self._assignments: dict[str, RowAssignment] = {}  # by dataset
         self._generation = scanner.generation
-        self._attempt_locks = [AttemptLock() for _ in processes]
-        # By job id and child index, the ids of the processes that ended during the job's tasks.
-        self._ended_ids: dict[tuple[str, int], set[int]] = {}
+        self._attempts = [
+            JobAttempts(Counter(), partial(self.list_child_ids, slice(index, index + 1)))
+            for index in range(len(processes))
+        ]
+
+    def list_child_ids(self, indices: slice = slice(None)) -> list[int]:
+        """Return process ids, without those of children whose memory grows as they start."""
+        return [
+            child.process_id for child in self._children[indices] if child.channel.started.is_set()
+        ]
 
     def balance_task(self, task: Task) -> None:
         request = inspect_request(task.request)
@@ -121,7 +130,6 @@ class EnginePool:
         return merge_contributions(replies, max(reply.seconds for reply in replies))
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
-        self._ended_ids = {key: ids for key, ids in self._ended_ids.items() if key[0] in job_ids}
         for child in self._children:
             child.channel.send_notification("retain_jobs", job_ids)
 
@@ -194,25 +202,20 @@ class EnginePool:
 
     async def _run_part(self, index: int, task: Task) -> Contribution | TaskFailure:
         """Run `task` on a child, or in a new process if the child ends."""
-        if task.rank == IDLE_RANK:  # it pauses for job tasks, so they must not wait for it
-            attempt_count, ended_ids, lock = IDLE_ATTEMPT_COUNT, set[int](), AttemptLock()
-        else:
-            attempt_count, lock = ATTEMPT_COUNT, self._attempt_locks[index]
-            ended_ids = self._ended_ids.setdefault((task.token.job_id, index), set())
+        is_idle = task.rank == IDLE_RANK  # it pauses for job tasks, so they must not wait for it
+        attempt_count = IDLE_ATTEMPT_COUNT if is_idle else ATTEMPT_COUNT
         for _ in range(attempt_count):
-            async with lock.admit_attempt(lambda: len(ended_ids) == attempt_count - 1):
-                if len(ended_ids) < attempt_count:
+            admission = nullcontext(True) if is_idle else self._attempts[index].admit_attempt(task)
+            async with admission as is_admitted:
+                if is_admitted:
                     with suppress(ChannelClosedError, OSError):
-                        return await self._call_child(index, task, ended_ids)
+                        return await self._call_child(index, task)
         message = (
             f"{CHILD_FAILURE_PREFIX} {attempt_count} times; check the worker's memory and its log"
         )
         return TaskFailure(task.token, task.index, None, message)
 
-    async def _call_child(
-        self, index: int, task: Task, ended_ids: set[int]
-    ) -> Contribution | TaskFailure:
-        """Add the child's process id to `ended_ids` if it ends during the call."""
+    async def _call_child(self, index: int, task: Task) -> Contribution | TaskFailure:
         if self._children[index].channel.closed.is_set():
             self._children[index] = self._adopt_child(index, spawn_replacement(self._settings))
         child = self._children[index]
@@ -220,8 +223,12 @@ class EnginePool:
         try:
             reply: Contribution | TaskFailure = await child.channel.call_method("run_task", task)
         except ChannelClosedError:
-            ended_ids.add(child.process_id)
+            if not child.is_end_recorded:
+                child.is_end_recorded = True
+                self._attempts[index].record_process_end()
             raise
+        if isinstance(reply, Contribution) and task.rank != IDLE_RANK:
+            self._attempts[index].record_success(task)
         return reply
 
     def _get_assignment(self, dataset: str) -> RowAssignment:

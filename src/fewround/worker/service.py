@@ -105,7 +105,10 @@ async def _serve_coordinators(
         settings.results_directory,
         settings.sketch_key_file,
     )
-    attempts = TaskAttempts(Path(configuration.state_directory, ATTEMPTS_FILE_NAME))
+    attempts = TaskAttempts(
+        Path(configuration.state_directory, ATTEMPTS_FILE_NAME),
+        pool.list_child_ids if pool else list,
+    )
     idle_queue = IdleQueue(engine, attempts)
     inventories = InventoryService(scanner, idle_queue)
     revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))

@@ -1,0 +1,113 @@
+"""Decides which ends of a process count against a job, and isolates the job's last attempt.
+
+An end counts until the job has completed an exchange in a later process. If memory had grown
+during the interrupted task, the job is the likely cause, and the end counts for the whole job.
+"""
+
+import asyncio
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, field
+
+import psutil
+
+from fewround.protocol.messages import Task
+from fewround.worker.engine import ATTEMPT_COUNT
+
+_MEMORY_GROWTH_BYTES = 128 * 2**20  # of one process, since the start of a task
+_SAMPLE_INTERVAL_SECONDS = 0.02
+_MEMORY_KEY_SUFFIX = "/memory"
+
+
+@dataclass(eq=False, slots=True)
+class _Attempt:
+    job_id: str
+    priority: int  # the lowest runs first
+    is_running: bool = False
+    has_memory_growth: bool = False
+    finished: asyncio.Future[None] = field(default_factory=asyncio.Future)
+
+
+class JobAttempts:
+    def __init__(
+        self,
+        end_counts: Counter[str],
+        list_process_ids: Callable[[], Iterable[int]],
+        on_change: Callable[[], None] = lambda: None,
+    ) -> None:
+        """`on_change` is called when the result of `list_charged_keys` may have changed."""
+        self._end_counts = end_counts
+        self._list_process_ids = list_process_ids
+        self._on_change = on_change
+        self._attempts: list[_Attempt] = []  # waiting or running
+        self._answered_exchanges: dict[str, int] = {}  # by id of a job in `end_counts`
+
+    @asynccontextmanager
+    async def admit_attempt(self, task: Task) -> AsyncIterator[bool]:
+        """Wait until `task` may start, and yield whether its job has an attempt left."""
+        job_id, index = task.token.job_id, task.token.exchange_index
+        if self._answered_exchanges.get(job_id, index) < index:
+            del self._answered_exchanges[job_id], self._end_counts[job_id]
+        self._attempts.append(attempt := _Attempt(job_id, task.rank[0]))
+        try:
+            while conflicts := self._list_conflicts(attempt):
+                await asyncio.wait(conflicts, return_when=asyncio.FIRST_COMPLETED)
+            attempt.is_running = self._count_ends(job_id) < ATTEMPT_COUNT
+            self._sample_memory(attempt, {})
+            self._on_change()
+            yield attempt.is_running
+        finally:
+            self._attempts.remove(attempt)
+            attempt.finished.set_result(None)
+            self._on_change()
+
+    def record_success(self, task: Task) -> None:
+        if task.token.job_id in self._end_counts:
+            self._answered_exchanges[task.token.job_id] = task.token.exchange_index
+
+    def record_process_end(self) -> None:
+        self._end_counts.update(self.list_charged_keys())
+
+    def list_charged_keys(self) -> set[str]:
+        """Return the keys of `end_counts` that an end of the process would now increment."""
+        running = [attempt for attempt in self._attempts if attempt.is_running]
+        job_ids = {attempt.job_id for attempt in running}
+        growing_ids = {attempt.job_id for attempt in running if attempt.has_memory_growth}
+        return {
+            job_id + _MEMORY_KEY_SUFFIX if job_id in growing_ids else job_id
+            for job_id in job_ids
+            if len(job_ids) == 1 or not self._is_last_attempt(job_id)
+        }
+
+    def _count_ends(self, job_id: str) -> int:
+        return self._end_counts[job_id] + self._end_counts[job_id + _MEMORY_KEY_SUFFIX]
+
+    def _is_last_attempt(self, job_id: str) -> bool:
+        return self._count_ends(job_id) == ATTEMPT_COUNT - 1
+
+    def _list_conflicts(self, attempt: _Attempt) -> list[asyncio.Future[None]]:
+        """A last attempt waits for all earlier ones, and delays none of a higher priority."""
+        return [
+            earlier.finished
+            for earlier in self._attempts[: self._attempts.index(attempt)]
+            if self._is_last_attempt(attempt.job_id)
+            or (self._is_last_attempt(earlier.job_id) and earlier.priority <= attempt.priority)
+        ]
+
+    def _sample_memory(self, attempt: _Attempt, initial_bytes: dict[int, int]) -> None:
+        """Repeat until `attempt` finishes. `initial_bytes` has each process's first sample."""
+        if attempt.finished.done():
+            return
+        has_growth = False
+        for process_id in self._list_process_ids():
+            with suppress(psutil.Error, OSError):
+                byte_count = psutil.Process(process_id).memory_info().rss
+                growth_bytes = byte_count - initial_bytes.setdefault(process_id, byte_count)
+                has_growth |= growth_bytes >= _MEMORY_GROWTH_BYTES
+        if has_growth:
+            attempt.has_memory_growth = True
+            self._on_change()
+        else:
+            loop = asyncio.get_running_loop()
+            loop.call_later(_SAMPLE_INTERVAL_SECONDS, self._sample_memory, attempt, initial_bytes)
