@@ -162,3 +162,19 @@ def test_quintic_spline_with_a_long_flat_part_is_fitted():
     slopes = -1000 * curves(np.linspace(knots[:-1], knots[1:], 100).ravel(), 1)
     expected, _ = fit_with_constraints(curves(x), y, "poisson", slopes, np.zeros(21))
     assert fit.result.deviance / 2 == pytest.approx(expected, abs=0.02)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        0,
+        pytest.param(
+            27, marks=pytest.mark.xfail(reason="The fit has no certificate.", strict=False)
+        ),
+    ],
+)
+def test_quartic_spline_across_gaps_is_fitted(seed):
+    generator = np.random.default_rng(seed)
+    x = np.sort(generator.random(500) + generator.choice([0, 5, 50, 300], 500))
+    y = generator.poisson(0.3 * np.exp(np.linspace(0, 1, 500)))
+    assert fewround.fit({"x": x, "y": y}, "y ~ increasing(bs(x, df=13, degree=4))").verify() == []

@@ -59,11 +59,13 @@ def minimize_over_curves(
         root = np.linalg.qr(root.T).R.T
         score = model.compute_score(penalty, point) - penalty.curve_slopes
         newton_point = solve_triangular(root, point[is_curve], lower=True)
-        newton_point += (score - ridge * point)[is_curve] @ root
+        newton_point += (score - ridge * (point - model.origin))[is_curve] @ root
         if (projection := _project_on_constraints(penalty, root, newton_point)) is None:
             break
         if ridge.any():
-            projection = _allow_for_ridge(penalty, projection, ridge[is_curve], root, newton_point)
+            projection = _allow_for_ridge(
+                penalty, projection, ridge[is_curve], model.origin[is_curve], root, newton_point
+            )
         values = projection.values
         for length in _TRIAL_LENGTHS:
             trial = _follow_curves(
@@ -90,12 +92,14 @@ def _allow_for_ridge(
     penalty: Penalty,
     projection: _Projection,
     ridge: FloatArray,
+    center: FloatArray,
     root: FloatArray,
     newton_point: FloatArray,
 ) -> _Projection:
     """Return `projection`, whose `error` now bounds the distance from the minimum without `ridge`.
 
-    Its square is at most the product of the two minima's norms under `ridge`. The differences of a
+    Its square is at most the product of the distances of `values` from that minimum and from the
+    ridge's `center`, both under `ridge`, so it vanishes as rounds converge. The differences of a
     monotonic spline of degree k have a norm of at most k 2^k times their sum (Scherer and Shadrin).
     """
     values, directions = projection.values, penalty.directions[penalty.is_curve]
@@ -103,7 +107,8 @@ def _allow_for_ridge(
     error = projection.error + np.linalg.norm(nearest - newton_point + projection.score @ root)
     degree = penalty.curve_constraints.polynomials.shape[1]
     norm_bound = degree * 2**degree * abs(directions @ values) * math.sqrt(ridge.max())
-    error += math.sqrt(norm_bound * math.sqrt(ridge @ values**2))
+    norm_bound += math.sqrt(ridge @ values**2)
+    error += math.sqrt(norm_bound * math.sqrt(ridge @ (values - center) ** 2))
     return projection._replace(error=float(error))
 
 
