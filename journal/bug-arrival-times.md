@@ -14,6 +14,9 @@
 - **Limits:** after a lost state directory, a directory whose entries changed after its return is still missed. A `chmod`
   while the worker is down still refuses. `late_mount_refuses_removed_file` imitates a mount by a rename, which is an
   arrival, so it still fails.
+- **Tried:** for `lost_state_omits_marked_directory`, taking every change of a directory for a rename. That exposed
+  `bug-lost-state-hides-interrupted-correction.md`. It was not kept: by reading, each `_SUCCESS` beside a removed file
+  could then refuse fits after a lost state directory.
 - **Cost:** after a lost state directory, a delivery by rsync beside a removed file may need a stated result. Speed: not
   measured.
 - **Test:** `tests/storage/test_arrival_times.py` and `tests/coordinator/test_commit_evidence.py`.

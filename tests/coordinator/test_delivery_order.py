@@ -1,6 +1,7 @@
 """The order of incremental deliveries, from real file times through a scan to the commit."""
 
 import os
+import shutil
 import time
 
 import pyarrow as pa
@@ -131,3 +132,25 @@ def test_later_temporary_file_with_an_old_modification_time_is_ignored(disk):
     disk.write_parts("m2", ".~tmp~")
     os.utime(disk.root / ".~tmp~/part", (1, 1))
     assert not disk.commit_list("m2")
+
+
+def delete_state_after_rsync(disk):
+    os.utime(disk.root / "year", (1, 1))
+    shutil.rmtree(disk.directory / "state")
+    disk.restart_scanner()
+
+
+def test_lost_state_does_not_hide_an_interrupted_correction(disk):
+    disk.write_parts("year/m2")
+    assert not disk.commit_list("year/m2")
+    (disk.root / "year/m2/.part.Xa81Zq").write_bytes(b"PAR1")
+    disk.write_parts("year/m3")
+    delete_state_after_rsync(disk)
+    assert disk.commit_list("year/m3") == ["skipped_files"]
+
+
+def test_backfill_follows_the_earlier_night_without_state(disk):
+    disk.write_parts("year/m2", "year/backfill")
+    os.utime(disk.root / "year/backfill/part", (1, 1))
+    delete_state_after_rsync(disk)
+    assert disk.commit_list("year/backfill") == ["skipped_files"]

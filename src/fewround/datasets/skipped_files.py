@@ -173,7 +173,12 @@ class _Delivery:
         for final_name in (name[1:], posixpath.splitext(name[1:])[0]):
             final_path = posixpath.join(directory, final_name)
             if file := find_file(self._replicas.copies.files[worker], final_path):
-                return file.changed_at >= created_at  # otherwise it is a correction of `file`
+                arrived_at = file.changed_at
+                block = self._difference.latest.get(get_file_identity(file))
+                if block and worker in block.holders:  # a lost state directory advances the time
+                    commit_time = self._difference.dataset.get_commit_time(worker)
+                    arrived_at = min(arrived_at, max(commit_time, file.modified_at))
+                return arrived_at >= created_at  # otherwise it is a correction of `file`
             if self._is_known_path(worker, final_path):
                 return True
         return False

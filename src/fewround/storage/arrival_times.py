@@ -1,5 +1,6 @@
 """When files have entered a dataset with their directory, whose rename keeps their own times."""
 
+import math
 from collections.abc import Iterator, Set
 from itertools import accumulate, pairwise
 from posixpath import join
@@ -24,8 +25,12 @@ def find_renamed_files(
         for directory, (changed_at, modified_at) in listing.directory_times.items()
         if changed_at > max(modified_at, listed_at) and directory not in changed
     }
+    own_times = sorted({status.st_ctime for status in listing.files.values()}, reverse=True)
+    ranks = {time: rank for rank, time in enumerate(own_times)}
     for path in paths if times else ():
-        yield from ((path, times[x]) for x in _list_ancestors(path) if x in times)
+        if time := max(times.get(x, 0.0) for x in (path, *_list_ancestors(path))):
+            rank = ranks[listing.files[path].st_ctime] if path in listing.files else 0
+            yield path, time - rank * math.ulp(time)  # the nights of a backlog keep their order
 
 
 def find_moved_files(listing: Listing, known_paths: Set[str], listed_at: float) -> dict[str, float]:
