@@ -5,7 +5,7 @@
 - **Showed:** Three kills failed a job that progressed between them. After two, a night waited for whole tasks of a
   low-priority job.
 - **Cause:** Every end counted for the whole job, and the isolation of a last attempt ignored priority.
-- **Fix:** A completed exchange clears a job's ends, except those during a task in which a process had grown by 128 MiB.
+- **Fix:** A completed exchange clears a job's ends, except those during a task in which a process had grown by 32 MiB.
   A task of higher priority starts beside a last attempt, which is not charged meanwhile.
 - **Cost:** A sample of each process's memory every 20 ms during a task; speed not measured. Unrelated kills during
   three tasks that grow by that much, as with a cold column cache, still fail a job without another holder.

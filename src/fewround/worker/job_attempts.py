@@ -15,7 +15,7 @@ import psutil
 from fewround.protocol.messages import Task
 from fewround.worker.engine import ATTEMPT_COUNT
 
-_MEMORY_GROWTH_BYTES = 128 * 2**20  # of one process, since the start of a task
+_MEMORY_GROWTH_BYTES = 32 * 2**20  # of one process, since the start of a task
 _SAMPLE_INTERVAL_SECONDS = 0.02
 _MEMORY_KEY_SUFFIX = "/memory"
 
