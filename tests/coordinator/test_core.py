@@ -234,18 +234,25 @@ def test_returning_worker_is_checked_for_files_that_precede_the_job(delay_second
     assert bool(scenario.outputs) == is_refused
 
 
-@pytest.mark.xfail(strict=True, reason="a late reply does not show the worker's time at submission")
-def test_paused_worker_is_not_checked_for_files_that_follow_the_job():
+LATE_REPLY = pytest.mark.xfail(
+    strict=True, reason="a late reply does not show the worker's time at submission"
+)
+
+
+@pytest.mark.parametrize(
+    ("changed_at", "is_refused"), [(40, True), pytest.param(90, False, marks=LATE_REPLY)]
+)
+def test_paused_worker_is_not_checked_for_files_that_follow_the_job(changed_at, is_refused):
     scenario = Scenario(first="abc", second="d")
     scenario.paused.add("second")
     scenario.start_exchange()
     scenario.advance_time(50)
-    files = (*scenario.inventories["second"].files, FileEntry("new.pq", "n", 1, changed_at=90))
+    files = (*scenario.inventories["second"].files, FileEntry("new.pq", "n", 1, changed_at))
     scan = scenario.scans["second"][-1]
     reply = ScanReply(scan.scan_id, "claims", scan.job_id, 100.0, "v", Inventory(files))
     scenario.paused.clear()
     scenario.handle_event(events.MessageReceived("second", reply))
-    assert not any(isinstance(output, events.RefuseJob) for output in scenario.outputs)
+    assert any(isinstance(output, events.RefuseJob) for output in scenario.outputs) == is_refused
 
 
 def test_delay_reason_names_a_replaced_file_and_not_its_running_worker():

@@ -154,3 +154,10 @@ def test_backfill_follows_the_earlier_night_without_state(disk):
     os.utime(disk.root / "year/backfill/part", (1, 1))
     delete_state_after_rsync(disk)
     assert disk.commit_list("year/backfill") == ["skipped_files"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Both orders have this row count.")
+def test_row_count_does_not_skip_an_earlier_correction_whose_times_disagree(disk):
+    disk.write_parts("m10", "m1-corrected")
+    os.utime(disk.root / "m1-corrected/part", (1, 1))  # written first, but copied last
+    assert disk.commit_list("m10", expect_rows=2) == ["skipped_files"]

@@ -1,5 +1,6 @@
 """The same rows give the same fit and the same verdict, whatever types and layout store them."""
 
+from datetime import date
 from decimal import Decimal
 
 import numpy as np
@@ -394,3 +395,18 @@ def test_distinct_keys_commit_and_their_copies_do_not(dataset, use_dictionary):
     columns["number"] = pa.array(numbers, pa.decimal128(38, 0))
     dataset.write_file("b", columns, use_dictionary=not use_dictionary)
     assert dataset.expect_refusal("repeated_rows")["paths"] == ["a", "b"]
+
+
+CHANGED_KIND = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A result does not show that no value changed."
+)
+
+
+@pytest.mark.parametrize("declared", ["date", pytest.param("timestamp", marks=CHANGED_KIND)])
+def test_lossless_type_change_keeps_the_deviance_test(dataset, declared):
+    dataset.write_column("a", [date(2023, 7, 1), date(2024, 7, 1)])
+    dataset.commit()
+    smaller = dataset.client.fit(dataset.name, "claims ~ C(year(x))")
+    dataset.commit(column_types={"x": declared})
+    larger = dataset.client.fit(dataset.name, "claims ~ C(year(x)) + noise")
+    assert smaller.compare(larger)["deviance_test"] is not None

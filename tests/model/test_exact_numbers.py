@@ -160,3 +160,26 @@ def test_float32_and_its_decimal_of_seven_digits_share_a_level_in_fits_and_table
     (table,) = fewround.describe(columns, by=["C(x)"])["tables"]
     assert [(x["labels"], x["row_count"]) for x in table["cells"]] == [([0.5], 9), ([value], 18)]
     assert len(fewround.fit(columns, "y ~ C(x)").params) == 2
+
+
+SEVEN_DIGITS = pytest.param(
+    12345.67,
+    marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="only the levels of one fit are merged"
+    ),
+)
+
+
+@pytest.mark.parametrize("value", [1234.56, SEVEN_DIGITS])
+def test_float32_and_its_decimal_are_one_cluster(value):
+    columns = {"x": [0.5, 1, value, float(np.float32(value))] * 9, "y": [1, 2, 3, 3] * 9}
+    assert fewround.fit(columns, "y ~ 1", cluster="x").result.cluster_count == 3
+
+
+@pytest.mark.parametrize("value", [1234.56, SEVEN_DIGITS])
+def test_float32_and_its_decimal_are_one_level_in_a_comparison(value):
+    first, second = (
+        fewround.fit({"x": np.array([0.5, 0.5, value] * 9, dtype), "y": [1, 2, 3] * 9}, "y ~ C(x)")
+        for dtype in (np.float32, np.float64)
+    )
+    assert len(first.compare(second)["coefficients"]) == 2

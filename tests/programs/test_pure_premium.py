@@ -1,5 +1,7 @@
 """A pure premium has the amounts of all evaluated rows, and predictions that saw no outcome."""
 
+from contextlib import suppress
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -380,3 +382,20 @@ def test_models_that_read_a_column_in_other_zones_are_refused():
     severity = fewround.fit(zoned, "cost ~ year(start)", family="gamma", weights="claims")
     with pytest.raises(RefusalError, match="different time zones"):
         fewround.evaluate(frequency, rows, severity=severity)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Correct input has the same rows.")
+@pytest.mark.parametrize("weights", [None, "has_claim"])
+def test_indicator_does_not_turn_a_stored_mean_cost_into_an_amount(weights):
+    rows = ROWS.assign(has_claim=ROWS.claims.clip(upper=1))
+    with suppress(RefusalError):
+        actual = compute_actual(rows, "has_claim", {}, "cost", weights)
+        assert actual == pytest.approx(rows.amount.sum())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A claim count has the same rows.")
+def test_stored_product_of_single_claims_and_integer_weights_is_no_claim_count():
+    rows = SINGLE_CLAIM_ROWS.assign(weighted_claims=lambda x: x.claims * x.w)
+    with suppress(RefusalError):
+        actual = compute_actual(rows, "claims", {}, "amount", "weighted_claims")
+        assert actual == pytest.approx(rows.amount.sum())

@@ -69,3 +69,28 @@ def test_utc_is_the_same_reading_as_no_zone():
     zoned = ROWS.assign(start=ROWS.start.dt.tz_localize("UTC"))
     severity = fit_severity(zoned, "C(year(start))", where="claims > 0")
     check_actual(fewround.fit(ROWS, "claims ~ C(year(start))"), severity, ROWS)
+
+
+EDITED_CLAIMS = pytest.mark.xfail(
+    strict=True, raises=RefusalError, reason="The edit changes the hashes of the claims."
+)
+
+
+@pytest.mark.parametrize("edits", [{}, pytest.param({"exposure": 2}, marks=EDITED_CLAIMS)])
+def test_part_of_the_training_frame_is_no_leak_with_a_filtered_severity(edits):
+    frequency = fewround.fit(ROWS, "claims ~ tier + age", exposure="exposure")
+    severity = fit_severity(CLAIM_ROWS, where="amount < 3000")
+    check_actual(frequency, severity, ROWS[:1500].assign(**edits))
+
+
+SMALL_OVERLAP = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="The claim sample misses a small overlap."
+)
+
+
+@pytest.mark.parametrize("leaked_row_count", [1000, pytest.param(20, marks=SMALL_OVERLAP)])
+def test_leak_of_some_evaluated_rows_is_refused(leaked_row_count):
+    frequency = fewround.fit(ROWS[:4000], "claims ~ tier", exposure="exposure")
+    severity = fit_severity(ROWS[: 4000 + leaked_row_count].query("claims > 0"))
+    with pytest.raises(RefusalError, match="to one frame"):
+        fewround.evaluate(frequency, ROWS[4000:], severity=severity)

@@ -134,3 +134,19 @@ def test_narrow_integers_of_a_file_share_one_widened_footer(data, monkeypatch):
     monkeypatch.setattr(checked_reader, "_widen_integers", spy)
     assert sum(x.row_count for x in data.iterate_batches(entry, list(columns), 0, None)) == 100
     assert spy.call_count == 1
+
+
+WIDE_DELTAS = pytest.mark.xfail(strict=True, reason="Only flat integers are widened.")
+
+
+@pytest.mark.parametrize("minimum", [-5, pytest.param(-(2**31), marks=WIDE_DELTAS)])
+def test_nested_int32_with_deltas_as_duckdb_writes_them(data, minimum):
+    values = [{"x": minimum}, {"x": -1 - minimum}] * 50
+    options = {"use_dictionary": False, "write_statistics": False, "store_schema": False}
+    file = data.write_file("a", {"s": values}, column_encoding="DELTA_BINARY_PACKED", **options)
+    content = file.read_bytes()
+    for next_field in (b"\x25\x02\x18\x01x", b"\x19"):  # INT64 in the schema and in the chunk
+        content = content.replace(b"\x15\x04" + next_field, b"\x15\x02" + next_field)
+    file.write_bytes(content)
+    assert pq.read_metadata(file).row_group(0).column(0).physical_type == "INT32"
+    assert pa.concat_tables(iterate_parquet_tables(file, 100))["s"].to_pylist() == values

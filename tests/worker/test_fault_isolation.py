@@ -4,6 +4,7 @@ import asyncio
 import os
 import shutil
 import threading
+from itertools import chain, repeat
 from unittest.mock import AsyncMock, Mock
 
 import numpy as np
@@ -37,7 +38,7 @@ OTHER_TASK = replace(TASK, token=Token(1, "other", 0, ""), request=Raw(encode_va
 REPLY = Contribution(TASK.token, 0, 0, 0.0, Aggregate())
 
 
-async def interrupt_tasks(path, method, tasks, is_killed=True):
+async def interrupt_tasks(path, method, tasks, is_killed=True, run_seconds=0):
     """Start `tasks` in a new process, end it, and return those that have run."""
     attempts, started = TaskAttempts(path), []
 
@@ -48,6 +49,8 @@ async def interrupt_tasks(path, method, tasks, is_killed=True):
     calls = [asyncio.create_task(getattr(attempts, method)(x, run_forever)) for x in tasks]
     while not (started or all(call.done() for call in calls)):
         await asyncio.sleep(0.02)
+    if run_seconds:
+        await asyncio.sleep(run_seconds)
     attempts._writer.submit(int).result()
     shutil.copy(path, path.with_name("at-kill"))
     for call in calls:
@@ -116,6 +119,48 @@ async def test_completed_exchange_clears_ends_without_memory_growth(
             await attempts.run_job_task(task, AsyncMock(return_value=REPLY))
         attempts._writer.shutdown()
     assert end_count == expected_count
+
+
+ORDINARY_GROWTH = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Growth from 32 MiB attributes any kill to the job."
+)
+
+
+@pytest.mark.parametrize(
+    ("growth_mebibytes", "expected_count"),
+    [(16, 6), pytest.param(40, 6, marks=ORDINARY_GROWTH), (1024, 3)],
+)
+@run_in_event_loop
+async def test_kills_do_not_fail_a_progressing_job_within_its_memory_budget(
+    tmp_path, monkeypatch, growth_mebibytes, expected_count
+):
+    monkeypatch.setattr("psutil.Process.memory_info", memory_info := Mock())
+    tasks, end_count = [replace(TASK, token=Token(1, "job", index, "")) for index in range(7)], 0
+    for index in range(6):
+        memory_info.side_effect = chain([Mock(rss=0)], repeat(Mock(rss=growth_mebibytes * 2**20)))
+        end_count += len(
+            await interrupt_tasks(
+                tmp_path / "file", "run_job_task", [tasks[index]], run_seconds=0.05
+            )
+        )
+        attempts = TaskAttempts(tmp_path / "file")
+        for task in tasks[index : index + 2]:
+            await attempts.run_job_task(task, AsyncMock(return_value=REPLY))
+        attempts._writer.shutdown()
+    assert end_count == expected_count
+
+
+@run_in_event_loop
+async def test_task_of_higher_priority_finishes_during_a_last_attempt(tmp_path):
+    for _ in range(2):
+        await interrupt_tasks(tmp_path / "file", "run_job_task", [TASK])
+    attempts, urgent_task = TaskAttempts(tmp_path / "file"), replace(OTHER_TASK, rank=(-1, 0.0))
+
+    async def run_urgent_task(_):
+        return await attempts.run_job_task(urgent_task, AsyncMock(return_value=REPLY))
+
+    async with asyncio.timeout(30):
+        assert await attempts.run_job_task(TASK, run_urgent_task) is REPLY
 
 
 @run_in_event_loop

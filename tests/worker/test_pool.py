@@ -86,10 +86,12 @@ async def test_failed_child_is_replaced_and_its_rows_count_once(data, monkeypatc
     assert not psutil.pid_exists(process_ids[0])
 
 
-@pytest.mark.parametrize("has_memory_growth", [True, False])
+@pytest.mark.parametrize(
+    ("has_memory_growth", "waits_for_start"), [(True, True), (False, True), (False, False)]
+)
 @run_in_event_loop
 async def test_job_fails_alone_only_if_its_memory_ends_children(
-    data, monkeypatch, has_memory_growth
+    data, monkeypatch, has_memory_growth, waits_for_start
 ):
     threshold_bytes = 0 if has_memory_growth else 2**40
     monkeypatch.setattr("fewround.worker.job_attempts._MEMORY_GROWTH_BYTES", threshold_bytes)
@@ -102,8 +104,9 @@ async def test_job_fails_alone_only_if_its_memory_ends_children(
                 await asyncio.sleep(0.2)  # so that it overlaps every attempt that is not isolated
             elif token not in fatal_tokens:
                 fatal_tokens.add(token)
-                await channel.started.wait()
-                await asyncio.sleep(0.05)  # exceeds the interval of the memory samples
+                if waits_for_start:
+                    await channel.started.wait()
+                    await asyncio.sleep(0.05)  # exceeds the interval of the memory samples
                 os.kill(process_ids[0], signal.SIGKILL)
         return await call_method(channel, name, *arguments)
 
