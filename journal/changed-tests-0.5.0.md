@@ -98,3 +98,24 @@ On 0.4.0, without the steps that this release lacks, three tests fail with their
 
 **The tests of 8029afe** fail on its parent: 14 cases, by a wrong value, a false refusal or a missing one.
 `test_legacy_bands.py` needs a stub and a former name there.
+
+## Fourth review
+
+A fourth reviewer, who wrote none of these changes, read the test changes from 72d17da to 8d79a75. One fault test has
+another timing and limit. The files that are not listed only gained cases or lost an `xfail` mark.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `worker/test_pool.py`, one kill per exchange (*fault*) | The kill waits for the child's start and 50 ms. The limit of three ends holds only with the growth threshold patched to 0 | **No: the fault and the limit changed with the rule.** It had asserted that unrelated kills fail a job. A progressing job that ends a child without memory growth now has no limit. The former timing is back as a case, in which the job must survive, and `test_fault_isolation.py` now tests the real threshold |
+| `coordinator/test_core.py`, the paused worker (*fault*) | It is an expected failure again, since its fix was undone | **It had lost a case:** an earlier file refuses the job. Now that is back, and passes |
+| `datasets/test_schemas.py`, INT96 | A delivery without a zone leaves the committed zone | Yes. It had asserted the lost zone. `model/test_conversions.py` requires that such values do not convert |
+| `programs/test_pure_premium.py`, prior weights of single claims | It expects a refusal | **No: correct input is now refused.** That is the cost of [a fix](bug-claim-indicator.md). Two other spellings must give the former total |
+| `end_to_end/test_commit_rules.py`, `temp-dir` | The temporary file has the current modification time | Yes for rsync 3.4.4, which in a run cleared the time only of a file that `--partial` keeps. The former input is refused, and is an expected failure in `test_delivery_order.py` |
+| `end_to_end/test_repeated_rows.py`, the similar label | It needs a row count | **No: its fix was narrowed.** Now the former commit is an expected failure |
+| `storage/test_delta_tables.py` | It compares ids without the entries of unconverted files | Yes. No entry may be live |
+
+**The worker tests of 83068b3** fail on 6a53287 only for missing names. Without the patch of the threshold, their cases
+without growth fail on their assertions, and those with growth pass. The test of priorities needs a new attribute; a
+second one now uses only `run_job_task`, and times out on 6a53287.
+
+Each expected failure that this review added was run without its mark, and fails with its bug's symptom.

@@ -198,3 +198,14 @@ def test_first_commit_refuses_a_rebuild_beside_its_original(cluster, dataset, op
     cluster.client.create_dataset(dataset, **{"worker_count": 2, "replica_count": 1, **options})
     with pytest.raises(CommitRefusedError):
         cluster.client.commit_dataset(dataset)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a new shard has the same log")
+def test_commit_refuses_a_changed_rebuild_on_a_new_worker(cluster):
+    create_dataset(cluster, "new-holder", 1, 1)
+    rows = pa.concat_tables(map(create_batch, (1, 2)))
+    index = rows.schema.get_field_index("exposure")
+    rows = rows.set_column(index, "exposure", pa.array(rows["exposure"].to_numpy() / 2))
+    write_deltalake(cluster.data_root / WORKERS[1] / "new-holder", rows, partition_by=["batch"])
+    with pytest.raises(CommitRefusedError):
+        cluster.client.commit_dataset("new-holder")

@@ -415,3 +415,13 @@ def test_key_without_the_partition_column_decides_on_a_similar_label(site):
     site.write_file("cover=fire_theft/part", POLICIES[1])
     site.expect_refusal("ambiguous_partitions")
     assert site.commit(expect_rows=2 * ROW_COUNT) == 2 * ROW_COUNT
+
+
+@pytest.mark.xfail(raises=CommitRefusedError, strict=True, reason="A backup has this row count.")
+def test_similar_label_with_other_keys_needs_no_row_count(site):
+    site.write_file("cover=fire/part", POLICIES[0])
+    site.cluster.client.create_dataset(site.name, 1, key=["policy_id"])
+    site.commit()
+    site.write_file("cover=fire/part", POLICIES[0].set_column(1, "claims", POLICIES[1]["claims"]))
+    site.write_file("cover=fire_theft/part", POLICIES[1])
+    assert site.commit() == 2 * ROW_COUNT

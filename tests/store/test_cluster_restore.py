@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import socket
 import time
 import urllib.error
 import urllib.request
@@ -10,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fewround import Client
 from fewround.cli.main import main
 from fewround.cluster.local import stop_cluster
 from fewround.worker.session import _RECENT_CONTACT_SECONDS
@@ -166,6 +168,39 @@ def test_old_image_is_not_confirmed_by_a_running_worker_that_missed_a_write(clus
     (tmp_path / "image").rename(directory)
     cluster.restart("coordinator-1")
     cluster.resume("w0")
+    wait_until(lambda: read_status_error(cluster) != "unreachable")
+    wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
+    assert read_status_error(cluster) == "starting"
+
+
+def set_coordinator_port(cluster, port):
+    """Only the nodes that start afterwards use `port`, so a running worker is cut off."""
+    cluster.local.layout.coordinator_ports["coordinator-1"] = port
+    cluster.local.save_layout()
+    cluster.local.save_client_configuration()
+    cluster.client = Client(cluster.configuration_path)
+
+
+@pytest.mark.xfail(strict=False, reason="For 30 s, a partition resembles a coordinator's restart.")
+def test_old_image_is_not_confirmed_by_a_worker_that_was_cut_off(cluster, tmp_path):
+    cluster.run_command(*FIT[:-1])
+    original_port = cluster.local.layout.coordinator_ports["coordinator-1"]
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        cluster.kill("coordinator-1")
+        directory = cluster.get_node("coordinator-1").state_directory
+        shutil.copytree(directory, tmp_path / "image")
+        set_coordinator_port(cluster, server.getsockname()[1])
+    cluster.restart("coordinator-1", "w1")
+    wait_until(lambda: read_status_error(cluster) != "unreachable")
+    wait_until(lambda: any(x["state"] == "ready" for x in cluster.client.get_status()["workers"]))
+    cluster.client.confirm_store()  # w1 has restarted, so it does not confirm the store alone
+    cluster.client.create_dataset("later", 1)
+    for name in ("coordinator-1", "w1"):
+        cluster.kill(name)
+    shutil.rmtree(directory)
+    (tmp_path / "image").rename(directory)
+    set_coordinator_port(cluster, original_port)
+    cluster.restart("coordinator-1")
     wait_until(lambda: read_status_error(cluster) != "unreachable")
     wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
     assert read_status_error(cluster) == "starting"

@@ -150,6 +150,20 @@ async def test_kills_do_not_fail_a_progressing_job_within_its_memory_budget(
     assert end_count == expected_count
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only a later exchange clears an end."
+)
+@run_in_event_loop
+async def test_kills_do_not_fail_a_job_that_progresses_within_one_exchange(tmp_path):
+    for index in range(3):
+        task = replace(TASK, index=index)
+        await interrupt_tasks(tmp_path / "file", "run_job_task", [task])
+        attempts = TaskAttempts(tmp_path / "file")
+        reply = await attempts.run_job_task(task, AsyncMock(return_value=REPLY))
+        attempts._writer.shutdown()
+        assert reply is REPLY
+
+
 @run_in_event_loop
 async def test_task_of_higher_priority_finishes_during_a_last_attempt(tmp_path):
     for _ in range(2):
