@@ -22,3 +22,4 @@ no claim, and the share of such rows bounds the size of a claim in every case (`
 An independent tester (a model), on the core, found that overdispersed counts of fleets got a claim size of several, so that a
 month without its 35 claims was merged (`claim_free_period_of_sparse_cells_is_merged`). An integer response is now a count if a tenth of
 the rows with a claim have exactly 1 (`test_claim_free_month_of_overdispersed_fleets_is_refused`). The cost was not measured.
+Tweedie responses are exempt (`integer_amount_refuses_new_period`).

@@ -14,3 +14,5 @@ A second independent tester (a model) found that the first fix dropped real peri
 (`unparsed_period_counts_as_placeholder`, `fiscal_period_counts_as_placeholder`), and missed 998, 0 beside 12, and a placeholder
 among month-first labels. Text is now a placeholder only if it is one of a few words.
 A 0 that becomes a period when 11 arrives is the earliest one (`period_zero_becomes_latest_forever`).
+A third tester's `period_96_counts_as_placeholder`, `unlisted_placeholder_removes_order` and
+`month_13_is_refused_after_index_from_zero` are fixed. 0 among weeks stays a period, since `%W` has a week 0.

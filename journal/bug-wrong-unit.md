@@ -40,3 +40,6 @@ them apart either, and a correct delivery must pass. The fit is the pooled one o
 The check of single files has the opposite cost: a correct file of a product with values 100 times smaller breaks the limit if
 no recent night had one (`rare_product_file_counts_as_rescaled`). It stays, since the miss published a wrong unit, whereas
 this asks for one review.
+
+A third tester found that a column of mostly zeros counted as one with outliers (`sparse_column_unit_is_missed`), which is fixed.
+Measuring the base of any power refused `0.5 ** x` of an infinite x (`power_of_infinity_is_refused`), and is undone.

@@ -76,7 +76,6 @@ def run_night_in_unit(term, unit):
         "poly(mileage, 2)",
         "bs(sqrt(mileage / 2), df=4)",
         "age:mileage",
-        "I(mileage ** 0.5)",
     ],
 )
 @pytest.mark.parametrize("unit", [0.001, 1, 1000])
@@ -125,6 +124,7 @@ def test_one_file_in_an_unusual_unit_breaks_the_limit(minimum, units, expected):
         ("mileage", 0.62),
         ("mileage", np.repeat([1, 0.001], 750)),
         ("clip(mileage, 2000, 9000)", 0.001),
+        ("I(mileage ** 0.5)", 0.001),
     ],
 )
 def test_weak_column_in_a_similar_or_partial_unit_breaks_a_limit(term, unit):

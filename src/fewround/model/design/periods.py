@@ -17,8 +17,8 @@ _PERIOD_WORDS = frozenset({"year", "quarter", "month", "week", "date", "period"}
 _CYCLE_LENGTHS = {"quarter": 4, "month": 12, "week": 53}
 # How far a running number may exceed the largest fitted one. More is a code, such as 999.
 _MINIMUM_HORIZON = 12
-_NUMERIC_PLACEHOLDER = re.compile(r"(-\d+|0+|9+[6-9])(\.0)?")
-_TEXT_PLACEHOLDERS = frozenset({"", "missing", "n/a", "na", "none", "null", "other", "unknown"})
+_NUMERIC_PLACEHOLDER = re.compile(r"(-\d+|0+|99+[6-8]?|9999\d+)(\.0)?")
+_TEXT_PLACEHOLDER = re.compile(r"|missing|n/?a[nt]?|none|null|other|unk(nown)?|9999\D.*")
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _TOKEN = re.compile(r"[0-9]+|[^\W\d_]+")
 _YEAR = re.compile(r"((?:19|20|21)\d\d)(\d{1,4})?")
@@ -52,7 +52,7 @@ def select_periods(factor: Factor, labels: Sequence[Label]) -> list[Label]:
 
 def _resembles_placeholder(label: Label) -> bool:
     text = str(label).lower()
-    return text in _TEXT_PLACEHOLDERS or bool(_NUMERIC_PLACEHOLDER.fullmatch(text))
+    return bool(_TEXT_PLACEHOLDER.fullmatch(text) or _NUMERIC_PLACEHOLDER.fullmatch(text))
 
 
 def _is_placeholder(factor: Factor, label: Label, largest: _Key) -> bool:
@@ -76,8 +76,9 @@ def order_periods(factor: Factor, previous: Factor | None = None) -> tuple[Label
     if (keys := _parse_labels(factor, labels)) is None:
         added = set(labels).difference(earlier, previous.levels if previous else ())
         return (*(x for x in earlier if x in labels), *added) if len(added) <= 1 else ()
-    if previous and earlier:  # a former placeholder, such as 0 before 11 arrived, is not the latest
-        earlier = (*(x for x in previous.levels if x in labels and x not in earlier), *earlier)
+    if previous and earlier:  # 0 was a placeholder until 11 arrived, and is not the latest
+        zeros = [x for x in previous.levels if x in labels and _parse_label(factor, x) == (0, 0)]
+        earlier = (*(x for x in zeros if x not in earlier), *earlier)
     first = _find_first_key(factor, sorted(keys), _parse_labels(factor, earlier))
     ranks = {label: (key < first, key) for label, key in zip(labels, keys, strict=True)}
     return tuple(sorted(labels, key=ranks.__getitem__))
@@ -102,6 +103,8 @@ def map_later_periods(factor: Factor, labels: Sequence[Label]) -> dict[Label, in
     if (keys := _parse_labels(factor, periods)) is None:
         return dict.fromkeys(labels, index)
     latest, cycle_length = _parse_label(factor, factor.levels[index]), _get_cycle(factor, keys)
+    if len(keys) == cycle_length and any(_parse_label(factor, x) == (0, 0) for x in factor.levels):
+        cycle_length = None  # a running index from 0
 
     def is_later(key: _Key | None) -> bool:
         if key is None or key in keys or bool(key[0]) != bool(keys[0][0]):

@@ -31,26 +31,30 @@ def find_rescaled_columns(
 ) -> tuple[list[str], dict[str, float]]:
     """Return `rescaled_columns` and `file_magnitudes`. `sums` has the variables of `columns`."""
     magnitudes, names = _compute_file_magnitudes(sums, list(columns.values())), set()
-    for (index, name), extremes in zip(columns.items(), sums.ranges, strict=True):
+    shares = sums.nonzero_counts.sum(axis=0) / max(sums.row_count, 1)
+    for (index, name), extremes, share in zip(columns.items(), sums.ranges, shares, strict=True):
         variable = design.variables[index]
         usual = [x.file_magnitudes[name] for x in recent if name in x.file_magnitudes]
-        if sums.row_count >= _MINIMUM_UNIT_ROW_COUNT and _has_other_unit(variable, extremes, usual):
+        if sums.row_count >= _MINIMUM_UNIT_ROW_COUNT and _has_other_unit(
+            variable, extremes, share, usual
+        ):
             names.add(name)
         if name in magnitudes and _has_rescaled_file(variable, magnitudes[name], usual):
             names.add(name)
     return sorted(names), magnitudes
 
 
-def _has_other_unit(variable: Variable, extremes: Range, usual: Sequence[float]) -> bool:
+def _has_other_unit(
+    variable: Variable, extremes: Range, nonzero_share: float, usual: Sequence[float]
+) -> bool:
     """Return whether all of `extremes` is far below the fitted values, or part of it far above."""
     largest, fitted = (max(-x.minimum, x.maximum) for x in (extremes, variable))
     is_ordinary = extremes.minimum == extremes.maximum or largest <= max(_COUNTER_VALUES)
     is_counter = extremes.minimum >= 1 and largest in _COUNTER_VALUES
     if is_counter or (is_ordinary and variable.minimum <= extremes.maximum <= variable.maximum):
         return False
-    has_outliers = (
-        variable.minimum >= 0 and 0 < _MAXIMUM_VARIATION * variable.center < variable.scale
-    )
+    deviation = variable.scale * math.sqrt(nonzero_share)  # zeros also raise the variation
+    has_outliers = variable.minimum >= 0 and 0 < _MAXIMUM_VARIATION * variable.center < deviation
     is_accepted = bool(usual) and usual[-1] <= largest
     is_small = largest * _UNIT_FACTOR <= _compute_typical_magnitude(variable)
     return (is_small and not (has_outliers or is_accepted)) or largest >= fitted * _UNIT_FACTOR

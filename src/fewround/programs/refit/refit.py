@@ -142,7 +142,7 @@ def _count_expected_claims(
         return 0.0
     if (
         sums.single_claim_count >= _SINGLE_CLAIM_SHARE * claim_row_count
-        and not sums.fractional_count
+        and not (sums.fractional_count or start.model.power)  # Tweedie responses are amounts
     ):
         return expected
     unit_variance = sums.variance.sum() / sums.expected.sum() if start.model.power else 1.0

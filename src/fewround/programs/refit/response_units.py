@@ -16,6 +16,7 @@ def find_response_multiplier(earlier: Roles, current: Roles) -> Steps[Expression
     """Return the factor from a mean of `earlier` to the unit of `current`, or None if it is 1.
 
     It is the ratio of two units that turns one response into the other in most rows with a claim.
+    Without one, the forms of the models decide.
     """
     found = dict.fromkeys([create_constant(1), *_iterate_units(earlier), *_iterate_units(current)])
     units = tuple(found)[:_MAXIMUM_UNIT_COUNT]
@@ -25,12 +26,29 @@ def find_response_multiplier(earlier: Roles, current: Roles) -> Steps[Expression
     roles = add_column_types(current, dict(earlier.column_types))
     matches = yield from run_exchange("response_units", ResponseMatchRequest(roles, old, units))
     best = int(matches.counts.argmax())  # the first of equal counts, so 1 / 1 wins a tie
-    if not best or 2 * matches.counts.max() <= matches.claim_row_count:
-        return None
-    return Expression("divide", tuple(units[index] for index in divmod(best, len(units))))
+    pair = tuple(units[index] for index in divmod(best, len(units)))
+    if 2 * matches.counts.max() <= matches.claim_row_count:
+        pair = _infer_divisor(earlier, current), _infer_divisor(current, earlier)
+    return None if pair[0] == pair[1] else Expression("divide", pair)
+
+
+def _infer_divisor(roles: Roles, other: Roles) -> Expression:
+    """A response is a rate only if `other` alone has an exposure or an offset."""
+    if roles.exposure or roles.offset or not (other.exposure or other.offset):
+        return create_constant(1)
+    if roles.weights and other.exposure and roles.weights.expression == other.exposure.expression:
+        return _get_divisor(roles, roles.weights.expression)
+    return _get_divisor(roles)
+
+
+def _get_divisor(roles: Roles, default: Expression | None = None) -> Expression:
+    if roles.response and roles.response.expression.operator == "divide":
+        return roles.response.expression.arguments[1]
+    return default or create_constant(1)
 
 
 def _iterate_units(roles: Roles) -> Iterator[Expression]:
+    yield _get_divisor(roles)
     if roles.exposure:
         yield roles.exposure.expression
     if roles.weights:

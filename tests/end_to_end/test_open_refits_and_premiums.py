@@ -1,0 +1,216 @@
+"""Known issues: units, response conversions and periods of refits, and pure premiums of frames."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import fewround
+from tests.support.cluster import run_cluster
+
+
+def parametrize_open(name, control, trigger, reason):
+    mark = pytest.mark.xfail(strict=False, reason=reason)
+    cases = [pytest.param(control, id="control"), pytest.param(trigger, marks=mark, id="trigger")]
+    return pytest.mark.parametrize(name, cases)
+
+
+def create_rows(seed=1, row_count=20_000):
+    """Only `claims` and `amount` depend on `seed`."""
+    generator = np.random.default_rng(0)
+    rows = pd.DataFrame({"age": generator.integers(18, 80, row_count)})
+    rows["area"] = generator.choice(list("ABCD"), row_count)
+    rows["fuel"] = generator.choice(["diesel", "petrol"], row_count)
+    rows["months"] = generator.integers(1, 13, row_count)
+    generator = np.random.default_rng(seed)
+    rows["claims"] = generator.poisson(0.2 * rows.months / 12)
+    rows["amount"] = generator.gamma(2 * rows.claims, 500)
+    return rows
+
+
+def write_rows(root, name, rows):
+    directory = root / "data" / "worker" / "motor"
+    directory.mkdir(parents=True, exist_ok=True)
+    rows.to_parquet(directory / f"{name}.parquet", index=False)
+
+
+def refit_delivery(root, formula, old_rows, new_rows):
+    """Return `changes.new_blocks` of the refit that adds `new_rows`."""
+    write_rows(root, "old", old_rows.assign(delivery=0))
+    with run_cluster(root / "data", root / "state") as cluster:
+        fit = cluster.client.fit("motor", formula, exposure="months")
+        write_rows(root, "new", new_rows.assign(delivery=1))
+        words = ("refit", fit.job_id, "--commit", "--max-delivery-ratio", "1.5")
+        return cluster.run_json(*words, exit_code=None)["changes"]["new_blocks"]
+
+
+def compute_rate_change(root, total, rate, **options):
+    write_rows(root, "old", create_rows())
+    with run_cluster(root / "data", root / "state") as cluster:
+        client = cluster.client
+        first = client.fit("motor", f"{total} ~ age", exposure="months", **options)
+        second = client.fit("motor", f"{rate} ~ age", weights="months", previous=first, **options)
+    return second.result.changes.rate_change
+
+
+def compute_period_ratio(root, column, labels):
+    """Return actual/expected in the last of `labels`. The last two have twice the others' rate."""
+    frames = [create_rows(seed).assign(**{column: x}) for seed, x in enumerate(labels, 1)]
+    for frame in frames[:-2]:
+        frame["months"] *= 2
+    old_rows = pd.concat(frames[:-1])
+    return refit_delivery(root, f"claims ~ C({column})", old_rows, frames[-1])["ratio"]
+
+
+def fit_severity(rows):
+    claim_rows = rows[rows.claims > 0]
+    return fewround.fit(claim_rows, "I(amount / claims) ~ area", family="gamma", weights="claims")
+
+
+@pytest.mark.parametrize("share", [0.05, 0.03])
+def test_sparse_column_in_thousands_is_rescaled(tmp_path, share):
+    generator, frames = np.random.default_rng(9), [create_rows(1), create_rows(2)]
+    for frame, unit in zip(frames, (1, 0.001), strict=True):
+        has_trailer = generator.random(len(frame)) < share
+        frame["trailer_value"] = generator.uniform(10_000, 20_000, len(frame)) * has_trailer * unit
+    new_blocks = refit_delivery(tmp_path, "claims ~ age + trailer_value", *frames)
+    assert new_blocks.get("rescaled_columns") == ["trailer_value"]
+
+
+@pytest.mark.parametrize("maximum", [1e6, np.inf])
+def test_finite_power_of_an_infinite_column_is_fitted(maximum):
+    rows = create_rows().assign(years_since_claim=np.resize([1, 2, 5, maximum], 20_000))
+    assert fewround.fit(rows, "claims ~ I(0.5 ** years_since_claim)").result.row_count == len(rows)
+
+
+@pytest.mark.parametrize("trend", [1.004, 1.02])
+def test_total_is_converted_to_a_trended_rate(tmp_path, trend):
+    rate = f"I({trend} * amount / months)"
+    change = compute_rate_change(tmp_path, "amount", rate, family="tweedie", power=1.5)
+    assert change == pytest.approx(trend - 1, abs=0.04)
+
+
+@pytest.mark.parametrize("divisor", ["months", "(months / 12)"])
+def test_count_is_converted_by_the_divisor_of_the_rate(tmp_path, divisor):
+    change = compute_rate_change(tmp_path, "claims", f"I(claims / {divisor})")
+    assert change == pytest.approx(0, abs=1e-3)
+
+
+@pytest.mark.parametrize("placeholder", ["unknown", "NaT"])
+def test_text_placeholder_keeps_the_order_of_months(tmp_path, placeholder):
+    labels = [placeholder, "2030-11", "2030-12", "2031-01", "2031-02"]
+    assert compute_period_ratio(tmp_path, "month", labels) == pytest.approx(1, abs=0.15)
+
+
+@parametrize_open("placeholder", -1, 0, "0 counts as a week if week 51 or 52 is a level")
+def test_numeric_placeholder_keeps_the_order_of_weeks(tmp_path, placeholder):
+    labels = [placeholder, 51, 52, 1, 2, 3]
+    assert compute_period_ratio(tmp_path, "week", labels) == pytest.approx(1, abs=0.15)
+
+
+@parametrize_open("first_day", 15, 19, "19012031 to 21012031 are read as the years 1901 to 2101")
+def test_next_day_first_date_is_added(tmp_path, first_day):
+    labels = [f"{first_day + index}012031" for index in range(4)]
+    frames = [create_rows(seed).assign(date=x) for seed, x in enumerate(labels, 1)]
+    write_rows(tmp_path, "old", pd.concat(frames[:-1]))
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = cluster.client.fit("motor", "claims ~ C(date)")
+        write_rows(tmp_path, "new", frames[-1])
+        cluster.client.commit_dataset("motor")
+        assert len(cluster.client.refit(fit).params) == len(labels)
+
+
+@pytest.mark.parametrize("month_count", [14, 13])
+def test_next_month_of_an_index_from_zero_is_scored(month_count):
+    rows = create_rows().assign(month=np.arange(20_000) % month_count)
+    fit = fewround.fit(rows, "claims ~ C(month)")
+    expected = fit.predict(rows.assign(month=month_count - 1))
+    np.testing.assert_allclose(fit.predict(rows.assign(month=month_count)), expected)
+
+
+@parametrize_open("where", None, "age > 20", "Every excluded row counts as a possible claim")
+def test_severity_of_all_claims_is_refused_on_a_test_frame(where):
+    rows = create_rows()
+    frequency = fewround.fit(rows[:16_000], "claims ~ area + fuel + age", where=where)
+    severity = fit_severity(rows)
+    with pytest.raises(fewround.RefusalError, match="severity"):
+        fewround.evaluate(frequency, rows[16_000:], severity=severity)
+
+
+@parametrize_open("first_index", 1, 0, "A frame with other claims counts as the fitted one, edited")
+def test_severity_of_both_years_is_refused_on_the_second_year(first_index):
+    training, test = create_rows(1), create_rows(2)[first_index:]
+    frequency = fewround.fit(training, "claims ~ area + fuel + age", exposure="months")
+    severity = fit_severity(pd.concat([training, test]))
+    with pytest.raises(fewround.RefusalError, match="severity"):
+        fewround.evaluate(frequency, test, severity=severity)
+
+
+@parametrize_open("decimal_count", 6, 3, "A rounded exposure counts as prior weights")
+def test_rate_weighted_by_a_rounded_exposure_has_a_pure_premium(decimal_count):
+    rows = create_rows()
+    rows["exposure"] = (rows.months / 12).round(decimal_count)
+    frequency = fewround.fit(rows, "I(claims / (months / 12)) ~ age", weights="exposure")
+    evaluation = fewround.evaluate(frequency, rows, severity=fit_severity(rows))
+    assert evaluation["actual"] == pytest.approx(rows.amount.sum())
+
+
+@pytest.mark.parametrize("extra_day_count", [1, 0])
+def test_new_month_with_three_expected_claims_is_merged(tmp_path, extra_day_count):
+    rows = create_rows().assign(month=np.resize([203101, 203102], 20_000))
+    days = np.random.default_rng(0).geometric(0.15, len(rows)) + extra_day_count
+    write_rows(tmp_path, "old", rows.assign(benefit_days=rows.claims * days))
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = cluster.client.fit("motor", "benefit_days ~ C(month)", family="tweedie", power=1.5)
+        write_rows(tmp_path, "new", rows[:30].assign(month=203103, benefit_days=0))
+        cluster.client.commit_dataset("motor")
+        assert cluster.client.refit(fit).result.merged_levels
+
+
+@pytest.mark.parametrize("dropped_columns", [[], ["rate"]])
+def test_replaced_rate_column_is_converted_to_a_count(tmp_path, dropped_columns):
+    rows = create_rows().eval("rate = claims / months")
+    write_rows(tmp_path, "old", rows.drop(columns="claims"))
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        first = cluster.client.fit("motor", "rate ~ age", weights="months")
+        write_rows(tmp_path, "old", rows.drop(columns=dropped_columns))
+        cluster.client.commit_dataset("motor")
+        second = cluster.client.fit("motor", "claims ~ age", exposure="months", previous=first)
+    assert second.result.changes.rate_change == pytest.approx(0, abs=1e-3)
+
+
+@parametrize_open("edits", {}, {"months": 12}, "An edited column changes the sampled hashes")
+def test_edited_subset_of_the_training_rows_has_a_pure_premium(edits):
+    rows, formula = create_rows(), "claims ~ area + fuel + age"
+    frequency = fewround.fit(rows, formula, exposure="months", where="age > 20")
+    subset = rows[:5000].query("age > 20").assign(**edits)
+    evaluation = fewround.evaluate(frequency, subset, severity=fit_severity(rows))
+    assert evaluation["actual"] == pytest.approx(subset.amount.sum())
+
+
+@pytest.mark.parametrize("latest", [95, 96])
+def test_period_96_is_the_latest_in_steps_of_24(tmp_path, latest):
+    ratio = compute_period_ratio(tmp_path, "development_month", [24, 48, 72, latest, 120])
+    assert ratio == pytest.approx(1, abs=0.15)
+
+
+@parametrize_open("weights", "years", "months", "12 times the claims count as the claim count")
+def test_pure_premium_of_an_annual_rate_is_right_or_refused(weights):
+    rows = create_rows().eval("years = months / 12").eval("frequency = claims / years")
+    frequency, severity = fewround.fit(rows, "frequency ~ age", weights=weights), fit_severity(rows)
+    try:
+        evaluation = fewround.evaluate(frequency, rows, severity=severity)
+    except fewround.RefusalError:
+        assert weights == "months"
+    else:
+        assert evaluation["expected"] == pytest.approx(rows.amount.sum(), rel=0.01)
+
+
+@parametrize_open("maximum_paid_count", 2, 1, "A count that is at most 1 in a segment is a flag")
+def test_paid_count_has_a_pure_premium_in_a_segment(maximum_paid_count):
+    rows = create_rows()
+    rows["paid"] = rows.claims.mask(rows.age < 25, rows.claims.clip(upper=maximum_paid_count))
+    frequency = fewround.fit(rows, "claims ~ age", exposure="months")
+    options = {"family": "gamma", "weights": "paid", "where": "paid > 0"}
+    severity = fewround.fit(rows, "I(amount / paid) ~ area", **options)
+    evaluation = fewround.evaluate(frequency, rows, severity=severity, where="age < 25")
+    assert evaluation["actual"] == pytest.approx(rows.amount[rows.age < 25].sum())
