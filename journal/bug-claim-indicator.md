@@ -9,3 +9,5 @@
   `I(amount / claims)` is accepted. With a 0/1 response, a stored column of count times integer weights still passes as a count,
   and a stored mean cost without weights as an amount, for the same reason.
 - **Test:** `programs/test_pure_premium.py`.
+- **Later find:** `paid_count_is_taken_for_flag`. A paid count of at most 1 in a segment was refused as an indicator. It now passes if it
+  equals a claim count above 1 in a row outside `where`, at the cost of one more query.

@@ -17,6 +17,7 @@ from fewround.client.submissions import (
     create_term_tests,
 )
 from fewround.errors import RefusalError
+from fewround.expressions.nodes import list_columns
 from fewround.model.design.saved import load_model
 from fewround.notebook.claim_samples import has_leaked_claims
 from fewround.notebook.execution import query_frame, run_on_frame
@@ -129,8 +130,13 @@ def _check_severity_frame(
         raise create_leak_refusal("frame")
     # The frequency model's frame with an edited column has other hashes, but the same rows.
     digests = evaluation.manifest.column_digests
-    matches = [digests[name] == x for name, x in own.column_digests.items() if name in digests]
-    is_edited = own.snapshot_row_count == rows.row_count and 2 * sum(matches) > len(matches)
+    matches = {x: digests[x] == y for x, y in own.column_digests.items() if x in digests}
+    is_edited = own.snapshot_row_count == rows.row_count
+    is_edited &= 2 * sum(matches.values()) > len(matches)
+    if response := designs[0].roles.response:  # another response may be another year's claims
+        node = response.expression
+        names = list_columns(node.arguments[0] if node.operator == "divide" else node)
+        is_edited &= all(matches.get(name, True) for name in names)
     if own.claim_sample and other.claim_sample and not is_edited:
         samples = own.claim_sample, other.claim_sample
         excluded_count = own.snapshot_row_count - frequency.row_count

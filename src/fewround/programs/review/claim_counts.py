@@ -66,6 +66,10 @@ def _find_claim_count(
     )
     # If the rate's numerator is the claim count and `product` is not, `weights` is no exposure.
     has_prior_weights = any(matches[len(counts) :])
+    if has_prior_weights and is_exact and rate.operator == "divide":
+        is_rounded_divisor = _create_rounding_test(weights.expression, rate.arguments[1])
+        if all((yield from _test_claim_rows(selection, response, is_rounded_divisor))):
+            return Input(weighted.name, numerator)
     if any(matches) and not (is_integer or has_prior_weights):
         other = create_call("round", create_call("fillna", counts[matches.index(True)], product))
         # A rate that was rounded to 0 can have claims.
@@ -73,7 +77,8 @@ def _find_claim_count(
         may_have_claim = create_call("greater", limit, 0.5)
         return Input(weighted.name, create_call("where", may_have_claim, other, 0))
     is_rate = (is_exact and not has_integer_weights) if is_integer else (is_exact or is_rounded)
-    if is_rate and not has_prior_weights:
+    is_rate &= not has_prior_weights
+    if is_rate and not (yield from _exceeds_claim_count(product, counts, selection)):
         return Input(weighted.name, create_call("round", product))
     message = (
         f"Neither {response.name} nor {weighted.name} equals the severity model's claim count,"
@@ -81,6 +86,26 @@ def _find_claim_count(
         " claim count as its response, and an exposure."
     )
     raise RefusalError("invalid_model", message, ["frequency"])
+
+
+def _exceeds_claim_count(
+    value: Expression, counts: list[Expression], selection: Roles
+) -> Steps[bool]:
+    """Return whether `value` exceeds one of `counts` in most rows where both have a claim.
+
+    A rate times weights in another unit does so, such as an annual rate times months. A small
+    selection may not show it, so all rows are tested too.
+    """
+    selections = [selection, replace(selection, where=None)] if selection.where else [selection]
+    is_positive = create_call("greater", value, 0.5)
+    for roles, count in itertools.product(selections, counts):
+        has_claim = create_call("and", is_positive, _create_integer_test(count))
+        is_excess = create_call("greater", value, create_call("multiply", count, _EXCESS_RATIO))
+        conditions = has_claim, create_call("and", has_claim, is_excess)
+        row_count, excess_count = yield from count_true_rows(roles, *conditions)
+        if 2 * excess_count > row_count:
+            return True
+    return False
 
 
 def find_amount(
@@ -131,7 +156,7 @@ def _is_claim_count(value: Expression, selection: Roles, count: Input) -> Steps[
     An exposure can also be an integer, but it exceeds `count` in most rows with a claim, or in most
     rows without one. A count that was raised to 1 in the latter still varies with the claims. If
     every row has a claim, `count` must not exceed `value` in most rows either. An indicator,
-    which stays 1 where `count` is higher, is no count.
+    which stays 1 where `count` is higher, even outside `selection.where`, is no count.
     """
     has_claim = create_call("greater", count.expression, 0)
     is_excess, is_deficit = (
@@ -157,7 +182,10 @@ def _is_claim_count(value: Expression, selection: Roles, count: Input) -> Steps[
     if counts["fraction"] or 2 * counts["claim_excess"] > counts["claim"]:
         return False
     if counts["one_for_several"] and not counts["above_one"]:
-        return False
+        is_equal = _create_equality(value, count.expression)
+        counts_several = create_call("and", conditions["above_one"], is_equal)
+        if not any((yield from count_true_rows(replace(selection, where=None), counts_several))):
+            return False
     if not counts["zero"]:
         return 2 * counts["deficit"] <= counts["claim"]
     has_floor = counts["above_one"] > 0 and not counts["above_floor"]
