@@ -266,10 +266,11 @@ choose_parent_from_dry_run() {
     parent=$latest
     effect=$(query_json "$outcome" '"unchanged" if not document["column_types"] and all(x["kind"] == "renamed" and
             x["path"].encode() not in open(sys.argv[2], "rb").read() for x in document["changes"]) else
-        "reinstatement" if {x["kind"] for x in document["changes"]} - {"renamed", "removed"} == {"reinstated"} else
-        "removal" if {x["kind"] for x in document["changes"]} - {"renamed"} == {"removed"} and (
-            document["silent_workers"] or document["omitted_counts"].get("tombstoned") or
-            {x["id"] for x in document["changes"]} & {x["id"] for x in document["tombstoned"]}) else ""' \
+        "removal" if {x["kind"] for x in document["changes"]} - {"renamed", "reinstated"} == {"removed"} and (
+            document["silent_workers"] or any(map(document["omitted_counts"].get, ("tombstoned", "uncommitted"))) or
+            {x["path"] for x in document["changes"]} & set(document["uncommitted"]) or
+            {x["id"] for x in document["changes"]} & {x["id"] for x in document["tombstoned"]}) else
+        "reinstatement" if {x["kind"] for x in document["changes"]} - {"renamed", "removed"} == {"reinstated"} else ""' \
         "${file_list:-/dev/null}")
     [[ $effect == removal || $effect == reinstatement ]] || { $is_relative && [[ $effect == unchanged ]]; } || return 0
     fetch_snapshot_ids

@@ -17,3 +17,7 @@
 - **Also fixed.** A delayed `--reinstate` undid a later removal. A night that only reinstates now needs `--parent` if it
   is the first, or follows two other commits.
 - **Open refusals** (`xfail`). A first night that repeats a committed rewrite, or finds the next delivery's rename.
+- **Two missed cases.** A delayed night removed a later file whose correction was uncommitted
+  (`late_night_removes_corrected_file`), or undid one commit by both removing and reinstating files
+  (`late_reinstate_undoes_backlog`). Both now count as removals, so a timely night of either kind needs `--parent` after
+  another commit. A night that only reinstates can still undo the one commit that follows its base.

@@ -9,3 +9,6 @@
 - **Cost.** Such a commit loads the parent (not measured). A first night has no base, and needs `--parent` with the
   snapshot before the rewrite.
 - **Test.** `end_to_end/test_second_model_night.py`
+- **Reverted, so the refusal is open** (`xfail`). With the fix, a delayed night published a later night's rewrite of equal
+  size (`late_night_gets_later_equal_rewrite`, 0.82 SE). Requiring that the latest snapshot directly follows the parent
+  would not suffice: if the first model skips a night, the request and the history equal those of a timely night.

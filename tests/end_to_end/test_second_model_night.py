@@ -156,6 +156,7 @@ def test_first_night_that_only_removes_gets_no_later_rows(cluster, tmp_path, has
     assert model.run_script(3, *INCREMENTAL_OPTIONS, "--remove=1.parquet") == expected
 
 
+@pytest.mark.xfail(strict=True, reason="The request also matches a later rewrite of equal size.")
 def test_rewrite_within_the_removed_glob_is_shared(cluster, tmp_path):
     model = SecondModel(cluster, tmp_path)
     model.deliver_file(1)

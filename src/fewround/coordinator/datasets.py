@@ -21,11 +21,7 @@ from fewround.datasets.outcome import (
     create_outcome,
     list_next_members,
 )
-from fewround.datasets.parent_rule import (
-    check_changes_since_parent,
-    is_removal_applied,
-    needs_parent_comparison,
-)
+from fewround.datasets.parent_rule import check_changes_since_parent, needs_parent_comparison
 from fewround.datasets.partition_spellings import check_partition_spellings
 from fewround.datasets.removals import omit_unproven_removals
 from fewround.datasets.replicas import ReplicaIndex
@@ -49,7 +45,6 @@ from fewround.protocol.commit import (
     Obstacle,
 )
 from fewround.protocol.datasets import Inventory, Snapshot, StoreRevision
-from fewround.store.changelog import BlockTable
 from fewround.store.interface import ConflictError, StoreFullError
 from fewround.store.records import DatasetRecord, HeldBlock, KeyedCommit, SnapshotRecord
 from fewround.store.repository import Repository
@@ -149,10 +144,9 @@ async def commit_dataset(
         unchanged = _create_repeated_outcome(name, dataset.snapshots[dataset.latest_snapshot or ""])
         return replace(unchanged, status="refused", obstacles=obstacles)
     settled = await cache.settle_blocks(repository, replicas)
-    pending = await _omit_applied_removal(repository, name, request, latest)
 
     def apply_rules() -> tuple[Difference, SchemaChange, list[Obstacle]]:
-        difference = compute_difference(dataset, latest, committed_ids, pending, replicas, settled)
+        difference = compute_difference(dataset, latest, committed_ids, request, replicas, settled)
         _ = difference.blocks  # cached, so that the event loop does not compute it
         return difference, SchemaChange(difference), find_obstacles(difference)
 
@@ -226,27 +220,6 @@ async def _find_rollback(repository: Repository, difference: Difference) -> list
             if obstacles := list(check_rollback(difference, earlier)):
                 return obstacles
     return []
-
-
-async def _omit_applied_removal(
-    repository: Repository, name: str, request: CommitRequest, latest: BlockTable
-) -> CommitRequest:
-    """Return `request` without `remove` if a commit after its `parent` has removed those files.
-
-    The globs may also match the files that replaced them. A stale `parent` allows no change.
-    """
-    dataset = repository.datasets[name]
-    if (
-        request.remove
-        and request.files is None
-        and request.expect_rows is not None
-        and request.parent in dataset.snapshots
-        and request.parent != dataset.latest_snapshot
-    ):
-        parent = await repository.load_snapshot(name, request.parent)
-        if await asyncio.to_thread(is_removal_applied, request.remove, parent, latest):
-            return replace(request, remove=())
-    return request
 
 
 async def _compare_with_parent(repository: Repository, difference: Difference) -> list[Obstacle]:

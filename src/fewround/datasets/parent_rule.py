@@ -1,22 +1,12 @@
-"""The rules for a request whose changes another commit has already applied."""
+"""The rule for an incremental list whose changes another commit has already applied."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import Snapshot
-from fewround.store.changelog import BlockTable
 from fewround.store.records import HeldBlock
-
-
-def is_removal_applied(globs: Sequence[str], parent: Snapshot, latest: BlockTable) -> bool:
-    """Return whether every block of `latest` that `globs` match was added after `parent`."""
-    entries = parent.table.entries.create_view(HeldBlock)
-    return not any(
-        key in latest and match_globs(globs, list_committed_names(latest[key]))
-        for key, _ in entries.iterate_items()
-    )
 
 
 def needs_parent_comparison(difference: Difference) -> bool:
