@@ -1,4 +1,4 @@
-"""Known issues: units, response conversions and periods of refits, and pure premiums of frames."""
+"""Units, response conversions and periods of refits, and pure premiums of frames."""
 
 import numpy as np
 import pandas as pd
@@ -136,7 +136,7 @@ def test_severity_of_all_claims_is_refused_on_a_test_frame(where):
         fewround.evaluate(frequency, rows[16_000:], severity=severity)
 
 
-@parametrize_open("first_index", 1, 0, "A frame with other claims counts as the fitted one, edited")
+@pytest.mark.parametrize("first_index", [1, 0])
 def test_severity_of_both_years_is_refused_on_the_second_year(first_index):
     training, test = create_rows(1), create_rows(2)[first_index:]
     frequency = fewround.fit(training, "claims ~ area + fuel + age", exposure="months")
@@ -145,7 +145,7 @@ def test_severity_of_both_years_is_refused_on_the_second_year(first_index):
         fewround.evaluate(frequency, test, severity=severity)
 
 
-@parametrize_open("decimal_count", 6, 3, "A rounded exposure counts as prior weights")
+@pytest.mark.parametrize("decimal_count", [6, 3])
 def test_rate_weighted_by_a_rounded_exposure_has_a_pure_premium(decimal_count):
     rows = create_rows()
     rows["exposure"] = (rows.months / 12).round(decimal_count)
@@ -193,7 +193,7 @@ def test_period_96_is_the_latest_in_steps_of_24(tmp_path, latest):
     assert ratio == pytest.approx(1, abs=0.15)
 
 
-@parametrize_open("weights", "years", "months", "12 times the claims count as the claim count")
+@pytest.mark.parametrize("weights", ["years", "months"])
 def test_pure_premium_of_an_annual_rate_is_right_or_refused(weights):
     rows = create_rows().eval("years = months / 12").eval("frequency = claims / years")
     frequency, severity = fewround.fit(rows, "frequency ~ age", weights=weights), fit_severity(rows)
@@ -205,7 +205,7 @@ def test_pure_premium_of_an_annual_rate_is_right_or_refused(weights):
         assert evaluation["expected"] == pytest.approx(rows.amount.sum(), rel=0.01)
 
 
-@parametrize_open("maximum_paid_count", 2, 1, "A count that is at most 1 in a segment is a flag")
+@pytest.mark.parametrize("maximum_paid_count", [2, 1])
 def test_paid_count_has_a_pure_premium_in_a_segment(maximum_paid_count):
     rows = create_rows()
     rows["paid"] = rows.claims.mask(rows.age < 25, rows.claims.clip(upper=maximum_paid_count))
@@ -214,3 +214,32 @@ def test_paid_count_has_a_pure_premium_in_a_segment(maximum_paid_count):
     severity = fewround.fit(rows, "I(amount / paid) ~ area", **options)
     evaluation = fewround.evaluate(frequency, rows, severity=severity, where="age < 25")
     assert evaluation["actual"] == pytest.approx(rows.amount[rows.age < 25].sum())
+
+
+@parametrize_open("weights", "years", "months", "Constant months count as prior weights")
+def test_annual_rate_of_whole_years_has_the_amount(weights):
+    rows = create_rows().assign(years=1, months=12).eval("frequency = claims / years")
+    frequency = fewround.fit(rows, "frequency ~ age", weights=weights)
+    evaluation = fewround.evaluate(frequency, rows, severity=fit_severity(rows))
+    assert evaluation["actual"] == pytest.approx(rows.amount.sum())
+
+
+@parametrize_open("where", "claims > 0", "is_closed", "An absent column also voids the holdout")
+def test_common_holdout_has_a_pure_premium_with_a_severity_filter(where):
+    rows, holdout = create_rows().reset_index(names="policy"), "hash(policy) % 5 == 0"
+    frequency = fewround.fit(rows, "claims ~ age", exposure="months", holdout=holdout)
+    claim_rows = rows.query("claims > 0").assign(is_closed=True)
+    options = {"family": "gamma", "weights": "claims", "holdout": holdout, "where": where}
+    severity = fewround.fit(claim_rows, "I(amount / claims) ~ area", **options)
+    assert fewround.evaluate(frequency, rows, severity=severity)["actual"] > 0
+
+
+@parametrize_open("is_date", False, True, "A date and its midnight count as having two hashes")
+def test_common_holdout_of_a_date_and_a_timestamp_has_a_pure_premium(is_date):
+    rows, holdout = create_rows(), "hash(start) % 5 == 0"
+    rows["start"] = np.resize(pd.date_range("2030", periods=700), len(rows))
+    frequency = fewround.fit(rows, "claims ~ age", exposure="months", holdout=holdout)
+    claim_rows = (rows.assign(start=rows.start.dt.date) if is_date else rows).query("claims > 0")
+    options = {"family": "gamma", "weights": "claims", "holdout": holdout}
+    severity = fewround.fit(claim_rows, "I(amount / claims) ~ area", **options)
+    assert fewround.evaluate(frequency, rows, severity=severity)["actual"] > 0
