@@ -1,4 +1,4 @@
-"""Known issues in the order of nights: delayed second models and moved directories."""
+"""The order of nights: delayed second models and moved directories."""
 
 import shutil
 import subprocess
@@ -66,7 +66,6 @@ def dataset(cluster, tmp_path):
     return created
 
 
-@pytest.mark.xfail(strict=False, reason="A stale parent's --remove accepts any later rewrite.")
 def test_equal_rewrite_of_a_later_night_is_not_published(dataset):
     assert dataset.run_night(1, f"--expect-rows={ROW_COUNT}") == 0
     options = (f"--expect-rows={ROW_COUNT}", "--remove=*")
@@ -77,7 +76,6 @@ def test_equal_rewrite_of_a_later_night_is_not_published(dataset):
     assert dataset.run_night(2, *options) == 3
 
 
-@pytest.mark.xfail(strict=False, reason="Only a removed block that is on a disk pins the parent.")
 def test_corrected_file_of_a_later_night_stays(dataset):
     assert dataset.run_night(1, f"--expect-rows={ROW_COUNT}") == 0
     (dataset.root / "1.parquet").unlink()
@@ -89,7 +87,6 @@ def test_corrected_file_of_a_later_night_stays(dataset):
     assert dataset.get_row_count() == 2 * ROW_COUNT
 
 
-@pytest.mark.xfail(strict=False, reason="A reinstatement may follow one other commit.")
 def test_reinstatement_keeps_a_backlog_that_one_commit_added(dataset):
     assert dataset.run_night(1, f"--expect-rows={ROW_COUNT}") == 0
     options = ("--remove=*", "--reinstate=*")
@@ -150,3 +147,22 @@ def test_finished_repair_supersedes_its_temporary_file(dataset, tmp_path):
     dataset.write_file("2.parquet", seed=2)
     digest = xxhash.xxh3_128_hexdigest((dataset.root / "2.parquet").read_bytes())
     dataset.commit_files("--incremental", dataset.write_list(f"{digest} 2.parquet"))
+
+
+@pytest.mark.xfail(strict=True, reason="A row count does not identify a window.")
+def test_later_window_of_equal_size_is_not_published(dataset):
+    assert dataset.run_night(1, f"--expect-rows={ROW_COUNT}") == 0
+    for night in (2, 3):
+        (dataset.root / f"{night - 1}.parquet").unlink()
+        dataset.write_file(f"{night}.parquet", seed=night)
+        dataset.commit_files(f"--remove={night - 1}.parquet")
+    assert dataset.run_night(2, f"--expect-rows={ROW_COUNT}", "--remove=1.parquet") == 3
+
+
+@pytest.mark.xfail(strict=True, reason="A reinstatement may follow one other commit.")
+def test_delayed_reinstatement_keeps_a_later_removal(dataset):
+    dataset.write_file("2.parquet", seed=2)
+    assert dataset.run_night(1, f"--expect-rows={2 * ROW_COUNT}") == 0
+    dataset.commit_files(f"--expect-rows={ROW_COUNT}", "--remove=1.parquet")
+    dataset.run_night(2, dataset.write_list("1.parquet", "2.parquet"), "--reinstate=*")
+    assert dataset.get_row_count() == ROW_COUNT
