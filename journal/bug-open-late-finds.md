@@ -18,5 +18,13 @@ otherwise, no fix was tried. The tests are in `tests/end_to_end/`.
 | | `absent_filter_column_hides_holdout` | `_check_rows_are_unseen` discards the whole condition for one absent column |
 | | `equal_hashes_count_as_conflict` | `find_hash_conflicts` compares only the kinds |
 | | `zero_placeholder_disorders_weeks`, `day_first_dates_refuse_next_day` | 0 may be a week, and 19012031 may begin with a year |
+| The same, `test_open_placeholders_and_paid_counts.py` and `test_open_sparse_columns.py` | `paid_counts_refuse_fleet_rate` | `_exceeds_claim_count` also judges a rate whose weights are its divisor |
+| | `sparse_outliers_break_limit` | Outliers in over 4% of a sparse column's nonzero values set its typical magnitude |
+| Delta tables, `test_open_delta_copies.py` | `copy_without_log_doubles_update`, `local_copy_without_log_adds_deleted_file` | `_list_removed_plain_files` needs a recorded holder as the remover, and shared paths |
+| | `converted_replica_refuses_fit`, `converted_subset_refuses_append`, `vacuum_of_one_copy_refuses_append` | Separately converted or vacuumed copies get another copy's version |
+| | `new_shard_after_rebuild_is_refused`, `reassigned_replica_marks_table_replaced` | `replaced_ids` has an id that is still in use |
+| | `conversion_is_older_version` | Not traced. The block id changes, but the file does not |
+| Input, `test_open_csv_subtotals.py` and `test_open_legacy_zones.py` | `csv_subtotals_accepted` | In a small file, the sum may be chance. Without that rule, 1% of correct small files were refused |
+| | `utc_dataset_refuses_other_zone` | `restore_zone` turns UTC into no zone |
 
-The refusals that a fix caused stay, since each fix removed lost rows, a wrong answer or an outage.
+Several of the refusals are regressions, whose fixes stay.

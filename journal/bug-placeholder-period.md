@@ -16,3 +16,4 @@ among month-first labels. Text is now a placeholder only if it is one of a few w
 A 0 that becomes a period when 11 arrives is the earliest one (`period_zero_becomes_latest_forever`).
 A third tester's `period_96_counts_as_placeholder`, `unlisted_placeholder_removes_order` and
 `month_13_is_refused_after_index_from_zero` are fixed. 0 among weeks stays a period, since `%W` has a week 0.
+96 to 99 are periods if they lie within the largest step of the others (`placeholder_98_is_latest_period`).

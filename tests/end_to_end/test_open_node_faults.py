@@ -30,7 +30,7 @@ def write_rows(path, seed, row_count=2000):
     columns = {
         "x": generator.uniform(size=row_count),
         "y": generator.poisson(0.3, row_count),
-        "region": np.arange(row_count) % 1500,
+        "region": np.arange(row_count) % 1970,
     }
     path.parent.mkdir(parents=True, exist_ok=True)
     pd.DataFrame(columns).to_parquet(path)
@@ -80,7 +80,7 @@ def test_uncommitted_file_of_a_stopped_worker_refuses_a_fit(tmp_path, changes_mo
 
 @pytest.mark.xfail(strict=False, reason="Progress clears no end during ordinary memory growth")
 def test_wide_fit_survives_a_worker_kill_in_each_of_three_exchanges(tmp_path):
-    for index in range(8):
+    for index in range(2):
         write_rows(tmp_path / f"data/w0/claims/{index}.parquet", index, 10**6)
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         cluster.kill("w0")

@@ -55,7 +55,6 @@ class TableCopies:
         successors = {
             self._get_content_key(self._committed_versions[worker]): sources[worker]
             for worker in sorted(sources, key=self._get_precedence, reverse=True)
-            if not self._has_filled_template(worker)
         }
         versions, abandoned = {}, {}
         for worker in sorted(tables.committed.keys() | sources.keys()):
@@ -175,11 +174,6 @@ class TableCopies:
         table = self._tables.tables[worker]
         is_empty = not (table.paths_digest or worker in self._tables.outdated)
         return is_empty and has_version(self._tables.committed.get(worker, table), table)
-
-    def _has_filled_template(self, worker: str) -> bool:
-        """Return whether `worker` continues an empty table, whose other copies may be shards."""
-        version, table = self._committed_versions[worker], self._tables.tables[worker]
-        return bool(version and _is_initial_version(version) and follows_version(table, version))
 
     def _get_precedence(self, worker: str) -> tuple[bool, float, int, bool, str]:
         table, is_current = self._tables.tables[worker], worker not in self._tables.outdated

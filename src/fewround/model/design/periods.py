@@ -17,7 +17,7 @@ _PERIOD_WORDS = frozenset({"year", "quarter", "month", "week", "date", "period"}
 _CYCLE_LENGTHS = {"quarter": 4, "month": 12, "week": 53}
 # How far a running number may exceed the largest fitted one. More is a code, such as 999.
 _MINIMUM_HORIZON = 12
-_NUMERIC_PLACEHOLDER = re.compile(r"(-\d+|0+|99+[6-8]?|9999\d+)(\.0)?")
+_NUMERIC_PLACEHOLDER = re.compile(r"(-\d+|0+|9+[6-9]|9999\d+)(\.0)?")
 _TEXT_PLACEHOLDER = re.compile(r"|missing|n/?a[nt]?|none|null|other|unk(nown)?|9999\D.*")
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _TOKEN = re.compile(r"[0-9]+|[^\W\d_]+")
@@ -47,7 +47,7 @@ def select_periods(factor: Factor, labels: Sequence[Label]) -> list[Label]:
     keys = _parse_labels(factor, [x for x in labels if not _resembles_placeholder(x)])
     if not keys or 2 * len(keys) <= len(labels) or factor.expression.operator == "cut":
         return labels
-    return [x for x in labels if not _is_placeholder(factor, x, max(keys))]
+    return [x for x in labels if not _is_placeholder(factor, x, keys)]
 
 
 def _resembles_placeholder(label: Label) -> bool:
@@ -55,12 +55,13 @@ def _resembles_placeholder(label: Label) -> bool:
     return bool(_TEXT_PLACEHOLDER.fullmatch(text) or _NUMERIC_PLACEHOLDER.fullmatch(text))
 
 
-def _is_placeholder(factor: Factor, label: Label, largest: _Key) -> bool:
-    """A number such as 99 or 0 is a period if it continues `largest`."""
-    if largest[0] or not _NUMERIC_PLACEHOLDER.fullmatch(str(label)):
+def _is_placeholder(factor: Factor, label: Label, keys: Sequence[_Key]) -> bool:
+    """A number such as 99 or 0 is a period if it continues `keys`."""
+    if not _NUMERIC_PLACEHOLDER.fullmatch(str(label)) or (largest := max(keys))[0]:
         return _resembles_placeholder(label)
     if value := float(str(label)):
-        return not 0 < value <= largest[1] + _MINIMUM_HORIZON
+        step = np.diff(sorted(key[1] for key in keys)).max(initial=_MINIMUM_HORIZON)
+        return not 0 < value <= largest[1] + step
     lengths = [length for word, length in _CYCLE_LENGTHS.items() if word in _list_words(factor)]
     # A cycle that starts at 0 ends one earlier. Most years have no week 53.
     return all(min(largest[1] + 1, 52) != min(x, 52) for x in lengths or (12, 13))

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from fewround.expressions.nodes import Expression, create_constant, list_summands
+from fewround.expressions.nodes import Expression, create_constant, list_columns, list_summands
 from fewround.model.design.column_types import add_column_types
 from fewround.model.design.design import Roles
 from fewround.passes.refit.response_matches import ResponseMatchRequest
@@ -34,7 +34,10 @@ def find_response_multiplier(earlier: Roles, current: Roles) -> Steps[Expression
 
 def _infer_divisor(roles: Roles, other: Roles) -> Expression:
     """A response is a rate only if `other` alone has an exposure or an offset."""
-    if roles.exposure or roles.offset or not (other.exposure or other.offset):
+    other_is_rate = _get_divisor(other) != create_constant(1) or (
+        other.weights and other.weights == roles.weights and not other.exposure
+    )
+    if roles.exposure or roles.offset or other_is_rate or not (other.exposure or other.offset):
         return create_constant(1)
     if roles.weights and other.exposure and roles.weights.expression == other.exposure.expression:
         return _get_divisor(roles, roles.weights.expression)
@@ -48,7 +51,8 @@ def _get_divisor(roles: Roles, default: Expression | None = None) -> Expression:
 
 
 def _iterate_units(roles: Roles) -> Iterator[Expression]:
-    yield _get_divisor(roles)
+    if not roles.exposure and list_columns(divisor := _get_divisor(roles)):
+        yield divisor  # any other one, such as a loading, changes the prices
     if roles.exposure:
         yield roles.exposure.expression
     if roles.weights:
