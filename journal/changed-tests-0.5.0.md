@@ -119,3 +119,10 @@ without growth fail on their assertions, and those with growth pass. The test of
 second one now uses only `run_job_task`, and times out on 6a53287.
 
 Each expected failure that this review added was run without its mark, and fails with its bug's symptom.
+
+## Not reviewed independently
+
+| Test | Change |
+|---|---|
+| `end_to_end/test_sketch_key.py` | It failed once under load: the coordinator renamed a temporary file between the listing and the read. It now lists and reads again. The assertion is unchanged |
+| `coordinator/test_delta_conversions.py`, `programs/test_delivery_parts.py` | One case in each is an expected failure, since its fix was undone |

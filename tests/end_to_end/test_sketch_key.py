@@ -2,6 +2,7 @@
 
 import hashlib
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pyarrow as pa
@@ -94,7 +95,14 @@ def test_missing_and_different_keys_are_refused_until_the_remedy(tmp_path, start
     assert list(fit_clusters().bse) == pytest.approx(list(fit.bse), rel=1e-4)
 
     texts = [*messages, str(fit.document)]
-    paths = [*tmp_path.glob("*.log"), *(tmp_path / "c").rglob("*"), *root.rglob("*")]
-    paths = set(filter(Path.is_file, paths)) - {key_path, root / "authority/sketch.key"}
-    texts += [path.read_text("latin-1") for path in paths]
+
+    def read_files():
+        """Return None if the coordinator renamed a temporary file after it was listed."""
+        paths = [*tmp_path.glob("*.log"), *(tmp_path / "c").rglob("*"), *root.rglob("*")]
+        paths = set(filter(Path.is_file, paths)) - {key_path, root / "authority/sketch.key"}
+        with suppress(FileNotFoundError):
+            texts.extend(path.read_text("latin-1") for path in paths)
+            return True
+
+    wait_until(read_files)
     assert not any(key.strip() in text for text in texts)
