@@ -83,6 +83,16 @@ class TableVersion(Struct, frozen=True, array_like=True):
     last_deletion_version: int | None = None  # if known; all later ones only append or compact
     # Only in a saved version: the `id_hash` of the last tables that rebuilds have replaced with it.
     replaced_ids: tuple[int, ...] = ()
+    # The number and checksum of the last version that adds or removes a file, if the log has it.
+    last_change: tuple[int, int] | None = None
+    # Of the first such version; 0 if it has expired. Shards of one empty table differ in it.
+    origin_checksum: int = 0
+    # Only saved versions have the remaining fields.
+    replaced_origins: tuple[int, ...] = ()  # the `origin_checksum` for each of `replaced_ids`
+    is_inferred: bool = False  # from another worker; commits have seen only its own empty table
+    # `hash_removed_path` of the id of each block that a log has removed and the snapshot keeps on
+    # workers without a log. One of a dataset's saved versions has all of them.
+    retained_hashes: tuple[int, ...] = ()
 
     @property
     def id_hash(self) -> int:

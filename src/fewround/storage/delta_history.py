@@ -71,7 +71,8 @@ class History:
     metadata: dict[str, TableMetadata] = field(default_factory=dict)
     checkpoint_removals: list[str] = field(default_factory=list)  # unless `is_complete`
     checksums: tuple[int, ...] = ()  # as in `TableVersion`
-    changed_versions: set[int] = field(default_factory=set)  # those that add or remove a file
+    # The checksum of each version that adds or removes a file.
+    changed_versions: dict[int, int] = field(default_factory=dict)
     added_versions: dict[str, int] = field(default_factory=dict)  # the latest that adds its rows
     last_deletion_version: int | None = None  # as in `TableVersion`
     is_complete: bool = False  # whether it begins with version 0
@@ -104,6 +105,7 @@ def read_history(
         if metadata := next((x.meta_data for x in actions if x.meta_data), None):
             history.metadata |= dict.fromkeys(removed_uris, metadata)
             removed_uris.clear()
+        checksum = xxhash.xxh32_intdigest(content)
         for file, is_live in [
             *((action.add, True) for action in actions if action.add),
             *((action.remove, False) for action in actions if action.remove),
@@ -111,7 +113,7 @@ def read_history(
             if not is_live and file.path not in history.is_live:
                 removed_uris.append(file.path)
             history.is_live.setdefault(file.path, is_live)
-            history.changed_versions.add(version)
+            history.changed_versions[version] = checksum
             if is_live and file.data_change is not False:
                 history.added_versions.setdefault(file.path, version)
             if file.partition_values:
@@ -120,7 +122,7 @@ def read_history(
         if history.last_deletion_version == version and not has_deletion:
             history.last_deletion_version = version - 1
         if len(history.checksums) < _CHECKSUM_COUNT:
-            history.checksums = (xxhash.xxh32_intdigest(content), *history.checksums)
+            history.checksums = (checksum, *history.checksums)
         history.is_complete, later_actions = version == 0, actions
     for name in () if history.is_complete else sizes:
         if name.startswith(f"{checkpoint_version:020}.checkpoint."):

@@ -228,6 +228,7 @@ def _load_latest_version(
     history = read_history(directory / LOG_DIRECTORY, sizes, table.version(), on_progress)
     paths_digest = sum(xxhash.xxh3_64_intdigest(path.encode()) for path in live_files) % 2**63
     created_at = (metadata.created_time or 0) / 1000
+    changes = sorted(history.changed_versions.items())
     log = DeltaLog(
         live_files,
         pa.schema(map(schema.field, names)),
@@ -238,6 +239,8 @@ def _load_latest_version(
             history.checksums,
             paths_digest,
             last_deletion_version=history.last_deletion_version,
+            last_change=changes[-1] if changes else None,
+            origin_checksum=changes[0][1] if changes and history.is_complete else 0,
         ),
         decimal_partitions=tuple(sorted(decimals)),
         utc_columns=frozenset(item.name for item in schema if getattr(item.type, "tz", None)),
