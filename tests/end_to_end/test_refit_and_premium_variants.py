@@ -101,13 +101,13 @@ def test_text_placeholder_keeps_the_order_of_months(tmp_path, placeholder):
     assert compute_period_ratio(tmp_path, "month", labels) == pytest.approx(1, abs=0.15)
 
 
-@parametrize_open("placeholder", -1, 0, "0 counts as a week if week 51 or 52 is a level")
+@pytest.mark.parametrize("placeholder", [-1, 0])
 def test_numeric_placeholder_keeps_the_order_of_weeks(tmp_path, placeholder):
     labels = [placeholder, 51, 52, 1, 2, 3]
     assert compute_period_ratio(tmp_path, "week", labels) == pytest.approx(1, abs=0.15)
 
 
-@parametrize_open("first_day", 15, 19, "19012031 to 21012031 are read as the years 1901 to 2101")
+@pytest.mark.parametrize("first_day", [15, 19])
 def test_next_day_first_date_is_added(tmp_path, first_day):
     labels = [f"{first_day + index}012031" for index in range(4)]
     frames = [create_rows(seed).assign(date=x) for seed, x in enumerate(labels, 1)]

@@ -130,10 +130,10 @@ def test_period_without_a_claim_counts_as_the_latest(column, labels):
     assert list_merges(document) == [(labels[3], labels[2])]
 
 
-def test_dates_that_end_with_the_year_are_ordered_as_refits_met_them():
+def test_dates_that_end_with_the_year_keep_their_order_in_a_refit():
     labels = ["30122030", "31122030", "01012031"]
     previous = create_factor("date", labels[:2])
-    assert order_periods(previous) == ()
+    assert list(order_periods(previous)) == labels[:2]
     previous = msgspec.structs.replace(previous, periods=tuple(labels[:2]))
     assert list(order_periods(create_factor("date", labels), previous)) == labels
 
@@ -180,10 +180,41 @@ def test_months_that_count_from_zero_end_with_the_largest():
         assert previous.periods[-1] == count - 1
 
 
-@pytest.mark.xfail(strict=True, reason="README.md, Known issues: digits that are no running number")
-@pytest.mark.parametrize("labels", [["301230", "311230", "010131"], ["512030", "522030", "012031"]])
-def test_digits_that_begin_with_a_day_or_a_week_have_no_wrong_order(labels):
-    assert list(order_periods(create_factor("period", labels))) in ([], labels)
+@pytest.mark.parametrize("label_type", [str, int])
+@pytest.mark.parametrize(
+    ("date_format", "frequencies"),
+    [
+        *((x, ["D", "W", "MS", "ME"]) for x in ("%d%m%y", "%d%m%Y", "%m%d%y", "%m%d%Y")),
+        *((x, ["D", "W", "MS", "QE", "YE"]) for x in ("%y%m%d", "%Y%m%d")),
+        *((x, ["W"]) for x in ("%V%G", "%V%g", "%G%V", "%g%V")),
+        *((x, ["MS", "QE"]) for x in ("%m%Y", "%m%y", "%Y%m", "%y%m")),
+    ],
+)
+def test_dates_of_digits_are_ordered_by_time(date_format, frequencies, label_type):
+    generator = np.random.default_rng(0)
+    for index in range(200):
+        year = 2024 + generator.integers(15)
+        start = pd.Timestamp(year, 12, 31) - pd.Timedelta(days=generator.integers(1, 3 + 2 * index))
+        count, frequency = generator.integers(4, 30), str(generator.choice(frequencies))
+        dates = pd.date_range(start, periods=count, freq=frequency)
+        earlier, *labels, later = (label_type(x.strftime(date_format)) for x in dates)
+        factor = create_factor("period", labels)
+        assert list(order_periods(factor)) == labels
+        latest = factor.levels.index(labels[-1])
+        # Week 13 may be an invalid month, and 3101 after 3052 a code.
+        may_refuse = date_format.startswith(("%V", "%y", "%g"))
+        expected = [{later: latest}, {}] if may_refuse else [{later: latest}]
+        assert map_later_periods(factor, [earlier, later]) in expected, labels
+
+
+@pytest.mark.parametrize(
+    ("name", "labels"),
+    [("week", [51, 52, 0, 1, 2]), ("month", [10, 11, 0, 1]), ("week", [0, 1, 2, 3])],
+)
+def test_zero_precedes_the_first_period_of_a_year(name, labels):
+    periods = order_periods(create_factor(name, labels))
+    assert [x for x in periods if x] == [x for x in labels if x]
+    assert periods[-1] == labels[-1]
 
 
 def test_terms_in_months_are_no_dates():

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from functools import lru_cache
 
 import numpy as np
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from fewround.expressions.month_names import MONTHS
 from fewround.expressions.nodes import list_columns
 from fewround.model.design.design import Design, Factor, Term
+from fewround.model.design.trailing_years import infer_trailing_format, parse_digit_date
 from fewround.protocol.aggregate import Label
 
 # A year, alone or with a quarter, month, week or day: 2031, 203101, '2031-01-15', '2031Q1'.
@@ -35,6 +37,8 @@ def is_period(factor: Factor, label: Label) -> bool:
     """Return whether `factor` is a time factor of which `label` can be a level."""
     levels = [level for level in factor.levels if level != factor.missing_label]
     if levels and all(_PERIOD.fullmatch(str(level)) for level in levels):
+        if pattern := _infer_digit_format(factor.levels, factor.missing_label):
+            return _parse_digits(pattern, label) is not None
         return bool(_PERIOD.fullmatch(str(label)))
     return not _PERIOD_WORDS.isdisjoint(_list_words(factor))
 
@@ -62,7 +66,7 @@ def _is_placeholder(factor: Factor, label: Label, keys: Sequence[_Key]) -> bool:
     if value := float(str(label)):
         step = np.diff(sorted(key[1] for key in keys)).max(initial=_MINIMUM_HORIZON)
         return not 0 < value <= largest[1] + step
-    lengths = [length for word, length in _CYCLE_LENGTHS.items() if word in _list_words(factor)]
+    lengths = _list_cycle_lengths(factor)
     # A cycle that starts at 0 ends one earlier. Most years have no week 53.
     return all(min(largest[1] + 1, 52) != min(x, 52) for x in lengths or (12, 13))
 
@@ -168,10 +172,10 @@ def _parse_label(factor: Factor, label: Label) -> _Key | None:
     if factor.expression.operator == "cut":  # its bands ascend, and do not recur
         bands = factor.expression.constants[3::2]
         return (1, bands.index(label)) if label in bands else None
+    if pattern := _infer_digit_format(factor.levels, factor.missing_label):
+        return _parse_digits(pattern, label)
     if isinstance(label, bool) or _DAY_AND_YEAR.fullmatch(str(label)):
         return None
-    if (match := _MONTH_AND_YEAR.fullmatch(str(label))) and _has_leading_months(factor):
-        return int(match[2]), int(match[1])
     if isinstance(label, int | float):
         if not _YEAR.fullmatch(whole := f"{label // 1:.0f}"):
             return (0, label)
@@ -185,30 +189,51 @@ def _parse_label(factor: Factor, label: Label) -> _Key | None:
     return (0, int(fields[0])) if len(fields) == 1 else None
 
 
-def _has_leading_months(factor: Factor) -> bool:
+def _parse_digits(pattern: str, label: Label) -> _Key | None:
+    if pattern == _MONTH_AND_YEAR.pattern:
+        match = _MONTH_AND_YEAR.fullmatch(str(label))
+        return (int(match[2]), int(match[1])) if match else None
+    day = parse_digit_date(pattern, label)
+    return (day.year, day.month, day.day) if day else None
+
+
+@lru_cache(maxsize=16)
+def _infer_digit_format(levels: tuple[Label, ...], missing_label: Label) -> str | None:
+    """Return the pattern of `levels` if they are digits that end with the year."""
+    labels = [x for x in levels if x != missing_label and not _resembles_placeholder(x)]
+    if _has_leading_months(labels):
+        return _MONTH_AND_YEAR.pattern
+    return infer_trailing_format(labels)
+
+
+def _has_leading_months(labels: Sequence[Label]) -> bool:
     """Years of two digits need consecutive months or quarters: 0131 and 0228 are days."""
-    months = set()
-    for label in factor.levels:
-        if match := _MONTH_AND_YEAR.fullmatch(str(label)):
-            months.add(12 * int(match[2]) + int(match[1]))
-        elif label != factor.missing_label and not _resembles_placeholder(label):
-            return False
-    return max(months, default=0) > 12 * 1900 or set(np.diff(sorted(months))) in ({1}, {3})
+    keys = [key for label in labels if (key := _parse_digits(_MONTH_AND_YEAR.pattern, label))]
+    months = sorted({12 * year + month for year, month in keys})
+    is_regular = max(months, default=0) > 12 * 1900 or set(np.diff(months)) in ({1}, {3})
+    return is_regular and len(keys) == len(labels)
 
 
 def _get_cycle(factor: Factor, keys: Sequence[_Key]) -> int | None:
     """Return the number of periods in a year if `keys` are quarters, months or weeks of a year."""
+    lengths = _list_cycle_lengths(factor)
+    return next((x for x in lengths if all(not k[0] and 1 <= k[1] <= x for k in keys)), None)
+
+
+def _list_cycle_lengths(factor: Factor) -> list[int]:
     words = _list_words(factor)
     words += ["month" for label in factor.levels if str(label).lower() in MONTHS]
     words += ["quarter" for label in factor.levels if re.fullmatch("[Qq][1-4]", str(label))]
-    lengths = [length for word, length in _CYCLE_LENGTHS.items() if word in words]
-    return next((x for x in lengths if all(not k[0] and 1 <= k[1] <= x for k in keys)), None)
+    return [length for word, length in _CYCLE_LENGTHS.items() if word in words]
 
 
 def _find_first_key(factor: Factor, keys: list[_Key], earlier: list[_Key] | None) -> _Key:
     """Return where the order of the sorted `keys` begins. Smaller keys follow the largest one."""
     if keys[0][0]:
         return keys[0]
+    if keys[:2] == [(0, 0), (0, 1)]:  # 0 precedes 1, whether it is a period or a placeholder
+        start = _find_first_key(factor, keys[1:], [key for key in earlier or () if key != keys[0]])
+        return keys[0] if start == keys[1] else start
     first = earlier[0] if earlier else None
     if (cycle_length := _get_cycle(factor, keys)) is None:
         return first or keys[0]

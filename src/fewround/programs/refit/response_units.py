@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from fewround.expressions.nodes import Expression, create_constant, list_columns, list_summands
+from fewround.expressions.nodes import ONE, Expression, list_columns, list_summands
 from fewround.model.design.column_types import add_column_types
 from fewround.model.design.design import Roles
 from fewround.passes.refit.response_matches import ResponseMatchRequest
@@ -18,7 +18,7 @@ def find_response_multiplier(earlier: Roles, current: Roles) -> Steps[Expression
     It is the ratio of two units that turns one response into the other in most rows with a claim.
     Without one, the forms of the models decide.
     """
-    found = dict.fromkeys([create_constant(1), *_iterate_units(earlier), *_iterate_units(current)])
+    found = dict.fromkeys([ONE, *_iterate_units(earlier), *_iterate_units(current)])
     units = tuple(found)[:_MAXIMUM_UNIT_COUNT]
     old, new = earlier.response, current.response
     if not (old and new) or old.expression == new.expression or len(units) == 1:
@@ -34,11 +34,11 @@ def find_response_multiplier(earlier: Roles, current: Roles) -> Steps[Expression
 
 def _infer_divisor(roles: Roles, other: Roles) -> Expression:
     """A response is a rate only if `other` alone has an exposure or an offset."""
-    other_is_rate = _get_divisor(other) != create_constant(1) or (
+    other_is_rate = _get_divisor(other) != ONE or (
         other.weights and other.weights == roles.weights and not other.exposure
     )
     if roles.exposure or roles.offset or other_is_rate or not (other.exposure or other.offset):
-        return create_constant(1)
+        return ONE
     if roles.weights and other.exposure and roles.weights.expression == other.exposure.expression:
         return _get_divisor(roles, roles.weights.expression)
     return _get_divisor(roles)
@@ -47,7 +47,7 @@ def _infer_divisor(roles: Roles, other: Roles) -> Expression:
 def _get_divisor(roles: Roles, default: Expression | None = None) -> Expression:
     if roles.response and roles.response.expression.operator == "divide":
         return roles.response.expression.arguments[1]
-    return default or create_constant(1)
+    return default or ONE
 
 
 def _iterate_units(roles: Roles) -> Iterator[Expression]:

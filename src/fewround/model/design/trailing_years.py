@@ -1,0 +1,49 @@
+"""Periods of digits that begin with a day, a week or a month, such as 311230 and 522030."""
+
+import re
+from collections.abc import Iterable
+from datetime import date, timedelta
+
+from fewround.protocol.aggregate import Label
+
+_SHORT_YEAR, _FULL_YEAR = r"(?P<year>\d\d)", r"(?P<year>(?:19|20|21)\d\d)"
+_DAY, _MONTH, _WEEK = r"(?P<day>\d\d)", r"(?P<month>\d\d)", r"(?P<week>[0-4]\d|5[0-3])"
+_ASCENDING_FORMATS = tuple(f"{year}{_MONTH}{_DAY}" for year in (_FULL_YEAR, _SHORT_YEAR, ""))
+_TRAILING_FORMATS = (
+    *(f"{_DAY}{_MONTH}{year}" for year in (_FULL_YEAR, _SHORT_YEAR)),
+    *(f"{_MONTH}{_DAY}{year}" for year in (_FULL_YEAR, _SHORT_YEAR)),
+    f"{_WEEK}{_FULL_YEAR}",
+    rf"{_WEEK}(?P<year>1[3-9]|[2-9]\d)",  # a smaller year may be the month of 3012
+)
+_FIRST_SHORT_YEAR = 1969  # as in POSIX
+
+
+def infer_trailing_format(labels: Iterable[Label]) -> str | None:
+    """Return the format in which `labels` span the fewest days, or None if they ascend in it."""
+    texts = [str(label).removesuffix(".0") for label in labels]
+    if not all(text.isdecimal() for text in texts) or max(map(len, texts), default=0) < len("WWYY"):
+        return None
+    spans: dict[str | None, int] = {None: max(map(int, texts)) - min(map(int, texts))}
+    for pattern in (*_ASCENDING_FORMATS, *_TRAILING_FORMATS):
+        dates = [day for text in texts if (day := parse_digit_date(pattern, text))]
+        # 011230 and 010131 are the first days of months, not two days of 2001.
+        if len(dates) == len(texts) and {day.year for day in dates} != {2001}:
+            spans[pattern] = (max(dates) - min(dates)).days
+    best = min(spans, key=spans.__getitem__)
+    return best if best in _TRAILING_FORMATS else None
+
+
+def parse_digit_date(pattern: str, label: Label) -> date | None:
+    """Return the date of `label`, or one in its week. A number lacks its leading zero."""
+    text = str(label).removesuffix(".0")
+    if not (match := re.fullmatch(pattern, text.zfill(len(text) + len(text) % 2))):
+        return None
+    fields = {name: int(value) for name, value in match.groupdict().items()}
+    if (year := fields.get("year", 0)) in range(100):
+        year = _FIRST_SHORT_YEAR + (year - _FIRST_SHORT_YEAR) % 100
+    if "week" in fields:  # weeks 0 to 53 must stay within the year
+        return date(year, 1, 1) + timedelta(fields["week"] * 364 // 53)
+    try:
+        return date(year, fields["month"], fields["day"])
+    except ValueError:
+        return None
