@@ -6,8 +6,7 @@
 - **Fix:** The severity response is the amount only if its weights are explained by the frequency model or are an
   explicit product with its count. A value that never exceeds 1 although the claims do is no count.
 - **Cost:** Other prior weights of single claims are refused: their rows equal those of an indicator beside a true count.
-  `I(amount / claims)` is accepted. With a 0/1 response, a stored column of count times integer weights still passes as a count,
-  and a stored mean cost without weights as an amount, for the same reason.
+  `I(amount / claims)` is accepted. [A later entry](bug-ambiguous-claim-counts.md) covers stored columns beside a 0/1 response.
 - **Test:** `programs/test_pure_premium.py`.
 - **Later find:** `paid_count_is_taken_for_flag`. A paid count of at most 1 in a segment was refused as an indicator. It now passes if it
   equals a claim count above 1 in a row outside `where`, at the cost of one more query.

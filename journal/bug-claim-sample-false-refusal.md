@@ -10,5 +10,4 @@
 - **Test:** `programs/test_pure_premium_frames.py`.
 - **Later find:** `next_year_counts_as_edited_frame`. The same policies with other claims skipped the check. A frame now counts as edited
   only if the columns of the response, or of its numerator, are unchanged.
-- **Open:** `frequency_filter_hides_leak`. Every excluded row counts as a possible claim. Scaling by the fitted claim rate could refuse
-  filters that exclude mostly claims; an exact fix needs the number of excluded claims in the stored result.
+- **Later:** [Digests](bug-leak-without-evidence.md) replaced the sample, which also missed `frequency_filter_hides_leak`.

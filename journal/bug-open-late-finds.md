@@ -13,13 +13,8 @@ otherwise, no fix was tried. The tests are in `tests/end_to_end/`.
 | Requests under faults, `test_open_node_faults.py` | `changed_mode_hides_uncommitted_file` | `record_scan` gives a reconnected worker a cutoff, and a later change moves the file beyond it |
 | | `unrelated_kills_fail_wide_job` | `_sample_memory` charges any growth of 32 MiB to every running job |
 | | `repeated_key_fails_in_full_store` | `_save_request_record` raises once its share of the reserve is used |
-| Refits and reviews, `test_refit_and_premium_variants.py` | `frequency_filter_hides_leak` | `has_leaked_claims` subtracts excluded rows from a surplus of claims |
-| | `edited_training_subset_is_refused` | An edited column changes the sampled hashes |
-| | `absent_filter_column_hides_holdout` | `_check_rows_are_unseen` discards the whole condition for one absent column |
-| | `equal_hashes_count_as_conflict` | `find_hash_conflicts` compares only the kinds |
-| | `zero_placeholder_disorders_weeks`, `day_first_dates_refuse_next_day` | 0 may be a week, and 19012031 may begin with a year |
-| The same, `test_open_placeholders_and_paid_counts.py` and `test_open_sparse_columns.py` | `paid_counts_refuse_fleet_rate` | `_exceeds_claim_count` also judges a rate whose weights are its divisor |
-| | `sparse_outliers_break_limit` | Outliers in over 4% of a sparse column's nonzero values set its typical magnitude |
+| Refits and reviews, `test_refit_and_premium_variants.py` | `zero_placeholder_disorders_weeks`, `day_first_dates_refuse_next_day` | 0 may be a week, and 19012031 may begin with a year |
+| The same, `test_open_sparse_columns.py` | `sparse_outliers_break_limit` | Outliers in over 4% of a sparse column's nonzero values set its typical magnitude |
 | Delta tables, `test_open_delta_copies.py` | `copy_without_log_doubles_update`, `local_copy_without_log_adds_deleted_file` | `_list_removed_plain_files` needs a recorded holder as the remover, and shared paths |
 | | `converted_replica_refuses_fit`, `converted_subset_refuses_append`, `vacuum_of_one_copy_refuses_append` | Separately converted or vacuumed copies get another copy's version |
 | | `new_shard_after_rebuild_is_refused`, `reassigned_replica_marks_table_replaced` | `replaced_ids` has an id that is still in use |

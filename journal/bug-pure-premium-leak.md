@@ -8,7 +8,6 @@
   claims. A smaller frame may be a subset of the training rows, which its digests cannot show. So a log-link
   fit of a frame saves its 512 smallest hashes of claims, and an evaluation tests whether the severity model had more
   of the evaluated claims than the frequency model, beyond the matches that equal values give by chance.
-- **Remains:** An overlap of a few percent of the severity model's claims, claims with few distinct values, and fits
-  without a sample get only a warning.
+- **Later:** The sample missed small overlaps, and [digests](bug-leak-without-evidence.md) replaced it.
 - **Cost:** About 5 kB in such a result, and one more pass over the frame.
 - **Test:** `tests/end_to_end/test_result_outcomes.py`, `tests/programs/test_pure_premium.py`.

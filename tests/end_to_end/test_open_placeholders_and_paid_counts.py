@@ -2,7 +2,6 @@
 
 import numpy as np
 import pandas as pd
-import pytest
 
 import fewround
 
@@ -23,13 +22,3 @@ def test_placeholder_98_is_not_the_latest_month():
     fit = fewround.fit(rows, "claims ~ C(month)")
     latest, following = fit.predict(pd.DataFrame({"month": [3, 4]}))
     assert following == latest
-
-
-@pytest.mark.xfail(strict=False, reason="An excess over the paid claims counts as another unit")
-def test_rate_weighted_by_its_divisor_accepts_unpaid_claims():
-    rows = create_rows()
-    frequency = fewround.fit(rows, "I(claims / months) ~ age", weights="months")
-    options = {"family": "gamma", "weights": "paid", "where": "paid > 0"}
-    severity = fewround.fit(rows, "I(amount / paid) ~ age", **options)
-    evaluation = fewround.evaluate(frequency, rows, severity=severity)
-    assert evaluation["actual"] == pytest.approx(rows.amount.sum())

@@ -4,6 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+import fewround
 from fewround import RefusalError
 from tests.support.cluster import run_cluster
 from tests.support.fits import create_policies
@@ -85,9 +86,6 @@ def test_severity_of_a_removed_and_rewritten_file_is_refused(tmp_path_factory, n
             client.evaluate(frequency, severity=severity, snapshot="latest", where="delivery == 1")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="No record relates the rows of two datasets"
-)
 def test_severity_of_another_dataset_with_the_evaluated_claims_is_refused(tmp_path_factory):
     path = write_delivery(root := tmp_path_factory.mktemp("data"), 0)
     rows = pd.read_parquet(path)
@@ -101,8 +99,30 @@ def test_severity_of_another_dataset_with_the_evaluated_claims_is_refused(tmp_pa
             client.commit_dataset(name)
         frequency = client.fit("training", "claims ~ 1", exposure="exposure")
         severity = client.fit("claims", "total ~ 1", exposure="claims", **SEVERITY_OPTIONS)
-        with pytest.raises(RefusalError):
+        with pytest.raises(RefusalError, match="to one snapshot"):
             client.evaluate(frequency, severity=severity, dataset="test")
+        assert client.evaluate(frequency, severity=severity)["row_count"] == 1500
+        for name, where in [("claims", "policy < 1500"), ("training", "claims > 0")]:
+            severity = client.fit(name, "total ~ 1", exposure="claims", family="gamma", where=where)
+            assert client.evaluate(frequency, severity=severity, dataset="test")["row_count"] == 500
+            assert (
+                fewround.evaluate(frequency, frames["test"], severity=severity)["row_count"] == 500
+            )
+
+
+def test_fits_of_frames_are_checked_on_a_cluster(client, tmp_path):
+    rows = pd.read_parquet(write_delivery(tmp_path, 0))
+    frequency = fewround.fit(rows[:1500], "claims ~ 1", exposure="exposure")
+
+    def evaluate_last_rows(frame):
+        claim_rows = frame.query("claims > 0")
+        severity = fewround.fit(claim_rows, "total ~ 1", family="gamma", exposure="claims")
+        options = {"dataset": "policies", "where": "policy >= 1500"}
+        return client.evaluate(frequency, severity=severity, **options)
+
+    assert evaluate_last_rows(rows[:1500])["row_count"] == 500
+    with pytest.raises(RefusalError, match="do not exclude their claims"):
+        evaluate_last_rows(rows)
 
 
 def test_earlier_severity_of_a_rolling_window_is_no_leak(tmp_path_factory):

@@ -393,9 +393,50 @@ def test_indicator_does_not_turn_a_stored_mean_cost_into_an_amount(weights):
         assert actual == pytest.approx(rows.amount.sum())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A claim count has the same rows.")
 def test_stored_product_of_single_claims_and_integer_weights_is_no_claim_count():
     rows = SINGLE_CLAIM_ROWS.assign(weighted_claims=lambda x: x.claims * x.w)
-    with suppress(RefusalError):
-        actual = compute_actual(rows, "claims", {}, "amount", "weighted_claims")
-        assert actual == pytest.approx(rows.amount.sum())
+    with pytest.raises(RefusalError, match=r"I\(amount / claims\)"):
+        compute_actual(rows, "claims", {}, "amount", "weighted_claims")
+    actual = compute_actual(rows, "claims", {}, "I(amount / claims)", "weighted_claims")
+    assert actual == pytest.approx(rows.amount.sum())
+
+
+@pytest.mark.parametrize("months", [12, 12 - 6 * (ROWS.policy % 2)], ids=["all", "segment"])
+def test_annual_rate_of_whole_years_is_no_weighted_count(months):
+    rows = ROWS.assign(months=months).eval("years = months / 12").eval("rate = claims / years")
+    severity = fit_severity(*MEAN_COST)
+
+    def compute_total(response, **options):
+        frequency = fewround.fit(rows, f"{response} ~ 1", **options)
+        return fewround.evaluate(frequency, rows, severity=severity, where="months == 12")["actual"]
+
+    with pytest.raises(RefusalError, match="months is constant"):
+        compute_total("rate", weights="months")
+    expected = rows.query("months == 12").amount.sum()
+    assert compute_total("claims", exposure="months") == pytest.approx(expected)
+    assert compute_total("rate", weights="years") == pytest.approx(expected)
+    assert compute_total("claims", weights="months") == pytest.approx(12 * expected)
+
+
+def test_prior_weights_may_be_constant_in_a_segment():
+    frequency, severity = (
+        fewround.fit(WEIGHTED_ROWS, "paid ~ 1", weights="w"),
+        fit_severity(*MEAN_COST),
+    )
+    evaluation = fewround.evaluate(frequency, WEIGHTED_ROWS, severity=severity, where="w == 5")
+    assert evaluation["actual"] == pytest.approx(5 * WEIGHTED_ROWS.query("w == 5").amount.sum())
+
+
+@pytest.mark.parametrize("response", ["rate", "I(claims / exposure)"])
+def test_weights_of_a_rate_may_be_rounded(response):
+    rows = ROWS.assign(rate=ROWS.claims / ROWS.exposure, years=ROWS.exposure.round(2))
+    actual = compute_actual(rows, response, {"weights": "years"}, "cost", "claims")
+    assert actual == pytest.approx(rows.amount.sum())
+
+
+def test_rate_weighted_by_its_divisor_accepts_unpaid_claims():
+    rows = ROWS.assign(reported=3 * ROWS.claims, months=np.ceil(12 * ROWS.exposure))
+    actual = compute_actual(rows, "I(reported / months)", {"weights": "months"}, "cost", "claims")
+    assert actual == pytest.approx(rows.amount.sum())
+    with pytest.raises(RefusalError, match="weights is unknown"):
+        compute_actual(rows, "I(12 * claims / months)", {"weights": "months"}, "cost", "claims")

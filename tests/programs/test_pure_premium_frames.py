@@ -2,6 +2,7 @@
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 import fewround
@@ -29,11 +30,15 @@ def check_actual(frequency, severity, rows):
     )
 
 
-@pytest.mark.parametrize("uses_where", [True, False])
-def test_training_rows_of_a_filtered_frequency_model_are_no_leak(uses_where):
-    fitted, where = (ROWS, "claims < 4") if uses_where else (ROWS.query("claims < 4"), None)
-    frequency = fewround.fit(fitted, "claims ~ tier", where=where)
+def test_training_rows_of_a_filtered_frequency_model_are_no_leak():
+    frequency = fewround.fit(ROWS, "claims ~ tier", where="claims < 4")
     check_actual(frequency, fit_severity(CLAIM_ROWS), ROWS[:3000])
+
+
+def test_claims_that_were_deleted_from_the_frequency_frame_are_a_leak():
+    frequency = fewround.fit(ROWS.query("claims < 4"), "claims ~ tier")
+    with pytest.raises(RefusalError, match="to one frame"):
+        check_actual(frequency, fit_severity(CLAIM_ROWS), ROWS[:3000])
 
 
 @pytest.mark.parametrize(("row_count", "where"), [(1500, None), (6000, "amount < 3000")])
@@ -71,26 +76,88 @@ def test_utc_is_the_same_reading_as_no_zone():
     check_actual(fewround.fit(ROWS, "claims ~ C(year(start))"), severity, ROWS)
 
 
-EDITED_CLAIMS = pytest.mark.xfail(
-    strict=True, raises=RefusalError, reason="The edit changes the hashes of the claims."
-)
-
-
-@pytest.mark.parametrize("edits", [{}, pytest.param({"exposure": 2}, marks=EDITED_CLAIMS)])
+@pytest.mark.parametrize("edits", [{}, {"exposure": 2}])
 def test_part_of_the_training_frame_is_no_leak_with_a_filtered_severity(edits):
     frequency = fewround.fit(ROWS, "claims ~ tier + age", exposure="exposure")
     severity = fit_severity(CLAIM_ROWS, where="amount < 3000")
     check_actual(frequency, severity, ROWS[:1500].assign(**edits))
 
 
-SMALL_OVERLAP = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="The claim sample misses a small overlap."
-)
-
-
-@pytest.mark.parametrize("leaked_row_count", [1000, pytest.param(20, marks=SMALL_OVERLAP)])
+@pytest.mark.parametrize("leaked_row_count", [1000, 20, 3])
 def test_leak_of_some_evaluated_rows_is_refused(leaked_row_count):
     frequency = fewround.fit(ROWS[:4000], "claims ~ tier", exposure="exposure")
     severity = fit_severity(ROWS[: 4000 + leaked_row_count].query("claims > 0"))
     with pytest.raises(RefusalError, match="to one frame"):
         fewround.evaluate(frequency, ROWS[4000:], severity=severity)
+
+
+@pytest.mark.parametrize("options", [{}, {"where": "age > 30"}, {"holdout": "policy % 2 == 0"}])
+def test_frequency_condition_hides_no_leak(options):
+    frequency = fewround.fit(ROWS[:5000], "claims ~ tier", **options)
+    with pytest.raises(RefusalError, match="to one frame"):
+        fewround.evaluate(frequency, ROWS[5000:], severity=fit_severity(CLAIM_ROWS), where="True")
+
+
+def test_stratified_split_of_the_claims_is_a_leak():
+    rows = ROWS[["claims", "amount", "tier"]]
+    training, other = (rows.groupby("claims").sample(frac=0.99, random_state=x) for x in (0, 1))
+    frequency = fewround.fit(training, "claims ~ tier")
+    with pytest.raises(RefusalError, match="to one frame"):
+        check_actual(frequency, fit_severity(other.query("claims > 0")), rows.drop(training.index))
+
+
+@pytest.mark.parametrize("convert", [pd.DataFrame, pd.DataFrame.convert_dtypes, dict, pa.table])
+def test_shuffled_training_claims_with_an_amount_are_no_leak(convert):
+    rows = ROWS.assign(amount=(ROWS.amount * (ROWS.policy % 9 > 0)).where(ROWS.claims > 0))
+    frequency = fewround.fit(convert(rows[:4000]), "claims ~ tier")
+    claim_rows = rows[:4000].query("amount > 0").sample(frac=1, random_state=0)
+    check_actual(frequency, fit_severity(claim_rows), rows[4000:])
+
+
+def test_frequency_frame_needs_no_amount():
+    frequency = fewround.fit(ROWS[:4000].drop(columns="amount"), "claims ~ tier")
+    check_actual(frequency, fit_severity(ROWS[:4000].query("claims > 0")), ROWS[4000:])
+
+
+def test_frame_of_some_training_claims_needs_a_condition():
+    frequency = fewround.fit(ROWS[:4000], "claims ~ tier", exposure="exposure")
+    claim_rows = ROWS[:4000].query(where := "claims > 0 and amount < 3000")
+    with pytest.raises(RefusalError, match="to one frame"):
+        check_actual(frequency, fit_severity(claim_rows), ROWS[4000:])
+    check_actual(frequency, fit_severity(claim_rows), ROWS[:4000].assign(exposure=2))
+    check_actual(frequency, fit_severity(claim_rows, where="policy < 4000"), ROWS[4000:])
+    check_actual(frequency, fit_severity(ROWS[:4000], where=where), ROWS[4000:])
+
+
+@pytest.mark.parametrize("holdout", ["policy % 10 == 0", "policy % 5 == 0"])
+def test_absent_column_of_the_severity_filter_keeps_its_holdout(holdout):
+    frequency = fewround.fit(ROWS, "claims ~ tier", holdout="policy % 10 == 0")
+    claim_rows = CLAIM_ROWS.assign(is_closed=True)
+    severity = fit_severity(claim_rows, where="is_closed", holdout=holdout)
+    assert fewround.evaluate(frequency, ROWS, severity=severity)["row_count"] == 600
+    with pytest.raises(RefusalError, match="do not exclude their claims"):
+        fewround.evaluate(frequency, ROWS, severity=fit_severity(claim_rows, where="is_closed"))
+
+
+def test_absent_column_of_the_frequency_holdout_hides_no_leak():
+    frequency = fewround.fit(ROWS, "claims ~ tier", holdout="policy >= 4000")
+    rows = ROWS[4000:].drop(columns="policy")
+    with pytest.raises(RefusalError, match="evaluate rows with policy"):
+        fewround.evaluate(
+            frequency, rows, severity=fit_severity(ROWS, where="claims > 0"), where="True"
+        )
+
+
+def test_hashed_holdout_of_dates_equals_that_of_their_midnights_only():
+    starts = pd.Series(np.resize(pd.date_range("2030", periods=700), len(ROWS)))
+    holdout = "hash(start) % 5 == 0"
+    severity = fit_severity(CLAIM_ROWS.assign(start=starts.dt.date), holdout=holdout)
+
+    def evaluate_holdout(hour):
+        rows = CLAIM_ROWS.assign(start=starts + pd.Timedelta(hours=hour))
+        frequency = fewround.fit(rows, "claims ~ tier", holdout=holdout)
+        return fewround.evaluate(frequency, rows, severity=severity)
+
+    assert evaluate_holdout(0)["actual"] == pytest.approx(severity.result.holdout.actual)
+    with pytest.raises(RefusalError, match="'start' with different types"):
+        evaluate_holdout(9)

@@ -82,26 +82,29 @@ async def find_severity_blocks(
     repository: Repository, fits: Mapping[str, SavedFit], snapshot: Snapshot
 ) -> frozenset[str]:
     """Return the ids of the blocks whose rows may be in the severity fit's snapshot alone."""
-    if (severity := fits.get("severity")) is None or severity.dataset != snapshot.dataset:
+    if (severity := fits.get("severity")) is None:
         return frozenset()
-    frequency, new_blocks = fits["fit"], None
-    if frequency.dataset == snapshot.dataset:
-        if frequency.snapshot in (severity.snapshot, snapshot.id):
-            return frozenset()
-        new_blocks = await list_new_blocks(repository, frequency, snapshot)
-    records = repository.datasets[snapshot.dataset].snapshots
-    if new_blocks is None or severity.snapshot not in records:  # its blocks are unknown
-        blocks = snapshot.blocks if new_blocks is None else new_blocks
+    frequency = fits["fit"]
+    others = (severity.dataset, severity.snapshot), (snapshot.dataset, snapshot.id)
+    if (frequency.dataset, frequency.snapshot) in others:
+        return frozenset()
+    new_blocks = await list_new_blocks(repository, frequency, snapshot)
+    dataset = repository.datasets.get(severity.dataset)
+    if new_blocks is None or dataset is None or severity.snapshot not in dataset.snapshots:
+        blocks = snapshot.blocks if new_blocks is None else new_blocks  # a fit's are unknown
         return await asyncio.to_thread(lambda: frozenset(x.id for x in blocks if x.row_count))
-    is_later = records[frequency.snapshot].sequence < min(
-        records[x].sequence for x in (severity.snapshot, snapshot.id)
+    # Only a commit that removed the severity fit's own blocks shows that their rows have left.
+    records = dataset.snapshots
+    is_earlier = severity.dataset == frequency.dataset and any(
+        name == dataset.name and records[key].sequence < records[frequency.snapshot].sequence
+        for name, key in others
     )
-    known = await repository.load_snapshot(snapshot.dataset, frequency.snapshot)
-    fitted = await repository.load_snapshot(snapshot.dataset, severity.snapshot)
+    known = await repository.load_snapshot(frequency.dataset, frequency.snapshot)
+    fitted = await repository.load_snapshot(severity.dataset, severity.snapshot)
 
     def select_blocks() -> frozenset[str]:
         lost = [x for x in _subtract_blocks(fitted, known) if not snapshot.has_block(x.id)]
-        rewrites = lost and (new_blocks if is_later else _find_rewrites(lost, new_blocks, known))
+        rewrites = lost and (_find_rewrites(lost, new_blocks, known) if is_earlier else new_blocks)
         shared = [block for block in new_blocks if fitted.has_block(block.id)]
         return frozenset(block.id for block in shared + rewrites)
 

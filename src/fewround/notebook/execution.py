@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import Any, TypeVar, cast
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -16,18 +16,19 @@ from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
 from fewround.model.design.saved import load_model
 from fewround.model.sketch import SketchKey
-from fewround.notebook.claim_samples import sample_claims
+from fewround.notebook.claim_digests import compute_claim_digests
 from fewround.notebook.frame_rows import Frame, FramePart
 from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.execution import run_request
 from fewround.programs.execution import complete_result, resume_program
 from fewround.protocol.datasets import Block, Snapshot
-from fewround.protocol.exchange import ROUND_NAME, Exchange, Program, Steps
+from fewround.protocol.exchange import ROUND_NAME, Exchange, Program
 from fewround.protocol.results import (
     FRAME_BLOCK_ID,
     Coverage,
     ExchangeEntry,
     FitResult,
+    Manifest,
     ManifestBlock,
     Result,
     RoundEntry,
@@ -35,7 +36,6 @@ from fewround.protocol.results import (
 from fewround.protocol.tokens import compute_estimate_digest
 from fewround.results.checksums import add_checksum
 
-_Value = TypeVar("_Value")
 _DATASET, _SNAPSHOT_ID, _WORKER = "frame", "1", "local"
 _get_key = partial(SketchKey, b"frame")  # public, because no reply leaves the process
 
@@ -43,16 +43,6 @@ _get_key = partial(SketchKey, b"frame")  # public, because no reply leaves the p
 def _create_snapshot(frame: Frame) -> Snapshot:
     block = Block(FRAME_BLOCK_ID, FRAME_BLOCK_ID, frame.row_count)
     return Snapshot(_DATASET, _SNAPSHOT_ID, (block,))
-
-
-def query_frame(steps: Steps[_Value], frame: Frame) -> _Value:
-    """Return the value of `steps`, which are not a job and have no manifest."""
-    program, snapshot, parts = cast(Program, steps), _create_snapshot(frame), frame.divide_rows()
-    step = resume_program(program, None, snapshot)
-    while isinstance(step, Exchange):
-        aggregates = [run_request(step.request, x, x.cache, _get_key) for x in parts]
-        step = resume_program(program, aggregates, snapshot)
-    return cast(_Value, step)
 
 
 def run_on_frame(program: Program, frame: Frame) -> Result:
@@ -75,12 +65,10 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
             if isinstance(step.request, LevelsRequest) and step.request.specification:
                 column_names.update(step.request.list_columns())
             step = resume_program(program, aggregates, snapshot)
-        digests: Counter[str] = Counter()
-        for sums in executor.map(partial(_sum_row_hashes, sorted(column_names)), parts):
-            digests.update(sums)
-    claim_sample = None
+        sums = list(executor.map(partial(_sum_row_hashes, sorted(column_names)), parts))
+    claim_digests = None
     if isinstance(step, FitResult) and step.model.link == "log":
-        claim_sample = sample_claims(load_model(step)[0], parts)
+        claim_digests = compute_claim_digests(load_model(step)[0].roles, frame, parts)
     result = complete_result(
         step,
         job_id,
@@ -90,10 +78,27 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
         exchanges=[entry for entry in entries if not isinstance(entry, RoundEntry)],
         rounds=[entry for entry in entries if isinstance(entry, RoundEntry)],
         blocks=[ManifestBlock(FRAME_BLOCK_ID, FRAME_BLOCK_ID, frame.row_count, (_WORKER,))],
-        column_digests={name: f"{total % 2**64:016x}" for name, total in digests.items()},
-        claim_sample=claim_sample,
+        column_digests=_merge_row_hashes(sums),
+        claim_digests=claim_digests,
     )
     return add_checksum(result)
+
+
+def compute_frame_manifest(fit: FitResult, frame: Frame) -> Manifest:
+    """Return the manifest of `fit`, with the snapshot and digests of the nonempty `frame`."""
+    parts, names = frame.divide_rows(), list(fit.manifest.column_digests)
+    return msgspec.structs.replace(
+        fit.manifest,
+        dataset=_DATASET,
+        snapshot=_SNAPSHOT_ID,
+        snapshot_row_count=frame.row_count,
+        column_digests=_merge_row_hashes([_sum_row_hashes(names, part) for part in parts]),
+        claim_digests=compute_claim_digests(load_model(fit)[0].roles, frame, parts),
+    )
+
+
+def _merge_row_hashes(sums: Sequence[Counter[str]]) -> dict[str, str]:
+    return {name: f"{sum(x[name] for x in sums) % 2**64:016x}" for name in sums[0]}
 
 
 def _sum_row_hashes(column_names: Sequence[str], part: FramePart) -> Counter[str]:

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 
@@ -14,6 +15,7 @@ from fewround.columns.frames import convert_frame, is_arrow_stream
 from fewround.columns.operations import convert_to_labels, get_values
 from fewround.errors import RefusalError
 from fewround.passes.row_cache import RowCache
+from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FRAME_BLOCK_ID
 from fewround.protocol.rows import Batch, Categories, Column
 from fewround.resources import count_usable_cores
@@ -54,6 +56,23 @@ class Frame:
                     _merge_categories(name, table[name]) if is_dictionary else Categories((), False)
                 )
         return orders
+
+    def iterate_numeric_columns(self) -> Iterator[tuple[str, FloatArray]]:
+        """Yield each name and its values, with NaN for a null. Other columns stay unconverted."""
+        frame = self._frame
+        if isinstance(frame, pa.Table):
+            tests = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal
+            for name, array in zip(frame.column_names, frame.columns, strict=True):
+                if any(test(array.type) for test in tests):
+                    yield name, array.cast(pa.float64(), safe=False).to_numpy()
+        elif hasattr(frame, "collect_schema"):
+            for series in frame.iter_columns():
+                if series.dtype.is_numeric():
+                    yield series.name, series.cast(float).to_numpy()
+        elif self.row_count > 1:  # a single row may be a mapping of scalars
+            for label, series in pd.DataFrame(frame, copy=False).items():
+                if series.dtype.kind in "iuf":
+                    yield str(label), np.asarray(series.astype(np.float64))
 
     def divide_rows(self) -> list["FramePart"]:
         """Return one part for each thread that is worth starting."""

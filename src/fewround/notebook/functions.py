@@ -1,6 +1,5 @@
 """The functions that `fewround` exports for data frames."""
 
-import logging
 from collections.abc import Iterable
 from typing import Any
 
@@ -17,27 +16,19 @@ from fewround.client.submissions import (
     create_term_tests,
 )
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import list_columns
-from fewround.model.design.saved import load_model
-from fewround.notebook.claim_samples import has_leaked_claims
-from fewround.notebook.execution import query_frame, run_on_frame
+from fewround.notebook.execution import compute_frame_manifest, run_on_frame
 from fewround.notebook.frame_rows import Frame
 from fewround.programs.jobs import create_program
-from fewround.programs.review.pure_premium import (
-    bind_selection,
-    create_leak_refusal,
-    create_severity_condition,
-)
-from fewround.programs.review.row_queries import count_true_rows, create_call
 from fewround.protocol.api import AnySubmission
 from fewround.protocol.job_kinds import list_fit_references
 from fewround.protocol.results import (
-    EvaluationResult,
+    FRAME_BLOCK_ID,
     FitResult,
     Result,
     convert_to_document,
     encode_json,
 )
+from fewround.results.shared_claims import has_same_claims
 
 _DATASET = "frame"
 _CLUSTER_OPTIONS = frozenset(
@@ -59,7 +50,9 @@ def fit(frame: Any, formula: str, **options: Any) -> Fit:
     check_setting_names(options)
     if names := sorted(_CLUSTER_OPTIONS.intersection(options)):
         raise TypeError(f"fit() of a frame has no setting {names[0]!r}, which needs a cluster")
-    return Fit(encode_json(_run_job(create_fit_submission(_DATASET, formula, **options), frame)))
+    return Fit(
+        encode_json(_run_job(create_fit_submission(_DATASET, formula, **options), Frame(frame)))
+    )
 
 
 def evaluate(
@@ -76,11 +69,10 @@ def evaluate(
     The arguments and the result are those of `Client.evaluate`.
     """
     request = create_evaluation(fit.result, where, by, holdout=holdout, severity=severity)
-    result = _run_job(request, frame)
-    assert isinstance(result, EvaluationResult)
-    if severity is not None:
-        _check_severity_frame(fit.result, severity.result, result, frame)
-    return Evaluation(convert_to_document(result))
+    rows, block_ids = Frame(frame), frozenset[str]()
+    if isinstance(severity, Fit):
+        block_ids = _find_severity_blocks(fit.result, severity.result, rows)
+    return Evaluation(convert_to_document(_run_job(request, rows, block_ids)))
 
 
 def describe(
@@ -98,7 +90,7 @@ def describe(
     """
     roles = {"response": response, "exposure": exposure, "weights": weights, "where": where}
     request = create_description(_DATASET, by, **roles)
-    return Description(convert_to_document(_run_job(request, frame)))
+    return Description(convert_to_document(_run_job(request, Frame(frame))))
 
 
 def terms(fit: Fit, frame: Any, add: str | Iterable[str] = ()) -> TermTests:
@@ -106,49 +98,24 @@ def terms(fit: Fit, frame: Any, add: str | Iterable[str] = ()) -> TermTests:
 
     >>> fewround.terms(model, policies, add=["C(fuel)", "C(region):log(age)"]).terms
     """
-    return TermTests(convert_to_document(_run_job(create_term_tests(fit.result, add), frame)))
-
-
-def _check_severity_frame(
-    frequency: FitResult, severity: FitResult, evaluation: EvaluationResult, frame: Any
-) -> None:
-    """Refuse a pure premium on a test `frame` whose claims only `severity` may have seen."""
-    own = frequency.manifest
-    for other in (severity.manifest, evaluation.manifest):
-        if own.snapshot_row_count == other.snapshot_row_count and own.may_share_rows(other):
-            return
-    designs, rows = [load_model(item)[0] for item in (frequency, severity)], Frame(frame)
-    selection = query_frame(bind_selection(designs[0], designs[1], evaluation.where), rows)
-    condition = create_severity_condition(designs[0].roles, designs[1].roles)
-    is_excluded = create_call("not", create_call("fillna", condition, False))
-    if query_frame(count_true_rows(selection, is_excluded), rows) == [evaluation.row_count]:
-        return
-    other = severity.manifest
-    is_evaluated = other.snapshot_row_count == evaluation.manifest.snapshot_row_count
-    is_evaluated &= other.may_share_rows(evaluation.manifest)
-    if is_evaluated or other.snapshot_row_count > own.snapshot_row_count:
-        raise create_leak_refusal("frame")
-    # The frequency model's frame with an edited column has other hashes, but the same rows.
-    digests = evaluation.manifest.column_digests
-    matches = {x: digests[x] == y for x, y in own.column_digests.items() if x in digests}
-    is_edited = own.snapshot_row_count == rows.row_count
-    is_edited &= 2 * sum(matches.values()) > len(matches)
-    if response := designs[0].roles.response:  # another response may be another year's claims
-        node = response.expression
-        names = list_columns(node.arguments[0] if node.operator == "divide" else node)
-        is_edited &= all(matches.get(name, True) for name in names)
-    if own.claim_sample and other.claim_sample and not is_edited:
-        samples = own.claim_sample, other.claim_sample
-        excluded_count = own.snapshot_row_count - frequency.row_count
-        if has_leaked_claims(designs, samples, selection, rows.divide_rows(), excluded_count):
-            raise create_leak_refusal("frame")
-    logging.getLogger("fewround").warning(
-        "The two models were fitted to different frames. The figures are too good if the severity"
-        " model's frame has claims of the evaluated rows."
+    return TermTests(
+        convert_to_document(_run_job(create_term_tests(fit.result, add), Frame(frame)))
     )
 
 
-def _run_job(request: object, frame: Any) -> Result:
+def _find_severity_blocks(
+    frequency: FitResult, severity: FitResult, frame: Frame
+) -> frozenset[str]:
+    """Return the block of `frame`, unless it or `severity` has the same claims as `frequency`."""
+    if not frame.row_count or has_same_claims(frequency, severity, severity.manifest):
+        return frozenset()
+    is_fitted = has_same_claims(frequency, severity, compute_frame_manifest(frequency, frame))
+    return frozenset(() if is_fitted else [FRAME_BLOCK_ID])
+
+
+def _run_job(
+    request: object, frame: Frame, severity_block_ids: frozenset[str] = frozenset()
+) -> Result:
     """Validate the `request` that `Client` would send, and run its program on `frame`."""
     try:
         submission: AnySubmission = msgspec.json.decode(encode_request(request), type=AnySubmission)
@@ -159,4 +126,4 @@ def _run_job(request: object, frame: Any) -> Result:
         if isinstance(reference, str):
             raise TypeError(f"without a cluster, {name} must be a Fit object, not a job id")
         fits[name] = reference
-    return run_on_frame(create_program(submission, fits, None), Frame(frame))
+    return run_on_frame(create_program(submission, fits, None, severity_block_ids), frame)

@@ -122,7 +122,10 @@ class Manifest(Record, kw_only=True):
     submitter: str | None = None  # the name of the submission's token, if it has one
     excluded_row_count: Count | None = None
     column_digests: dict[str, str] = {}  # of a data frame: the content of each column that was read
-    claim_sample: ClaimSample | None = None  # of a data frame's fit with the log link
+    claim_sample: ClaimSample | None = None  # not written, but earlier checksums cover it
+    # Of a data frame's fit with the log link: the positive values of each numeric column, in all
+    # rows and in those with a positive response.
+    claim_digests: dict[str, tuple[str, str]] | None = None
 
     @property
     def is_compact(self) -> bool:

@@ -49,11 +49,18 @@ def _find_claim_count(
     inputs = filter(None, (severity.exposure, _get_divisor(severity), severity.weights))
     summands = list_summands(severity.offset.expression) if severity.offset else []
     counts = [x.expression for x in inputs] + [create_call("exp", x) for x in summands]
+    numerator = rate.arguments[0] if rate.operator == "divide" else product
+    if (yield from _is_weighted_quotient(response, weights, severity, selection)):
+        return Input(weighted.name, numerator)
     pairs = list(itertools.product(counts, (response, weighted)))
     conditions = (_create_equality(other, own.expression) for other, own in pairs)
     if any(matches := (yield from _test_claim_rows(selection, response, *conditions))):
-        return pairs[matches.index(True)][1]
-    numerator = rate.arguments[0] if rate.operator == "divide" else product
+        other, own = pairs[matches.index(True)]
+        if own == response and not (yield from _has_prior_weights(own, weights, other, selection)):
+            raise _create_weights_refusal(
+                f"{response.name} may be a claim count or a rate, since {weights.name} is constant"
+            )
+        return own
     is_integer, has_integer_weights, is_exact, is_rounded, *matches = yield from _test_claim_rows(
         selection,
         response,
@@ -66,10 +73,11 @@ def _find_claim_count(
     )
     # If the rate's numerator is the claim count and `product` is not, `weights` is no exposure.
     has_prior_weights = any(matches[len(counts) :])
-    if has_prior_weights and is_exact and rate.operator == "divide":
-        is_rounded_divisor = _create_rounding_test(weights.expression, rate.arguments[1])
-        if all((yield from _test_claim_rows(selection, response, is_rounded_divisor))):
-            return Input(weighted.name, numerator)
+    conditions = (_create_rounded_rate_test(weights.expression, x, rate) for x in counts)
+    if any(has_rounded_weights := (yield from _test_claim_rows(selection, response, *conditions))):
+        other = create_call("fillna", counts[has_rounded_weights.index(True)], product)
+        has_claim = create_call("greater", rate, 0)
+        return Input(weighted.name, create_call("where", has_claim, create_call("round", other), 0))
     if any(matches) and not (is_integer or has_prior_weights):
         other = create_call("round", create_call("fillna", counts[matches.index(True)], product))
         # A rate that was rounded to 0 can have claims.
@@ -80,12 +88,60 @@ def _find_claim_count(
     is_rate &= not has_prior_weights
     if is_rate and not (yield from _exceeds_claim_count(product, counts, selection)):
         return Input(weighted.name, create_call("round", product))
+    raise _create_weights_refusal(
+        f"Neither {response.name} nor {weighted.name} equals the severity model's claim count"
+    )
+
+
+def _create_weights_refusal(cause: str) -> RefusalError:
     message = (
-        f"Neither {response.name} nor {weighted.name} equals the severity model's claim count,"
-        " so the role of the frequency model's weights is unknown. Give that model the"
+        f"{cause}, so the role of the frequency model's weights is unknown. Give that model the"
         " claim count as its response, and an exposure."
     )
-    raise RefusalError("invalid_model", message, ["frequency"])
+    return RefusalError("invalid_model", message, ["frequency"])
+
+
+def _is_weighted_quotient(
+    response: Input, weights: Input, severity: Roles, selection: Roles
+) -> Steps[bool]:
+    """Return whether `response` divides a column of counts by `weights`, which may be rounded.
+
+    Such a model is the model of that column with the exposure `weights`.
+    """
+    if response.expression.operator != "divide" or severity.response is None:
+        return False
+    (numerator, divisor), cost = response.expression.arguments, severity.response.expression
+    amount = cost.arguments[0] if cost.operator == "divide" else cost
+    if numerator.operator != "column" or numerator.constants[0] in list_columns(amount):
+        return False
+    tests = (x(weights.expression, divisor) for x in (_create_equality, _create_rounding_test))
+    conditions = _create_integer_test(numerator), create_call("or", *tests)
+    return all((yield from _test_claim_rows(selection, response, *conditions)))
+
+
+def _has_prior_weights(
+    response: Input, weights: Input, count: Expression, selection: Roles
+) -> Steps[bool]:
+    """Return whether `response`, which equals `count` in the selected claims, can be read as one.
+
+    An annual rate also equals it where every claim has one weight, such as 12 months. Unless that
+    weight is 1, the two readings have different totals. Rows outside `selection.where` may decide.
+    """
+    if response.expression == count:
+        return True
+    has_claim = create_call("greater", response.expression, 0)
+    values = create_call("divide", weights.expression, create_call("where", has_claim, 1, 0))
+    (extremes,) = yield from find_ranges(selection, values)  # finite only in rows with a claim
+    if not extremes or extremes.minimum < extremes.maximum:
+        return True
+    if abs(extremes.maximum - 1) <= COUNT_ROUNDING:
+        return True
+    all_rows = replace(selection, where=None)
+    (extremes,) = yield from find_ranges(all_rows, values)
+    (is_count,) = yield from _test_claim_rows(
+        all_rows, response, _create_equality(count, response.expression)
+    )
+    return is_count and extremes.minimum < extremes.maximum
 
 
 def _exceeds_claim_count(
@@ -195,14 +251,17 @@ def _is_claim_count(value: Expression, selection: Roles, count: Input) -> Steps[
 def _is_subset(value: Expression, selection: Roles, count: Input) -> Steps[bool]:
     """Return whether `value` exceeds `count` only in rows where that may be capped.
 
-    A constant `count` shows no cap, and a `value` of several columns may have prior weights.
+    A constant `count` shows no cap. A `value` of several columns may have prior weights, and so may
+    any `value` beside a `count` of at most 1.
     """
     is_excess = create_call("greater", create_call("round", value), count.expression)
     conditions = [create_call("not", is_excess)]
     (extremes,) = yield from find_ranges(selection, create_call("multiply", count.expression, 1))
     names = set(list_columns(value))
     is_operand = names <= set(list_columns(count.expression))
-    if extremes and (is_operand or (len(names) == 1 and extremes.minimum < extremes.maximum)):
+    if extremes and (
+        is_operand or (len(names) == 1 and max(extremes.minimum, 1) < extremes.maximum)
+    ):
         is_capped = create_call("greater_equal", count.expression, extremes.maximum)
         conditions.append(create_call("or", conditions[0], is_capped))
     return any((yield from _test_claim_rows(selection, count, *conditions)))

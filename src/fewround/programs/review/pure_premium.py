@@ -7,25 +7,20 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import (
-    Expression,
-    create_constant,
-    list_columns,
-    list_summands,
-)
+from fewround.expressions.nodes import list_columns, list_summands
 from fewround.model.design.column_types import add_column_types, copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.legacy_columns import add_evaluation_nodes
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.design.type_conflicts import find_conflicting_columns, find_hash_conflicts
 from fewround.model.formula.parser import parse_where
-from fewround.programs.binding.column_types import bind_column_types
 from fewround.programs.review.claim_counts import (
     COUNT_ROUNDING,
     convert_frequency_roles,
     find_amount,
 )
-from fewround.programs.review.row_queries import count_true_rows, create_call, find_ranges
+from fewround.programs.review.leaks import check_hash_conflicts, check_rows_are_unseen
+from fewround.programs.review.row_queries import create_call, find_ranges
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
 from fewround.protocol.specification import ModelSpecification
@@ -57,7 +52,9 @@ def multiply_models(
     roles = _merge_roles(frequency, severity, where)
     selection = copy_column_types(Roles(where=parse_where(where)), roles)
     roles, count = yield from convert_frequency_roles(roles, severity.roles, selection)
-    yield from _check_rows_are_unseen(frequency, severity, selection, count, severity_block_ids)
+    yield from check_rows_are_unseen(
+        frequency.roles, severity.roles, selection, count, severity_block_ids
+    )
     severity_roles = yield from _convert_count_offset(severity.roles, selection, count)
     amount = yield from find_amount(roles, severity_roles, selection, count)
     roles = _add_severity_roles(roles, severity_roles, count, amount or count)
@@ -131,38 +128,10 @@ def _merge_column_types(frequency: Design, severity: Design) -> Roles:
             " Fit both with one type of it."
         )
         raise RefusalError("invalid_model", message, conflicts)
-    _check_hashed_columns(frequency.roles, severity.roles, plan.expressions)
+    check_hash_conflicts(find_hash_conflicts(frequency.roles, severity.roles, plan.expressions))
     roles = add_column_types(frequency.roles, other_types)
     roles = replace(roles, new_value_nodes=tuple(dict.fromkeys(own_nodes + other_nodes)))
     return replace(roles, legacy_columns=tuple(sorted(own_names | (other_names & names))))
-
-
-def _check_hashed_columns(frequency: Roles, severity: Roles, expressions: list[Expression]) -> None:
-    if names := sorted(find_hash_conflicts(frequency, severity, expressions)):
-        message = (
-            f"The two models read column {names[0]!r} with different types, so hash() gives them"
-            " different values. Fit both with one type of it."
-        )
-        raise RefusalError("invalid_model", message, names)
-
-
-def bind_selection(frequency: Design, severity: Design, where: str | None) -> Steps[Roles]:
-    """Return the roles that select the rows of `where` as the product of the models does."""
-    types = _merge_roles(frequency, severity, where)
-    plan = ColumnPlan(copy_column_types(Roles(where=parse_where(where)), types), ())
-    roles, _ = yield from bind_column_types(plan.roles, plan.names, plan.find_ordered_names())
-    return roles
-
-
-def create_severity_condition(frequency: Roles, severity: Roles) -> Expression:
-    """Return `severity.where`, without the conjuncts that the types of `frequency` would change."""
-
-    def relax_condition(node: Expression) -> Expression:
-        if node.operator == "and":
-            return replace(node, arguments=tuple(map(relax_condition, node.arguments)))
-        return create_constant(True) if find_hash_conflicts(frequency, severity, [node]) else node
-
-    return relax_condition(severity.where.expression) if severity.where else create_constant(True)
 
 
 def _add_factor(factors: list[Factor], factor: Factor) -> int:
@@ -225,53 +194,6 @@ def _convert_count_offset(severity: Roles, selection: Roles, count: Input) -> St
         )
         raise RefusalError("invalid_model", message, ["severity"])
     return severity
-
-
-def _check_rows_are_unseen(
-    frequency: Design,
-    severity: Design,
-    selection: Roles,
-    count: Input,
-    severity_block_ids: frozenset[str],
-) -> Steps[None]:
-    """Refuse a `selection` that `frequency` was not fitted to, if `severity` used its claims."""
-    fitted, where = frequency.roles.where, severity.roles.where
-    has_claim = create_call("greater", count.expression, 0)
-    condition = create_severity_condition(frequency.roles, severity.roles)
-    is_used = create_call("fillna", create_call("and", has_claim, condition), False)
-    if severity_block_ids:  # a `where` that cannot be evaluated excludes no claim
-        is_excluded = create_call("and", has_claim, create_call("not", is_used))
-        claim_count, excluded_count = yield from count_true_rows(
-            selection, has_claim, is_excluded, block_ids=severity_block_ids
-        )
-        if claim_count > excluded_count:
-            raise create_leak_refusal("snapshot")
-    if fitted is None:
-        return
-    flags = map(_create_indicator, (fitted.expression, is_used))
-    in_frequency, in_severity = yield from find_ranges(selection, *flags)
-    if in_frequency and not in_frequency.maximum and (not in_severity or in_severity.maximum):
-        _check_hashed_columns(frequency.roles, severity.roles, [where.expression] if where else [])
-        message = (
-            "The frequency model was not fitted to the evaluated rows, but the severity model's"
-            " `where` and `holdout` do not exclude their claims, so the figures would be too good."
-            f" Fit the severity model only to rows with {fitted.name}."
-        )
-        raise RefusalError("invalid_model", message, ["severity"])
-
-
-def _create_indicator(condition: Expression) -> Expression:
-    return create_call("where", create_call("fillna", condition, False), 1, 0)
-
-
-def create_leak_refusal(source: str) -> RefusalError:
-    """`source` is "snapshot" or "frame"."""
-    message = (
-        f"The severity model's {source} may have evaluated rows that the frequency model's lacks,"
-        " and its `where` and `holdout` do not exclude their claims, so the figures would be too"
-        f" good. Fit both models to one {source}, or exclude those rows from the severity model."
-    )
-    return RefusalError("invalid_model", message, ["severity"])
 
 
 def _check_outcomes_are_not_predictors(product: Design, frequency: Roles, severity: Roles) -> None:

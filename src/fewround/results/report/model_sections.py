@@ -123,6 +123,8 @@ def _describe_overlap(fit: FitResult, evaluation: EvaluationResult) -> tuple[str
     statement = f"{count} of these {total:,} rows were fitted" if upper else "Not the fitted rows"
     if not has_same_files(fit, evaluation):
         statement += ", unless other files repeat rows of the fit's files"
+    if evaluation.severity_job_id and (upper or not has_same_files(fit, evaluation)):
+        statement += " (the severity model may have been fitted to more of them)"
     return " on selected rows" if upper else " on other rows", statement
 
 
