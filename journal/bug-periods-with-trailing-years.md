@@ -5,9 +5,12 @@
 - **Shown:** `311230` counted as later than `010131`, and week 52 as later than week 2 if 0 was a level. A later period
   was then scored as the wrong one.
 - **Cause:** Each label was parsed alone, and a 0 ended the cycle of a year.
-- **Fix:** One format is chosen for all levels: that in which they span the fewest days. 0 precedes 1, whether it is a
+- **Fix:** One format is chosen for all levels: that in which they are most evenly spaced. 0 precedes 1, whether it is a
   period or a placeholder.
-- **Failed:** The first days of months, such as `010226`, span fewer days as dates of 2001. That reading is excluded.
-- **Limit:** A day and a month without a year, such as `3012` and `3101`, are also a year and a month, so they ascend.
+- **Failed:** The shortest span alone: the quarter ends `250331` to `261231` span fewer days in 2030 and 2031.
+  The first days of months, such as `010226`, span fewer days as dates of 2001. That reading is excluded.
+- **Measured:** 600 random windows for each of 16 formats, half of them with a missing period. A wrong latest period
+  fell from 610 to 88 windows, and formats that begin with the year have none.
+- **No fix:** The 88 have four digits. `0205` and `0305` are also a year and a month, and `1222` and `0623` a month and a day.
 - **Cost:** Not measured.
 - **Tests:** `test_dates_of_digits_are_ordered_by_time`, `test_zero_precedes_the_first_period_of_a_year`.

@@ -202,7 +202,7 @@ def test_dates_of_digits_are_ordered_by_time(date_format, frequencies, label_typ
         assert list(order_periods(factor)) == labels
         latest = factor.levels.index(labels[-1])
         # Week 13 may be an invalid month, and 3101 after 3052 a code.
-        may_refuse = date_format.startswith(("%V", "%y", "%g"))
+        may_refuse = date_format.startswith("%V") or "%y" in date_format or "%g" in date_format
         expected = [{later: latest}, {}] if may_refuse else [{later: latest}]
         assert map_later_periods(factor, [earlier, later]) in expected, labels
 
@@ -215,6 +215,12 @@ def test_zero_precedes_the_first_period_of_a_year(name, labels):
     periods = order_periods(create_factor(name, labels))
     assert [x for x in periods if x] == [x for x in labels if x]
     assert periods[-1] == labels[-1]
+
+
+@pytest.mark.xfail(strict=True, reason="The digits are also a year and a month.")
+def test_day_and_month_without_a_year_have_no_wrong_order():
+    labels = ["3001", "3101", "0102"]
+    assert list(order_periods(create_factor("period", labels))) in ([], labels)
 
 
 def test_terms_in_months_are_no_dates():

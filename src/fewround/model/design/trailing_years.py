@@ -1,8 +1,10 @@
 """Periods of digits that begin with a day, a week or a month, such as 311230 and 522030."""
 
+import math
 import re
 from collections.abc import Iterable
 from datetime import date, timedelta
+from itertools import pairwise
 
 from fewround.protocol.aggregate import Label
 
@@ -16,21 +18,35 @@ _TRAILING_FORMATS = (
     rf"{_WEEK}(?P<year>1[3-9]|[2-9]\d)",  # a smaller year may be the month of 3012
 )
 _FIRST_SHORT_YEAR = 1969  # as in POSIX
+_MAXIMUM_STEP = 184  # days
+
+_Score = tuple[float, bool, int]
 
 
 def infer_trailing_format(labels: Iterable[Label]) -> str | None:
-    """Return the format in which `labels` span the fewest days, or None if they ascend in it."""
+    """Return the format in which `labels` are most evenly spaced, or None if they ascend."""
     texts = [str(label).removesuffix(".0") for label in labels]
     if not all(text.isdecimal() for text in texts) or max(map(len, texts), default=0) < len("WWYY"):
         return None
-    spans: dict[str | None, int] = {None: max(map(int, texts)) - min(map(int, texts))}
+    scores: dict[str | None, _Score] = {None: _score_spacing(map(int, texts), False)}
+    begins_with_years = all(re.match(rf"{_FULL_YEAR}\d", text) for text in texts)
     for pattern in (*_ASCENDING_FORMATS, *_TRAILING_FORMATS):
+        if begins_with_years and _FULL_YEAR not in pattern:
+            continue
         dates = [day for text in texts if (day := parse_digit_date(pattern, text))]
         # 011230 and 010131 are the first days of months, not two days of 2001.
         if len(dates) == len(texts) and {day.year for day in dates} != {2001}:
-            spans[pattern] = (max(dates) - min(dates)).days
-    best = min(spans, key=spans.__getitem__)
+            days = (day.toordinal() for day in dates)
+            scores[pattern] = _score_spacing(days, pattern in _ASCENDING_FORMATS)
+    best = min(scores, key=scores.__getitem__)
     return best if best in _TRAILING_FORMATS else None
+
+
+def _score_spacing(days: Iterable[int], is_ascending_date: bool) -> _Score:
+    """Prefer even steps of up to half a year, then an ascending date format, then a short span."""
+    steps = [later - earlier for earlier, later in pairwise(sorted(set(days)))] or [1]
+    ratio = round(max(steps) / min(steps)) if min(steps) <= _MAXIMUM_STEP else math.inf
+    return ratio, not is_ascending_date, sum(steps)
 
 
 def parse_digit_date(pattern: str, label: Label) -> date | None:
