@@ -14,5 +14,4 @@
 - **Cost:** one more write of the worker's records after a rename; not measured.
 - **Test:** `tests/storage/test_arrival_times.py`, `tests/coordinator/test_delivery_order.py` and
   `tests/end_to_end/test_commit_rules.py`.
-- **Open:** a directory that is staged after the last scan keeps its files' times (`staged_backfill_skips_earlier_night`).
-  No fix was tried: `rsync -a` also advances a new directory's status change time, which could reorder a backlog.
+- **Later:** `bug-ambiguous-order-skips-night.md` covers a directory that is staged after the last scan.

@@ -11,12 +11,13 @@
   file that keeps its inode, bytes and modification time has not arrived. Modification times also order unreadable
   files, and files with equal arrival times. Removing a block that lacks a replica advances the time of an empty
   member, as of a silent one. Doing so for every removal hid a redelivery to a worker with a slow clock.
-- **Limits:** after a lost state directory, a directory whose entries changed after its return is still missed. A `chmod`
+- **Limits:** a `chmod`
   while the worker is down still refuses. `late_mount_refuses_removed_file` imitates a mount by a rename, which is an
   arrival, so it still fails.
-- **Tried:** for `lost_state_omits_marked_directory`, taking every change of a directory for a rename. That exposed
-  `bug-lost-state-hides-interrupted-correction.md`. It was not kept: by reading, each `_SUCCESS` beside a removed file
-  could then refuse fits after a lost state directory.
-- **Cost:** after a lost state directory, a delivery by rsync beside a removed file may need a stated result. Speed: not
-  measured.
+- **Second fix:** in `lost_state_omits_marked_directory`, a new entry overwrote the time of the rename. A directory may
+  now have returned if both it and its parent changed after the last commit. That time is kept beside the file's own,
+  since replacing the latter exposed `bug-lost-state-hides-interrupted-correction.md`.
+- **Rejected:** saving with a removal whether its holders still had the file. A file is often moved away after that commit.
+- **Cost:** after a restart, a removed file that stayed needs a stated result if its directory got a marker and that
+  directory's parent changed too. Speed: not measured.
 - **Test:** `tests/storage/test_arrival_times.py` and `tests/coordinator/test_commit_evidence.py`.

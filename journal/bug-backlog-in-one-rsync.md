@@ -8,5 +8,6 @@
   remedy, and the whole list.
 - **Rejected:** a row count that waives the check, since a skipped night of a window need not change the count.
 - **Limit:** without a count the list is still refused. A backfill that follows a night leaves the same times.
-- **Cost:** if the times disagree, a list with a count can pass over a night that leaves the count unchanged.
+- **Cost:** if the times disagree, a list with a count could pass over a night that leaves the count unchanged.
+  `bug-ambiguous-order-skips-night.md` ends that.
 - **Test:** `tests/coordinator/test_delivery_order.py`.

@@ -14,7 +14,7 @@ from fewround.storage.scanner import Scanner
 
 
 class Disk:
-    """One worker. Each delivery is a directory with a file `part` of one row."""
+    """One worker. Each delivery is a directory with a file `part`."""
 
     def __init__(self, directory, dataset):
         self.directory, self.root, self.dataset = directory, directory / "data/claims", dataset
@@ -23,10 +23,10 @@ class Disk:
     def restart_scanner(self):
         self.scanner = Scanner(self.directory / "data", self.directory / "state")
 
-    def write_parts(self, *names):
+    def write_parts(self, *names, row_count=1):
         for name in names:
             (self.root / name).mkdir(parents=True)
-            pq.write_table(pa.table({"x": [name]}), self.root / name / "part")
+            pq.write_table(pa.table({"x": [name] * row_count}), self.root / name / "part")
             time.sleep(0.05)  # the next change must have a later time
 
     def commit_list(self, *names, incremental=True, **options):
@@ -73,9 +73,14 @@ def test_abandoned_file_does_not_hide_an_interrupted_copy_in_its_directory(disk)
 
 @pytest.mark.parametrize("has_marker", [False, True])
 @pytest.mark.parametrize("second_name", ["m2", "../m2"], ids=["written", "moved"])
-def test_moved_backfill_follows_the_earlier_night(disk, second_name, has_marker):
-    disk.write_parts("../backfill", "../m2")
-    disk.scanner.scan_dataset("claims")
+@pytest.mark.parametrize("scans_after_staging", [False, True])
+def test_moved_backfill_follows_the_earlier_night(
+    disk, second_name, has_marker, scans_after_staging
+):
+    disk.write_parts("../backfill", row_count=3)
+    disk.write_parts("../m2")
+    if scans_after_staging:
+        disk.scanner.scan_dataset("claims")
     if second_name == "m2":
         disk.write_parts("m2")
     else:
@@ -91,7 +96,8 @@ def test_moved_backfill_follows_the_earlier_night(disk, second_name, has_marker)
 
 def copy_backlog(disk):
     """Imitate `rsync -a`, which copies in the order of the names."""
-    disk.write_parts("m10", "m9")
+    disk.write_parts("m10", row_count=3)
+    disk.write_parts("m9")
     for month in (10, 9):
         os.utime(disk.root / f"m{month}/part", (month, month))
         time.sleep(0.05)
@@ -100,9 +106,9 @@ def copy_backlog(disk):
 def test_row_count_orders_a_backlog_whose_times_disagree(disk):
     copy_backlog(disk)
     assert disk.commit_list("m10") == ["skipped_files"]
-    assert "skipped_files" in disk.commit_list("m10", expect_rows=3)
+    assert "skipped_files" in disk.commit_list("m10", expect_rows=5)
     assert not disk.commit_list("m9", expect_rows=2)
-    assert not disk.commit_list("m10", expect_rows=3)
+    assert not disk.commit_list("m10", expect_rows=5)
 
 
 def test_only_a_whole_list_omits_a_file_that_is_earlier_by_both_times(disk):
@@ -156,8 +162,67 @@ def test_backfill_follows_the_earlier_night_without_state(disk):
     assert disk.commit_list("year/backfill") == ["skipped_files"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Both orders have this row count.")
 def test_row_count_does_not_skip_an_earlier_correction_whose_times_disagree(disk):
     disk.write_parts("m10", "m1-corrected")
     os.utime(disk.root / "m1-corrected/part", (1, 1))  # written first, but copied last
     assert disk.commit_list("m10", expect_rows=2) == ["skipped_files"]
+    assert not disk.commit_list("m1", "m10", incremental=False)
+
+
+def test_row_count_does_not_skip_a_compaction_beside_other_unlisted_files(disk):
+    disk.write_parts("m2", row_count=2)
+    assert not disk.commit_list("m2")
+    disk.write_parts("compacted", row_count=3)
+    disk.write_parts("m3", row_count=7)
+    disk.write_parts("backfill", row_count=20)
+    os.utime(disk.root / "backfill/part", (1, 1))
+    assert disk.commit_list("backfill", expect_rows=23) == ["skipped_files"]
+
+
+@pytest.mark.parametrize("parent", ["", "year/"])
+@pytest.mark.parametrize("later_name", ["m2/late", "m4"])
+def test_later_delivery_does_not_hide_the_move_of_a_backfill(disk, parent, later_name):
+    disk.write_parts("../backfill", f"{parent}m2")
+    time.sleep(0.2)
+    (disk.root / "../backfill").rename(disk.root / f"{parent}backfill")
+    time.sleep(0.2)
+    disk.write_parts(parent + later_name, "m5")
+    assert disk.commit_list(f"{parent}backfill") == ["skipped_files"]
+
+
+def test_staged_backfill_follows_an_interrupted_copy(disk):
+    disk.write_parts("../backfill", ".tmp")
+    (disk.root / "../backfill").rename(disk.root / "backfill")
+    assert disk.commit_list("backfill") == ["skipped_files"]
+
+
+def test_backlog_with_markers_in_a_shared_new_directory_commits_in_order(disk):
+    names = "year/m2", "m1/late", "year/m4", "m5"
+    for name in names:
+        disk.write_parts(name)
+        for directory in (disk.root / name, (disk.root / name).parent, disk.root):
+            (directory / "_SUCCESS").unlink(missing_ok=True)
+            (directory / "_SUCCESS").touch()
+    for name in names:
+        assert not disk.commit_list(name)
+
+
+@pytest.mark.parametrize("loses_state", [False, True])
+@pytest.mark.parametrize("returns", [False, True])
+def test_removed_directory_with_a_marker_is_redelivered_only_if_it_returns(
+    disk, returns, loses_state
+):
+    disk.write_parts("m2")
+    if not returns:
+        (disk.root / "m2/_SUCCESS").touch()
+    assert not disk.commit_list("m2")
+    assert not disk.commit_list(remove=("m2/*",))
+    time.sleep(0.05)
+    if returns:
+        directory = (disk.root / "m2").rename(disk.root / "../m2").rename(disk.root / "m2")
+        (directory / "_SUCCESS").touch()
+    disk.write_parts("m3")
+    if loses_state:
+        shutil.rmtree(disk.directory / "state")
+    disk.restart_scanner()
+    assert disk.commit_list("m3") == ["skipped_files"] * returns

@@ -105,7 +105,6 @@ def test_timely_first_night_without_new_files_is_published(dataset, glob):
     assert dataset.run_night(1, dataset.write_list(), "--incremental", f"--remove={glob}") == 0
 
 
-@pytest.mark.xfail(strict=False, reason="A file that is later than the last scan keeps its ctime.")
 def test_staged_backfill_does_not_skip_an_earlier_night(dataset, tmp_path):
     time.sleep(SCAN_DELAY)
     dataset.write_file(tmp_path / "backfill/3.parquet", seed=3)
@@ -114,7 +113,6 @@ def test_staged_backfill_does_not_skip_an_earlier_night(dataset, tmp_path):
     dataset.commit_files("--incremental", dataset.write_list("backfill/3.parquet"), exit_code=3)
 
 
-@pytest.mark.xfail(strict=False, reason="A later entry advances a moved directory's arrival time.")
 def test_moved_directory_precedes_the_files_added_to_it(dataset, tmp_path):
     time.sleep(SCAN_DELAY)
     dataset.write_file(tmp_path / "month/2.parquet", seed=2)

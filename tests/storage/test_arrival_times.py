@@ -77,14 +77,13 @@ def test_mount_or_chmod_is_no_arrival(tmp_path, change):
     assert scanner.scan_dataset("claims").files == expected
 
 
-@pytest.mark.xfail(strict=True, reason="A new entry overwrites the time of the rename.")
 def test_directory_that_changes_after_its_return_has_arrived_without_state(tmp_path):
     write_part(directory := tmp_path / "data/claims/month=1")
     (committed,) = Scanner(tmp_path / "data", tmp_path / "state").scan_dataset("claims").files
     directory.rename(tmp_path / "archive").rename(directory)
     (directory / "_SUCCESS").touch()
     (returned,) = Scanner(tmp_path / "data", tmp_path / "lost").scan_dataset("claims").files
-    assert returned.changed_at > committed.changed_at
+    assert returned.latest_arrival_time > committed.latest_arrival_time
 
 
 def test_only_directory_that_returns_with_a_new_file_has_arrived(tmp_path):
@@ -111,8 +110,12 @@ def test_arrival_during_a_restart_is_later_than_the_reported_rename_time(tmp_pat
     assert inventory.files[0].changed_at > commit_time
 
 
-@pytest.mark.xfail(strict=True, reason="A redelivery changes the same status change time.")
-@pytest.mark.parametrize("change", ["chmod", "rename", "rsync"])
+EQUAL_TIMES = pytest.mark.xfail(strict=True, reason="A redelivery changes the same times.")
+
+
+@pytest.mark.parametrize(
+    "change", [*(pytest.param(x, marks=EQUAL_TIMES) for x in ("chmod", "rename")), "rsync"]
+)
 def test_file_that_stays_on_a_stopped_worker_has_not_arrived(tmp_path, change):
     """Otherwise a removed file counts as delivered again. With rsync, the state is lost."""
     write_part(directory := tmp_path / "data/claims/year=2024/month=1")

@@ -169,7 +169,7 @@ class Difference:
     def has_recent_copy(self, key: str) -> bool:
         """Return whether a file of the block has arrived since its worker's last commit."""
         return any(
-            file.changed_at > self.dataset.get_commit_time(worker)
+            file.latest_arrival_time > self.dataset.get_commit_time(worker)
             for worker, file in self.replicas.iterate_files(key)
         )
 

@@ -4,7 +4,7 @@ import math
 import posixpath
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from fewround.datasets.difference import Difference
 from fewround.datasets.globs import match_globs
 from fewround.datasets.obstacles import create_file_obstacle, report_blocks
 from fewround.protocol.commit import Obstacle
+from fewround.protocol.datasets import FileEntry
 from fewround.protocol.file_table import find_file
 
 # Documentation, manifests, checksums and completion markers that accompany a delivery.
@@ -22,14 +23,21 @@ SIDECAR_PATH = re.compile(
     r"|(^|[/.])(readme|licen[cs]e|manifest|(md5|sha\d+)sums|success|done))$",
     re.I,
 )
+_MAXIMUM_ADDITION_COUNT = 2**19  # bounds the time and memory of a search for equal row counts
 
 
 def check_skipped_files(difference: Difference) -> Iterator[Obstacle]:
     """Yield an obstacle for unlisted files that are not known to be later than the listed ones."""
     delivery = _Delivery(difference)
     unlisted = (key for key in difference.left_out if not difference.was_committed(key))
-    if skipped := [key for key in unlisted if not delivery.precedes_block(key)]:
-        hint = "If they are later, add --expect-rows, or list all files without --incremental."
+    orders = {key: delivery.compare_times(key) for key in unlisted}
+    skipped = [key for key, order in orders.items() if not all(order)]
+    is_count_decisive = all(any(orders[key]) for key in skipped) and not (
+        _may_keep_row_count(difference, skipped)
+    )
+    if skipped and not (is_count_decisive and difference.is_count_stated):
+        option = "add --expect-rows, or " if is_count_decisive else ""
+        hint = f"If they are later, {option}list all files without --incremental."
         blocks = (difference.replicas.blocks[x] for x in skipped)
         for obstacle in report_blocks("skipped_files", blocks):
             yield replace(obstacle, message=f"{obstacle.message} {hint}")
@@ -62,11 +70,42 @@ def list_redelivered_files(difference: Difference) -> Iterator[tuple[str, str, f
     for key in {*difference.tombstones, *(difference.reinstated & difference.left_out)}:
         if not match_globs(request.remove, replicas.list_names(key)):
             for worker, file in replicas.iterate_files(key):
-                is_recent = file.changed_at > difference.dataset.get_commit_time(worker)
+                commit_time = difference.dataset.get_commit_time(worker)
+                is_recent = file.latest_arrival_time > commit_time
                 if is_recent and difference.is_count_stated:
-                    is_recent = delivery.precedes_time(worker, file.changed_at)
+                    is_recent = delivery.may_precede_time(worker, file.latest_arrival_time)
                 if is_recent and not file.piece:  # `block split` is no delivery
-                    yield file.path, worker, file.changed_at
+                    earliest_time = math.nextafter(commit_time, math.inf)
+                    yield file.path, worker, max(file.changed_at, earliest_time)
+
+
+def _may_keep_row_count(difference: Difference, keys: list[str]) -> bool:
+    """Return False only if no subset of `keys` has as many rows as a subset of the next snapshot.
+
+    A skipped delivery with any of `keys` then changes the row count, whatever it removes.
+    """
+    row_counts = [difference.replicas.blocks[key].row_count for key in keys]
+    if not (total := sum(row_counts)):
+        return False
+    kept_counts = (block.row_count for block in difference.blocks.iterate_blocks())
+    added, removed = (_list_subset_sums(x, total) for x in (row_counts, kept_counts))
+    return added is None or removed is None or added & removed != {0}
+
+
+def _list_subset_sums(row_counts: Iterable[int], maximum: int) -> set[int] | None:
+    """Return the sums up to `maximum`, or None if that exceeds `_MAXIMUM_ADDITION_COUNT`."""
+    sums, addition_count = {0}, 0
+    for row_count in (x for x in row_counts if 0 < x <= maximum):
+        if (addition_count := addition_count + len(sums)) > _MAXIMUM_ADDITION_COUNT:
+            return None
+        sums |= {x + row_count for x in sums if x + row_count <= maximum}
+    return sums
+
+
+def _get_move_time(file: FileEntry, time: float) -> float:
+    """Return its arrival if its directory was moved, unless a write after `time` changed that."""
+    is_moved = file.move and file.move.last_write_time <= time
+    return file.latest_arrival_time if is_moved else file.changed_at
 
 
 class _Delivery:
@@ -78,8 +117,11 @@ class _Delivery:
         # A rename or a restore changes the times of a committed file.
         self._listed = {key for key in listed if key in difference.added} or listed
 
-    def precedes_block(self, key: str) -> bool:
-        """A backlog may be copied worker by worker, so the order on each holder also suffices."""
+    def compare_times(self, key: str) -> tuple[bool, bool, bool]:
+        """Return whether the block is later by modification, by arrival, and by directory moves.
+
+        A backlog may be copied worker by worker, so the order on each holder also suffices.
+        """
         modified_at, changed_at = self._find_first_times(key)
         delays = (
             file.changed_at - self._change_times[worker]
@@ -88,14 +130,15 @@ class _Delivery:
         )
         is_modified_later, delay = modified_at > self._latest_times[0], min(delays, default=-1.0)
         has_arrived_later = changed_at > self._latest_times[1] or delay > 0
-        # A row count only decides between two orders, since a skipped night may not change it.
-        if self._difference.is_count_stated:
-            return is_modified_later or has_arrived_later
         # The directories of one `mv` have equal arrival times.
-        return is_modified_later and (has_arrived_later or delay == 0)
+        has_arrived_later |= is_modified_later and delay == 0
+        return is_modified_later, has_arrived_later, self._precedes_moved_block(key)
+
+    def may_precede_time(self, worker: str, changed_at: float) -> bool:
+        return changed_at > self._change_times.get(worker, self._latest_times[1])
 
     def precedes_time(self, worker: str, changed_at: float) -> bool:
-        return changed_at > self._change_times.get(worker, self._latest_times[1])
+        return changed_at > self._move_times.get(worker, self._move_times[None])
 
     def list_skipped_problems(self) -> Iterator[tuple[str, str, str]]:
         """Yield each unreadable path that may have rows which no other worker shows."""
@@ -145,10 +188,31 @@ class _Delivery:
         return times
 
     @cached_property
+    def _move_times(self) -> dict[str | None, float]:
+        """Like `_change_times`, with directory moves. None has the time of the first copies."""
+        times: dict[str | None, float] = {None: 0.0 if self._listed else math.inf}
+        for key in self._listed:
+            files = self._replicas.iterate_files(key)
+            copies = [(worker, _get_move_time(file, file.changed_at)) for worker, file in files]
+            for worker, time in (*copies, (None, min(time for _, time in copies))):
+                times[worker] = max(time, times.get(worker, 0.0))
+        return times
+
+    @cached_property
     def _known_locations(self) -> set[str]:
         difference = self._difference
         locations = {x for block in difference.previous.values() for x in block.get_locations()}
         return locations.union(*map(self._replicas.list_names, difference.held))
+
+    def _precedes_moved_block(self, key: str) -> bool:
+        times, files = self._move_times, list(self._replicas.iterate_files(key))
+        return any(
+            pairs and all(_get_move_time(file, time) >= time for file, time in pairs)
+            for pairs in (
+                [(file, times[None]) for _, file in files],
+                [(file, times[worker]) for worker, file in files if worker in times],
+            )
+        )
 
     def _find_first_times(self, key: str) -> tuple[float, float]:
         files = [file for _, file in self._replicas.iterate_files(key)]

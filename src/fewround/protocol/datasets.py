@@ -35,6 +35,13 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
             raise ValueError("a piece's rows must lie within its parent")
 
 
+class DirectoryMove(Struct, frozen=True, array_like=True, gc=False):
+    """A change of a directory that none of its files explains, and that may be its rename."""
+
+    moved_at: float
+    last_write_time: float  # the latest status change time of the files below it
+
+
 class FileEntry(Struct, frozen=True, array_like=True, gc=False):
     """A readable file. For a piece, `block_id` is the parent's identity."""
 
@@ -48,6 +55,12 @@ class FileEntry(Struct, frozen=True, array_like=True, gc=False):
     # Whether the latest version of its Delta table has the file; None if it is in no table.
     # With False, it serves the snapshots that have its block, and no commit counts it.
     is_live: bool | None = None
+    move: DirectoryMove | None = None  # with which it may have arrived after `changed_at`
+    created_at: float | None = None  # an upper bound, if its path is older than its last write
+
+    @property
+    def latest_arrival_time(self) -> float:
+        return max(self.changed_at, self.move.moved_at) if self.move else self.changed_at
 
 
 class FileProblem(Struct, frozen=True, array_like=True):
@@ -58,6 +71,7 @@ class FileProblem(Struct, frozen=True, array_like=True):
     changed_at: float = 0.0
     is_content_invalid: bool = False  # it was read in full, so it hides no block
     modified_at: float | None = None  # of a regular file
+    created_at: float | None = None  # as in `FileEntry`
 
     def __post_init__(self) -> None:
         """Escape the bytes of a file name that are not UTF-8, which no message can hold."""
@@ -126,7 +140,7 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
     # `hash_removed_path` of each file that a log or a marker has removed, and that `files` lacks.
     removed_path_hashes: frozenset[int] = frozenset()
     empty_directories: tuple[tuple[str, float], ...] = ()  # each path with its modification time
-    latest_rename_time: float = 0.0  # of a directory; a later scan may give it to its files
+    latest_rename_time: float = 0.0  # a directory's change; a later scan may give it to its files
     # By temporary path that may hide rows, an upper bound of its last file's creation time.
     temporary_times: dict[str, float] = {}
     earliest_temporary_times: dict[str, float] = {}  # the minimum of all times of its files

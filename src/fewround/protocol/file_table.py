@@ -13,7 +13,7 @@ import xxhash
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from fewround.protocol.datasets import FileEntry, Piece
+from fewround.protocol.datasets import DirectoryMove, FileEntry, Piece
 
 _CHUNK_SIZE = 32  # files; a chunk has fewer than twice as many
 
@@ -43,13 +43,15 @@ class _Columns(Struct, array_like=True, gc=False):
     modification_times: list[float]
     schema_indices: list[int]
     live_flags: list[bool | None]
+    moves: list[DirectoryMove | None]
+    creation_times: list[float | None]
 
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_columns = msgspec.msgpack.Decoder(_Columns).decode
 _get_path = attrgetter("path")
 _get_first_path = attrgetter("first_path")
-_get_change_time = attrgetter("changed_at")
+_get_change_time = attrgetter("latest_arrival_time")
 
 
 class FileTable(Sequence[FileEntry]):
@@ -110,9 +112,9 @@ class FileTable(Sequence[FileEntry]):
         return table
 
     def list_changed_files(self, time: float) -> list[FileEntry]:
-        """Return the files whose `changed_at` is after `time`."""
+        """Return the files whose `latest_arrival_time` is after `time`."""
         chunks = (chunk for chunk in self._chunks if chunk.latest_change_time > time)
-        return [file for chunk in chunks for file in _decode_chunk(chunk) if file.changed_at > time]
+        return [x for chunk in chunks for x in _decode_chunk(chunk) if x.latest_arrival_time > time]
 
     def estimate_prefix_count(self, prefix: str) -> int:
         """Return about how many paths start with `prefix`, without decoding any."""
@@ -139,10 +141,10 @@ def find_file(files: Sequence[FileEntry], path: str) -> FileEntry | None:
 
 
 def list_changed_files(files: Sequence[FileEntry], time: float) -> list[FileEntry]:
-    """Return the files whose `changed_at` is after `time`."""
+    """Return the files whose `latest_arrival_time` is after `time`."""
     if isinstance(files, FileTable):
         return files.list_changed_files(time) if files.latest_change_time > time else []
-    return [file for file in files if file.changed_at > time]
+    return [file for file in files if file.latest_arrival_time > time]
 
 
 def compare_files(previous: Sequence[FileEntry], files: Sequence[FileEntry]) -> FileChanges:

@@ -63,7 +63,7 @@ class Listing:
     earliest_temporary_times: dict[str, float] = field(default_factory=dict)
     temporary_digests: dict[str, int] = field(default_factory=dict)  # which `chmod` keeps
     root_inode: tuple[int, int] | None = None  # with its device
-    # By subdirectory, its status change and modification times.
+    # By subdirectory, the latest time at which it can have got its path, and its modification time.
     directory_times: dict[str, tuple[float, float]] = field(default_factory=dict, compare=False)
     latest_rename_time: float = 0.0
     removed_paths: set[str] = field(default_factory=set)  # by a job's marker
@@ -86,6 +86,7 @@ def list_files(
     root_name = str(root)
     table_formats: dict[str, str | None] = {}  # of the directories above the targets of links
     staged: list[_Directory] = []
+    change_times: dict[str, float] = {}  # by directory; "" is `root`
     while pending or (pending := _pop_partitions(staged, listing, signatures)):
         path, ancestors = pending.pop()
         on_progress()
@@ -93,7 +94,7 @@ def list_files(
         changed_at = 0.0
         try:
             status = os.lstat(full_path)  # pathlib would triple the cost of a rescan
-            if stat.S_ISLNK(status.st_mode) or not ancestors:
+            if (is_link := stat.S_ISLNK(status.st_mode)) or not ancestors:
                 status = Path(full_path).stat()
                 changed_at = status.st_ctime
                 _check_link_target(full_path, table_formats)
@@ -107,10 +108,14 @@ def list_files(
                 continue
             child_ancestors = _extend_ancestors(ancestors, status)
             prefix = f"{path}/" if ancestors else ""
+            change_times[prefix[:-1]] = changed_at
             if ancestors:
-                listing.directory_times[path] = changed_at, status.st_mtime
-                if changed_at > status.st_mtime:  # a rename keeps the modification time
-                    listing.latest_rename_time = max(listing.latest_rename_time, changed_at)
+                # A rename also changes the parent, unless it is that of a link's target.
+                entered_at = min(changed_at, change_times[path.rpartition("/")[0]])
+                is_target_renamed = is_link and changed_at > status.st_mtime
+                entered_at = changed_at if is_target_renamed else entered_at
+                listing.directory_times[path] = entered_at, status.st_mtime
+                listing.latest_rename_time = max(listing.latest_rename_time, changed_at)
             else:
                 listing.root_inode = status.st_dev, status.st_ino
             is_table_root = log is not None and not ancestors

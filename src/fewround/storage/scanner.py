@@ -19,6 +19,7 @@ from msgspec.structs import force_setattr, replace
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.protocol.datasets import (
     UNCONVERTED_PREFIX,
+    DirectoryMove,
     FileEntry,
     FileProblem,
     Inventory,
@@ -29,6 +30,7 @@ from fewround.resources import count_usable_cores
 from fewround.storage.arrival_times import (
     find_mounted_files,
     find_moved_files,
+    find_possible_moves,
     find_renamed_files,
     find_returned_files,
     keep_temporary_times,
@@ -57,6 +59,8 @@ class _Record(Struct, frozen=True, array_like=True, gc=False):
     hidden_names: tuple[str, ...] = ()  # see `DeltaLog.list_hidden_names`
     # Its block before a conversion to Delta, if the log spells a partition value differently.
     unconverted_file: BlockFile | None = None
+    move: DirectoryMove | None = None  # this and `created_at` are as in `FileEntry`
+    created_at: float | None = None
 
     def list_blocks(self) -> list[BlockFile]:
         return list(filter(None, (self.file, self.unconverted_file))) if self.file else []
@@ -138,19 +142,22 @@ class Scanner:
             get_partitions = partial(_get_partitions, log, previous) if log else parse_partitions
             records |= _create_records(directory, listing.files, state.record_step, get_partitions)
             move_times = find_moved_files(listing, previous.keys(), previous_time)
-            for path in listing.files.keys() - find_mounted_files(
-                listing, state.listing, previous_time
-            ):
-                known = previous.get(path)
+            mounted_paths = find_mounted_files(listing, state.listing, previous_time)
+            for path in listing.files.keys() - mounted_paths:
+                if (known := previous.get(path)) and known.move:
+                    records[path] = replace(records[path], move=known.move)
                 if known and previous is state.records and _is_same_file(known, records[path]):
                     records[path] = replace(records[path], changed_at=known.changed_at)
                 _advance_time(records, path, known.changed_at if known else move_times.get(path, 0))
-            # The last scan is unknown or was empty. Records of another format are not lost ones.
-            if previous is not state.records and (
-                previous or not os.path.lexists(self._records_directory / dataset)
-            ):
-                for path, renamed_at in find_renamed_files(listing, previous.keys(), previous_time):
+            # Records of another format are not lost ones.
+            if previous or not os.path.lexists(self._records_directory / dataset):
+                arguments = listing, previous.keys(), previous_time
+                has_previous_scan = previous is state.records  # that is known, and was not empty
+                for path, renamed_at in () if has_previous_scan else find_renamed_files(*arguments):
                     _advance_time(records, path, renamed_at)
+                for path, move in find_possible_moves(*arguments, has_previous_scan):
+                    if path not in mounted_paths:
+                        records[path] = replace(records[path], move=move)
             for path, returned_at in find_returned_files(listing, state.listing):
                 _advance_time(records, path, returned_at)
             if log:
@@ -370,8 +377,22 @@ def _create_record(
         problem = describe_content_error(error)
     modified_at = _read_modification_time(directory / path, status) if problem else status.st_mtime
     return _Record(
-        signature, file, problem, status.st_ctime, modified_at, unconverted_file=unconverted
+        signature,
+        file,
+        problem,
+        status.st_ctime,
+        modified_at,
+        unconverted_file=unconverted,
+        created_at=_read_creation_time(directory / path, status),
     )
+
+
+def _read_creation_time(path: Path, status: os.stat_result) -> float | None:
+    """Return the last change of the file's directory, if the file was written after that."""
+    with suppress(OSError):
+        if (changed_at := path.parent.stat().st_ctime) < status.st_mtime - _TIMESTAMP_RESOLUTION:
+            return changed_at
+    return None
 
 
 def _read_modification_time(path: Path, status: os.stat_result) -> float:
@@ -423,10 +444,9 @@ def _create_inventory(
         if (file := record.file) is None:
             if record.is_live is not False:
                 is_invalid = record.signature is not None
+                times = record.modified_at, record.created_at
                 problems.append(
-                    FileProblem(
-                        path, record.problem, record.changed_at, is_invalid, record.modified_at
-                    )
+                    FileProblem(path, record.problem, record.changed_at, is_invalid, *times)
                 )
         else:
             row_count = file.stop - file.start
@@ -440,6 +460,8 @@ def _create_inventory(
                     record.modified_at,
                     schema_indices[file.schema],
                     record.is_live,
+                    record.move,
+                    record.created_at,
                 )
             )
     if unconverted:
