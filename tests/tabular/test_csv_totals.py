@@ -58,3 +58,29 @@ def test_unsorted_subtotals_of_one_column_are_refused_beside_means(tmp_path, see
     frame.sample(frac=1, random_state=seed).to_csv(tmp_path / "a.csv", index=False)
     with pytest.raises(RefusalError, match="totals"):
         read_table(tmp_path / "a.csv")
+
+
+@pytest.mark.parametrize("state_count", [6, 50])
+@pytest.mark.parametrize("layout", ["complete", "partial", "two_keys", "numeric_key", "shuffled"])
+@pytest.mark.parametrize("seed", range(4))
+def test_subtotals_apart_from_their_groups_are_refused(tmp_path, state_count, layout, seed):
+    generator = np.random.default_rng(seed)
+    states = np.arange(state_count).repeat(2)
+    exposure = generator.lognormal(6, 1.2, state_count)[states] * generator.lognormal(
+        0, 0.5, len(states)
+    )
+    rows = pd.DataFrame({"state": states, "year": 2024, "cover": ["basic", "full"] * state_count})
+    rows = rows.assign(exposure=exposure, claims=generator.poisson(0.08 * exposure))
+    if layout == "two_keys":
+        rows = rows.assign(state=states // 2, year=2024 + states % 2)
+    if layout != "numeric_key":
+        rows["state"] = rows["state"].map("S{}".format)
+    totals = rows.groupby(["state", "year"], as_index=False)[["exposure", "claims"]].sum()
+    table = pd.concat([rows, totals[::2] if layout == "partial" else totals])
+    table = table.assign(frequency=table["claims"] / table["exposure"]).round(2)
+    table = table.sample(frac=1, random_state=seed) if layout == "shuffled" else table
+    table.to_csv(tmp_path / "a.csv", index=False)
+    with pytest.raises(RefusalError, match="totals"):
+        read_table(tmp_path / "a.csv")
+    rows.replace({"cover": {"full": None}}).to_csv(tmp_path / "a.csv", index=False)
+    assert len(read_table(tmp_path / "a.csv")) == len(rows)

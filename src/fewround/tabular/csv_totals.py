@@ -1,8 +1,9 @@
 """Recognizes rows of totals, which would enter a fit as huge observations."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from fractions import Fraction
+from functools import cache
 
 import numpy as np
 import pyarrow as pa
@@ -17,6 +18,7 @@ ROUNDING_TOLERANCE = 1e-3  # relative: a spreadsheet adds the values before it r
 EXACT_TOLERANCE = 1e-9
 MAXIMUM_TOTAL_SHARE = 0.45  # of a file's rows
 CONCLUSIVE_TERM_COUNT = 10  # so many nonzero values do not add up to the next one by chance
+SAMPLED_ROW_COUNT = 8
 MAXIMUM_MATCH_PROBABILITY = 1e-5  # that random rows have the exact sums of totals
 
 
@@ -64,13 +66,23 @@ def has_label(columns: Iterable[pa.Array]) -> bool:
 def check_subtotals(columns: Mapping[str, pa.Array]) -> None:
     """Raise ValueError if most rows with a label such as `Total`, or with a null, sum a group.
 
-    Wherever they are in the file, such rows must not add up to all the others either.
+    Wherever they are in the file, such rows must not add up to all the others either, or each to
+    the others with its key.
     """
     numbers = {
         name: np.nan_to_num(np.asarray(column, np.float64), posinf=0, neginf=0)
         for name, column in columns.items()
         if column.type in (pa.int64(), pa.float64())
     }
+
+    @cache
+    def encode_column(name: str) -> NDArray[np.int32]:
+        """Return an index for each distinct value, which is negative for a null or a unique one."""
+        codes = np.asarray(pc.dictionary_encode(columns[name], "encode").indices)
+        return np.where(
+            (np.bincount(codes)[codes] > 1) & np.asarray(columns[name].is_valid()), codes, ~codes
+        )
+
     for label_name, column in columns.items():
         candidates = [(column.is_null(), CONCLUSIVE_TERM_COUNT)]
         if column.type == pa.string():
@@ -89,7 +101,12 @@ def check_subtotals(columns: Mapping[str, pa.Array]) -> None:
                         f" {label_name!r}, is the sum of a group of rows in {name!r}. Delete every"
                         " row of subtotals."
                     )
-            if names := list_totalled_columns(numbers, rows, len(column), minimum_term_count):
+            names = list_totalled_columns(numbers, rows, len(column), minimum_term_count)
+            if not names and 1 < len(rows) <= len(column) / 2:
+                codes = {name: encode_column(name) for name in columns if name != label_name}
+                with np.errstate(all="ignore"):
+                    names = find_grouped_sums(numbers, rows, codes)
+            if names:
                 raise ValueError(
                     f"the rows with {column[int(rows[0])].as_py() or ''!r} in column"
                     f" {label_name!r}, first row {rows[0] + 2}, are totals of the other rows in"
@@ -133,6 +150,78 @@ def list_totalled_columns(
                 names.append(name)
     is_conclusive = len(names) > 1 or (not minimum_term_count and len(rows) == 1)
     return names if is_conclusive and 2 * len(names) > tested_count else []
+
+
+def find_grouped_sums(
+    numbers: Mapping[str, NDArray[np.float64]],
+    rows: NDArray[np.intp],
+    codes: Mapping[str, NDArray[np.int32]],
+) -> list[str]:
+    """Return the result of `list_grouped_sums` for a key that is unique in `rows`.
+
+    A key is one column of `codes`, or those that are not `numbers` and one more, or all of them.
+    """
+    sample = rows[:: -(-len(rows) // SAMPLED_ROW_COUNT)]
+    names = frozenset(name for name in codes if (codes[name][sample] >= 0).mean() > 0.5)
+    keys = [x | {name} for x in (frozenset(), names.difference(numbers)) for name in sorted(names)]
+    for key in filter(None, dict.fromkeys([*keys, names])):
+        arrays = [codes[name] for name in key]
+        if (
+            index_groups(arrays, rows[:1000]).max() + 1 == len(rows[:1000])
+            and may_be_group_sums(numbers.values(), arrays, sample)
+            and (found := list_grouped_sums(numbers, rows, index_groups(arrays, slice(None))))
+        ):
+            return found
+    return []
+
+
+def index_groups(
+    key: Sequence[NDArray[np.int32]], rows: NDArray[np.intp] | slice
+) -> NDArray[np.intp]:
+    groups = np.zeros(1, np.intp)
+    for codes in key:
+        groups = np.unique(groups * 2**32 + codes[rows], return_inverse=True)[1]
+    return groups
+
+
+def may_be_group_sums(
+    numbers: Iterable[NDArray[np.float64]], key: Sequence[NDArray[np.int32]], rows: NDArray[np.intp]
+) -> bool:
+    """Test a few `rows`, which is quicker than grouping the whole file."""
+    tested_rows = []
+    for row in rows:
+        group = np.flatnonzero(key[0] == key[0][row])
+        for codes in key[1:]:
+            group = group[codes[group] == codes[row]]
+        if len(group := group[group != row]):
+            tested_rows.append(row)
+            numbers = [
+                x
+                for x in numbers
+                if math.isclose(x[group].sum(), x[row], rel_tol=ROUNDING_TOLERANCE)
+            ]
+            if not numbers:
+                return False
+    return any(values[tested_rows].any() for values in numbers)
+
+
+def list_grouped_sums(
+    numbers: Mapping[str, NDArray[np.float64]], rows: NDArray[np.intp], groups: NDArray[np.intp]
+) -> list[str]:
+    """Return the columns in which each of `rows` is the sum of the other rows of its group."""
+    is_term = np.isin(groups, groups[rows])
+    is_term[rows] = False
+    rows = rows[np.isin(groups[rows], groups[is_term])]  # a grand total has no group
+    term_counts = {}
+    for name, values in numbers.items() if len(rows) > 1 else ():
+        terms = values[is_term]
+        sums, magnitudes, counts = (
+            np.bincount(groups[is_term], x)[groups[rows]] for x in (terms, abs(terms), terms != 0)
+        )
+        counts = counts[(counts > 1) & (abs(sums) == magnitudes)]  # mixed signs match by chance
+        if len(counts) > 1 and np.allclose(sums, values[rows], ROUNDING_TOLERANCE, 0):
+            term_counts[name] = counts.sum()
+    return list(term_counts) if sum(term_counts.values()) >= CONCLUSIVE_TERM_COUNT else []
 
 
 def estimate_sum_probability(values: NDArray[np.float64], rows: NDArray[np.intp]) -> float:
