@@ -5,7 +5,7 @@
   beside 654321.1.
 - **Cause:** Only `fit` merged the forms, and only for exact values of ten digits.
 - **Fix:** The factors of `--by` merge them too, and a shortest decimal of up to seven digits always matches. A float64
-  654321.125 has the bytes of a widened float32, so it also joins 654321.1 if both occur. Clusters, folds and `compare`
-  still take the two forms as two values.
+  654321.125 has the bytes of a widened float32, so it also joins 654321.1 if both occur. For clusters and `compare`,
+  see `bug-long-float32-levels.md`.
 - **Cost:** Not measured.
 - **Test:** `tests/model/test_exact_numbers.py`.

@@ -410,3 +410,39 @@ def test_lossless_type_change_keeps_the_deviance_test(dataset, declared):
     dataset.commit(column_types={"x": declared})
     larger = dataset.client.fit(dataset.name, "claims ~ C(year(x)) + noise")
     assert smaller.compare(larger)["deviance_test"] is not None
+
+
+@pytest.mark.parametrize("value", [12345.67, 1048576.2])
+@pytest.mark.parametrize("dtypes", [("float32", "float64"), ("float64", "float32")])
+def test_refit_gives_a_float32_and_its_decimal_one_rare_level(dataset, value, dtypes):
+    generator, tables = np.random.default_rng(0), []
+    for dtype in (dtypes[0], *dtypes):
+        values = np.repeat([1, 2, value], [5000, 5000, 8])
+        columns = {"claims": generator.poisson(1 + (values > 2)), "noise": generator.random(10008)}
+        tables.append(pa.table(columns | {"x": values}))
+        dataset.write_file(str(len(tables)), columns | {"x": values.astype(dtype)})
+        dataset.commit()
+        if len(tables) == 1:
+            fit = dataset.client.fit(dataset.name, "claims ~ C(x, fallback=1)")
+        else:
+            fit = dataset.client.refit(fit)
+    expected = fewround.fit(pa.concat_tables(tables), "claims ~ C(x)")
+    assert list(fit.params) == pytest.approx(list(expected.params), abs=0.005)
+    assert list(fit.bse) == pytest.approx(list(expected.bse), rel=0.02)
+
+
+@pytest.mark.parametrize("value", [12345.67, 654321.1, 20240101])
+def test_clusters_of_float32_and_float64_files_are_merged_or_refused(dataset, value):
+    def count_clusters(path, values):
+        dataset.write_column(path, values)
+        dataset.commit()
+        return dataset.client.fit(dataset.name, "claims ~ 1", cluster="x").result.cluster_count
+
+    values = np.array([0.5, 1, value])
+    assert count_clusters("a", values.astype(np.float32)) == 3
+    assert count_clusters("b", values.astype(np.float32).astype(np.float64)) == 3
+    if value == 12345.67:
+        assert count_clusters("c", values) == 3
+    else:
+        with pytest.raises(fewround.RefusalError, match="as float32"):
+            count_clusters("c", values)

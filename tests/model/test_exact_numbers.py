@@ -98,8 +98,10 @@ def test_float32_of_seven_digits_is_the_level_of_its_decimal():
 def test_decimal_has_the_level_of_its_float32():
     columns = {"x": [1.0, 12345.67] * 50, "y": [1, 3] * 50}
     fit = fewround.fit({**columns, "x": np.float32(columns["x"])}, "y ~ C(x, fallback=1)")
-    prices = fit.predict({"x": [12345.67, float(np.float32(12345.67)), 12345.6701]})
+    prices = fit.predict({"x": [12345.67, float(np.float32(12345.67)), 12345.671]})
     assert list(prices) == pytest.approx([3, 3, 1], rel=0.01)
+    with pytest.raises(RefusalError, match="keeps only seven digits"):
+        fit.predict({"x": [12345.6701]})  # the fitted column would store it as that level
     assert fewround.evaluate(fit, columns)["deviance"] == pytest.approx(0, abs=0.01)
     assert not fewround.fit(columns, "y ~ C(x, fallback=1)", design_from=fit).result.merged_levels
 
@@ -147,7 +149,6 @@ def test_bands_of_a_long_decimal_are_labels():
     assert evaluate_text("cut(x, [0, 5000, inf], labels=['a', 'b']) in ['b']", x=values) == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a level does not record its type")
 def test_decimal_has_the_level_of_a_float32_whose_exact_value_is_short():
     columns = {"x": np.float32([1, 1048576.2] * 50), "y": [1, 3] * 50}
     fit = fewround.fit(columns, "y ~ C(x, fallback=1)")
@@ -162,24 +163,58 @@ def test_float32_and_its_decimal_of_seven_digits_share_a_level_in_fits_and_table
     assert len(fewround.fit(columns, "y ~ C(x)").params) == 2
 
 
-SEVEN_DIGITS = pytest.param(
-    12345.67,
-    marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="only the levels of one fit are merged"
-    ),
-)
-
-
-@pytest.mark.parametrize("value", [1234.56, SEVEN_DIGITS])
+@pytest.mark.parametrize("value", [1234.56, 12345.67])
 def test_float32_and_its_decimal_are_one_cluster(value):
     columns = {"x": [0.5, 1, value, float(np.float32(value))] * 9, "y": [1, 2, 3, 3] * 9}
     assert fewround.fit(columns, "y ~ 1", cluster="x").result.cluster_count == 3
 
 
-@pytest.mark.parametrize("value", [1234.56, SEVEN_DIGITS])
+@pytest.mark.parametrize("value", [1234.56, 12345.67, 1048576.2, 1e11])
 def test_float32_and_its_decimal_are_one_level_in_a_comparison(value):
     first, second = (
         fewround.fit({"x": np.array([0.5, 0.5, value] * 9, dtype), "y": [1, 2, 3] * 9}, "y ~ C(x)")
         for dtype in (np.float32, np.float64)
     )
     assert len(first.compare(second)["coefficients"]) == 2
+
+
+@pytest.mark.parametrize("value", [1048576.2, 123456790, 1e11])
+@pytest.mark.parametrize("dtypes", [("float32", "float64"), ("float64", "float32")])
+def test_long_float32_has_the_saved_level_of_its_shortest_decimal(value, dtypes):
+    first, second = ({"x": np.array([1, value] * 50, x), "y": [1, 3] * 50} for x in dtypes)
+    fit = fewround.fit(first, "y ~ C(x, fallback=1)")
+    assert list(fit.predict(second)) == pytest.approx(second["y"], rel=0.01)
+    assert fewround.evaluate(fit, second)["deviance"] == pytest.approx(0, abs=0.01)
+    later = fewround.fit(second, "y ~ C(x, fallback=1)", design_from=fit)
+    assert later.params.to_dict() == pytest.approx(fit.params.to_dict(), abs=0.01)
+    stated = fewround.fit(first, f"y ~ C(x, levels=[1, {value}], fallback=1)")
+    assert list(stated.predict(second)) == pytest.approx(second["y"], rel=0.01)
+
+
+@pytest.mark.parametrize("value", [20240101, 1 / 12])
+@pytest.mark.parametrize("dtypes", [("float32", "float64"), ("float64", "float32")])
+def test_value_that_float32_rounds_does_not_get_the_fallback(value, dtypes):
+    first, second = ({"x": np.array([1, value] * 50, x), "y": [1, 3] * 50} for x in dtypes)
+    fit = fewround.fit(first, "y ~ C(x, fallback=1)")
+    assert list(fit.predict(first)) == pytest.approx(first["y"], rel=0.01)
+    with pytest.raises(RefusalError, match="keeps only seven digits"):
+        fit.predict(second)
+    with pytest.raises(RefusalError, match="keeps only seven digits"):
+        fewround.evaluate(fit, second)
+    with pytest.raises(RefusalError, match="keeps only seven digits"):
+        fewround.fit(second, "y ~ C(x, fallback=1)", design_from=fit)
+
+
+@pytest.mark.parametrize("value", [1048576.2, 20240101, 1 / 12])
+def test_files_do_not_split_a_value_that_float32_rounds(value):
+    narrow, wide = (pa.table({"x": np.array([1, value], x), "y": [1, 3]}) for x in ("f4", "f8"))
+    with pytest.raises(RefusalError, match="keeps only seven digits"):
+        bind_tables("y ~ C(x)", narrow, wide)
+    assert (
+        len(bind_tables("y ~ C(x)", narrow, narrow.cast(wide.schema)).design.parameter_names) == 2
+    )
+
+
+def test_float64_clusters_with_equal_float32_values_stay_distinct():
+    columns = {"x": [654321.125, 654321.1, 20240100, 20240101] * 9, "y": [1, 2, 3, 3] * 9}
+    assert fewround.fit(columns, "y ~ 1", cluster="x").result.cluster_count == 4

@@ -173,18 +173,19 @@ def find_float32_alias(constant: float, dtype: np.dtype[Any]) -> float | None:
     return alias if alias != constant and decimal == constant else None
 
 
-def shorten_float32(value: float, minimum_digit_count: int = 10) -> float:
+def shorten_float32(value: float, shortens_seven_digits: bool = True) -> float:
     """Return the shortest decimal of a float32, such as 12345.67 for 12345.669921875.
 
     Return any other `value` as it is, and one of fewer digits, such as 1048576.25, which may be a
     decimal of its own. No shortest decimal has more than nine. One of up to seven digits, the
-    precision of a float32, is always returned: 654321.1 for 654321.125.
+    precision of a float32, is returned if `shortens_seven_digits`: 654321.1 for 654321.125.
     """
     if value.is_integer() or not abs(value) < 2**24 or float(np.float32(value)) != value:
         return value
-    is_short = float(f"{value:.{minimum_digit_count - 1}g}") == value
+    is_short = float(f"{value:.9g}") == value
     decimal = float(str(np.float32(value)))
-    return value if is_short and float(f"{decimal:.7g}") != decimal else decimal
+    is_shortened = not is_short or (shortens_seven_digits and float(f"{decimal:.7g}") == decimal)
+    return decimal if is_shortened else value
 
 
 def _convert_float(value: float) -> int | float:

@@ -7,6 +7,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from fewround.columns.float32_labels import map_shortest_decimals
 from fewround.columns.operations import get_entries, shorten_float32
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column
@@ -33,10 +34,18 @@ def normalize_label(label: Label) -> Label:
     return shorten_float32(label) if isinstance(label, float) else compose_accents(label)
 
 
-def match_unicode_forms(labels: Iterable[Label], levels: Sequence[Label]) -> list[Label]:
-    """Return each label in its form in `levels`, which may not be that of `normalize_label`."""
+def match_unicode_forms(
+    labels: Iterable[Label], levels: Sequence[Label], float32_labels: Iterable[Label] = ()
+) -> list[Label]:
+    """Return each label in its form in `levels`, which may not be that of `normalize_label`.
+
+    `float32_labels` were stored as float32, so they match their shortest decimals of any length.
+    """
     labels, known = list(labels), set(levels)
     if known.issuperset(labels):
         return labels
-    forms = {normalize_label(level): level for level in levels}
-    return [x if x in known else forms.get(normalize_label(x), x) for x in labels]
+    decimals = map_shortest_decimals(float32_labels)
+    forms = {decimals.get(x) or normalize_label(x): x for x in levels}
+    return [
+        x if x in known else forms.get(decimals.get(x) or normalize_label(x), x) for x in labels
+    ]

@@ -7,7 +7,7 @@ factor outside its term. Both fits evaluate the same contrasts, whatever their o
 
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, get_args
@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 from numpy.polynomial import Polynomial
 
+from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.design.design import Design, Factor, Term, Variable
@@ -143,7 +144,8 @@ def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
     """Return the changes from `first` to `second`, with shifts in standard errors of `first`."""
     old_design, new_design = load_model(first)[0], load_model(second)[0]
     before = _IndexedFit(first, _number_repeated_factors(old_design, new_design))
-    after = _IndexedFit(second, _number_repeated_factors(new_design, old_design), old_design)
+    numbered = _number_repeated_factors(new_design, old_design)
+    after = _IndexedFit(second, _match_levels(numbered, before.design), old_design)
     factors, references = _find_common_factors(before, after)
     names: dict[_Contrast, str] = {}
     for contrast, name in itertools.chain(*(s.list_contrasts(factors) for s in (before, after))):
@@ -201,6 +203,19 @@ def _number_repeated_factors(design: Design, other: Design) -> Design:
         expression = Expression("factor", (factor.expression,), (index,))
         numbered[factor.name] = msgspec.structs.replace(factor, expression=expression)
     return msgspec.structs.replace(design, factors=tuple(numbered[x.name] for x in design.factors))
+
+
+def _match_levels(design: Design, other: Design) -> Design:
+    """Give each level its form in `other`, such as the decimal of a float32, unless two merge."""
+    others, factors = {factor.expression: factor for factor in other.factors}, []
+    for factor in design.factors:
+        target = others.get(factor.expression, factor)
+        float32_labels = factor.float32_labels + target.float32_labels
+        forms = match_unicode_forms(factor.levels, target.levels, float32_labels)
+        counts = Counter(forms)
+        levels = (x if counts[x] == 1 else own for x, own in zip(forms, factor.levels, strict=True))
+        factors.append(msgspec.structs.replace(factor, levels=tuple(levels)))
+    return msgspec.structs.replace(design, factors=tuple(factors))
 
 
 def _find_committed_changes(first: FitResult, second: FitResult) -> BlockComparison | None:

@@ -61,6 +61,7 @@ class Factor(Struct, frozen=True, kw_only=True):
     periods: tuple[Label, ...] | None = None
     # The levels that a monotonic term constrains, in their order. Formats 1 and 2 have None.
     monotonic_levels: tuple[Label, ...] | None = None
+    float32_labels: tuple[Label, ...] = ()  # those of float32 columns that `may_be_rounded`
 
 
 class Power(Struct, frozen=True):

@@ -1,13 +1,15 @@
 """Conversion of batches to the columns that kernels read. Plain columns are not copied."""
 
 import dataclasses
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from functools import cached_property
 
 import numpy as np
 from msgspec.structs import replace
 
 from fewround.columns.construction import slice_column
+from fewround.columns.float32_labels import describe_rounding, may_be_rounded, round_to_float32
 from fewround.columns.operations import (
     NUMERIC_KINDS,
     can_be_zero,
@@ -17,7 +19,6 @@ from fewround.columns.operations import (
     get_used_entries,
     index_column,
     is_entirely_null,
-    shorten_float32,
 )
 from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike
@@ -157,10 +158,8 @@ class _FactorEncoder:
             selection.check_labels(self._input, column)
         column = index_column(column)
         labels = convert_to_labels(column.kind, get_entries(column))
-        if column.kind in ("string", "float") and not self._indices.keys() >= set(labels):
-            labels = match_unicode_forms(labels, self._factor.levels)
-            if self._fallback_row_counts is not None and get_entries(column).dtype == np.float32:
-                labels = list(map(self._match_float32, labels))
+        if not self._indices.keys() >= set(labels):
+            labels = self._match_labels(selection, column, labels)
         if selection.checks_values and not is_entirely_null(column):
             self._check_kind(selection, column)
         values = column.values
@@ -188,11 +187,33 @@ class _FactorEncoder:
             return Column("integer", values)
         return Column("integer", values, np.array(indices, self._index_type))
 
-    def _match_float32(self, label: Label) -> Label:
-        """The column's type shows that a `label` of few digits, such as 1048576.25, is rounded."""
-        if label in self._indices or not isinstance(label, float):
-            return label
-        return shorten_float32(label, minimum_digit_count=2)
+    def _match_labels(
+        self, selection: Selection, column: Column, labels: list[Label]
+    ) -> list[Label]:
+        """Return `labels` in the forms of the levels. Report one that may be another level."""
+        float32_labels = set(self._factor.float32_labels)
+        if get_entries(column).dtype == np.float32:
+            float32_labels.update(filter(may_be_rounded, labels))
+        if not (float32_labels or column.kind in ("string", "float")):
+            return labels
+        matched = match_unicode_forms(labels, self._factor.levels, float32_labels)
+        for label, level in zip(labels, matched, strict=True) if float32_labels else ():
+            if label in self._indices or (rounded := round_to_float32(label)) not in float32_labels:
+                continue
+            others = [x for x in self._levels_by_float32[rounded] if x != level]
+            if others and (row_count := count_rows(column, np.array(labels, object) == label)):
+                name = self._factor.name
+                problem = describe_rounding(name, rounded, others[0] if label == rounded else label)
+                selection.add_error("invalid_value", name, problem, row_count)
+                break
+        return matched
+
+    @cached_property
+    def _levels_by_float32(self) -> dict[Label, list[Label]]:
+        levels: dict[Label, list[Label]] = defaultdict(list)
+        for level in self._factor.levels:
+            levels[round_to_float32(level)].append(level)
+        return levels
 
     def _check_kind(self, selection: Selection, column: Column) -> None:
         """Keep the fallback from absorbing a whole column that was stored with another type."""

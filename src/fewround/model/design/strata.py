@@ -15,8 +15,9 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fewround.columns.text import compose_accents
-from fewround.model.design.design import Design, Term
+from fewround.columns.float32_labels import map_shortest_decimals
+from fewround.columns.text import normalize_label
+from fewround.model.design.design import Design, Factor, Term
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import SavedBasis
 
@@ -50,14 +51,14 @@ class Effects(Struct, frozen=True, dict=True):
 
     @cached_property
     def _indices(self) -> dict[LabelColumn, int]:
-        """A level that release 0.4.0 saved in another Unicode form is also found in NFC."""
+        """A level is also found in the form of `normalize_label`."""
         exact = {column: index for index, column in enumerate(self.columns)}
         return {
-            (key, compose_accents(label)): index for (key, label), index in exact.items()
+            (key, normalize_label(label)): index for (key, label), index in exact.items()
         } | exact
 
     def _find_column(self, factor_index: int, label: Label) -> int | None:
-        keys = ((factor_index, item) for item in (label, compose_accents(label), None))
+        keys = ((factor_index, item) for item in (label, normalize_label(label), None))
         return next((self._indices[key] for key in keys if key in self._indices), None)
 
     def find_columns(self, stratum: Sequence[LabelColumn]) -> list[int]:
@@ -110,7 +111,11 @@ def find_intercept(design: Design) -> Term | None:
 
 def list_stratified_factors(design: Design) -> dict[int, tuple[int, ...]]:
     """Return, by factor index, the parameter index of each level, or -1."""
-    parameters = {index: (-1,) * len(x.levels) for index, x in enumerate(design.factors)}
+    parameters = {
+        index: (-1,) * len(x.levels)
+        for index, x in enumerate(design.factors)
+        if not _has_ambiguous_numbers(x)
+    }
     for term in design.terms:
         for index in term.factor_indices:
             if len(term.factor_indices) > 1 or term.variable_index is not None:
@@ -118,6 +123,15 @@ def list_stratified_factors(design: Design) -> dict[int, tuple[int, ...]]:
             elif index in parameters:
                 parameters[index] = term.parameter_indices
     return parameters
+
+
+def _has_ambiguous_numbers(factor: Factor) -> bool:
+    """Return whether `normalize_label` does not determine the level of a float32 or its decimal."""
+    numbers = [level for level in factor.levels if isinstance(level, float)]
+    decimals = map_shortest_decimals(factor.float32_labels)
+    return len(set(map(normalize_label, numbers))) < len(numbers) or any(
+        normalize_label(label) != decimal for label, decimal in decimals.items()
+    )
 
 
 def map_design(design: Design, common_levels: Mapping[str, Sequence[Label]]) -> CoreMapping | None:

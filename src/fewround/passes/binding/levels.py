@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fewround.columns.float32_labels import may_be_rounded
 from fewround.columns.operations import (
     convert_to_labels,
     count_rows,
@@ -65,6 +66,7 @@ class InputSummary:
     extremes: Range = field(default_factory=Range)  # of a number
     total: float = 0.0  # this and `square_total` are estimates
     square_total: float = 0.0
+    float32_labels: set[Label] = field(default_factory=set)  # see `Factor`
 
 
 @dataclass(slots=True)
@@ -215,9 +217,11 @@ class _Profiler:
         if len(entries) > MAXIMUM_LEVEL_COUNT:  # entries may repeat, so count the distinct ones
             distinct = itertools.islice(set(entries.tolist()), MAXIMUM_LEVEL_COUNT + 1)
             entries = np.array(list(distinct), entries.dtype)
-        levels = self._result.summaries[index].levels
-        added = set(convert_to_labels(column.kind, entries)) - levels
-        if not added:
+        summary = self._result.summaries[index]
+        levels, labels = summary.levels, set(convert_to_labels(column.kind, entries))
+        if entries.dtype == np.float32:
+            summary.float32_labels.update(filter(may_be_rounded, labels - summary.float32_labels))
+        if not (added := labels - levels):
             return
         if not added.isdisjoint(_INFINITIES):
             is_infinite = np.array([entry in _INFINITIES for entry in get_entries(column).tolist()])

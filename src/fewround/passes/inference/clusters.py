@@ -6,6 +6,7 @@ from contextlib import contextmanager
 import numpy as np
 from msgspec.structs import replace
 
+from fewround.columns.float32_labels import has_rounded_values, has_wide_values, shorten_column
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column
@@ -17,11 +18,12 @@ from fewround.passes.contract import ColumnRequest
 from fewround.passes.shared_cache import SharedCache, compute_key
 from fewround.protocol.aggregate import Aggregate, Label, Result, pack_result
 from fewround.protocol.hash_samples import Hashes
-from fewround.protocol.rows import Batch, RowSource
+from fewround.protocol.rows import Batch, Column, RowSource
 
 HASH_BITS = 63
 REGISTER_BITS = 14  # a count from 16,384 registers has a relative deviation of 0.8%
 RANK_LIMIT = 64
+ROUNDED_FLAG, WIDE_FLAG = -1, -2  # some batch `has_rounded_values`, or `has_wide_values`
 
 
 class ClusterRequest(ColumnRequest[Result], frozen=True):
@@ -49,19 +51,32 @@ class ClusterRequest(ColumnRequest[Result], frozen=True):
 
     def hash_clusters(self, batch: Batch, salt: int) -> Hashes:
         """Return the hash of each selected row's cluster."""
+        return _hash_column(self.read_clusters(batch), salt)
+
+    def read_clusters(self, batch: Batch) -> Column | None:
+        """Return the cluster of each selected row, or None without such rows."""
         cluster, plan = self.plan_cluster_input()
         selection = Selection(batch, plan, checks_values=False)
         if not selection.row_count:
-            return np.zeros(0, np.uint64)
+            return None
         column = selection.evaluate_input(cluster)
         if column is None:  # a recomputation has no `check_cluster_column`
             message = f"The cluster column {cluster.name!r} cannot be read from these rows."
             raise RefusalError("invalid_model", message, [cluster.name])
-        return hash_rows({"": column}, selection.row_count, salt)
+        return column
+
+
+def _hash_column(column: Column | None, salt: int) -> Hashes:
+    if column is None:
+        return np.zeros(0, np.uint64)
+    return hash_rows({"": shorten_column(column)}, len(column.values), salt)
 
 
 class ClusterRegistersRequest(ClusterRequest[set[Label]], frozen=True):
-    """The HyperLogLog registers that are not empty, each as `index * RANK_LIMIT + rank`."""
+    """The HyperLogLog registers that are not empty, each as `index * RANK_LIMIT + rank`.
+
+    The result may also have `ROUNDED_FLAG` and `WIDE_FLAG`.
+    """
 
     def create_result(self) -> set[Label]:
         return set()
@@ -89,7 +104,14 @@ class ClusterRegistersRequest(ClusterRequest[set[Label]], frozen=True):
         minima = np.full(2**REGISTER_BITS, 2**bit_count)
 
         def add_batch(batch: Batch) -> None:
-            hashes = self.hash_clusters(batch, 0).view(np.int64)
+            column = self.read_clusters(batch)
+            for flag, predicate in (
+                (ROUNDED_FLAG, has_rounded_values),
+                (WIDE_FLAG, has_wide_values),
+            ):
+                if column and flag not in result and predicate(column):
+                    result.add(flag)
+            hashes = _hash_column(column, 0).view(np.int64)
             np.minimum.at(minima, hashes >> bit_count, hashes & (2**bit_count - 1))
 
         yield add_batch

@@ -90,7 +90,7 @@ class StoredBindingRequest(BlockRequest[StoredBindingResult, BindingEntry], froz
         for index, factor in enumerate(self.request.design.factors):
             found = {label: sums for (key, label), sums in merged.level_totals if key == index}
             indices = {label: level_index for level_index, label in enumerate(factor.levels)}
-            labels = match_unicode_forms(found, factor.levels)
+            labels = match_unicode_forms(found, factor.levels, factor.float32_labels)
             for label, sums in zip(labels, found.values(), strict=True):
                 if label not in indices:
                     return Aggregate(errors=[_UNVALIDATED_LABEL])

@@ -56,6 +56,7 @@ class LabelSummary:
     category_order: Sequence[Label] = ()
     is_unordered: bool = False  # see `ColumnDefinition`
     has_unstored_order: bool = False
+    float32_labels: frozenset[Label] = frozenset()  # see `Factor`
 
 
 @dataclass(frozen=True, slots=True)
@@ -140,6 +141,7 @@ def summarize_inputs(
                 summary.levels,
                 summary.kinds,
                 *orders.get(expression, ((), False, False)),
+                frozenset(summary.float32_labels),
             )
     return statistics
 

@@ -6,6 +6,11 @@ from collections.abc import Container, Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from fewround.columns.float32_labels import (
+    describe_rounding,
+    map_shortest_decimals,
+    round_to_float32,
+)
 from fewround.columns.text import match_unicode_forms, normalize_label
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike, suggest_match
 from fewround.limits import MAXIMUM_LEVEL_COUNT
@@ -56,6 +61,7 @@ def create_observed_factor(component: Component, summary: LabelSummary) -> Facto
         levels=tuple(levels),
         expression=summary.expression,
         missing_label=component.missing_label,
+        float32_labels=tuple(level for level in levels if level in summary.float32_labels),
     )
 
 
@@ -90,6 +96,8 @@ def choose_levels(
         for x in observed.factors
     )
     observed = replace(observed, factors=tuple(matched))
+    for factor in observed.factors:
+        _check_rounded_levels(factor, saved[factor.name])
     counted = tuple(
         factor
         for factor in observed.factors
@@ -123,22 +131,44 @@ def _choose_forms(observed: Factor, component: Component) -> Factor:
     labels = {*observed.levels, *stated}
     levels = [x for x in observed.levels if normalize_label(x) not in labels]
     levels += [x for x in observed.levels if normalize_label(x) == x]
+    decimals = map_shortest_decimals(observed.float32_labels)
+    levels = [x for x in levels if x not in decimals or decimals[x] not in stated]
     return replace(observed, levels=(*levels, *stated))
 
 
 def merge_label_forms(observed: Factor, component: Component) -> Factor:
     """Return `observed` with one level for a float32 and its decimal."""
-    return match_saved_forms(observed, _choose_forms(observed, component))
+    merged = match_saved_forms(observed, _choose_forms(observed, component))
+    _check_rounded_levels(merged, None)
+    return merged
 
 
 def match_saved_forms(observed: Factor, saved: Factor | None) -> Factor:
     """Return `observed` with each label in the form that it has in `saved`."""
     if saved is None:
         return observed
+    float32_labels = tuple(dict.fromkeys([*saved.float32_labels, *observed.float32_labels]))
     missing_label, *levels = match_unicode_forms(
-        [observed.missing_label, *observed.levels], saved.levels
+        [observed.missing_label, *observed.levels], saved.levels, float32_labels
     )
-    return replace(observed, levels=tuple(dict.fromkeys(levels)), missing_label=missing_label)
+    return replace(
+        observed,
+        levels=tuple(dict.fromkeys(levels)),
+        missing_label=missing_label,
+        float32_labels=float32_labels,
+    )
+
+
+def _check_rounded_levels(observed: Factor, saved: Factor | None) -> None:
+    """Refuse a level that a float32 column stores as another one, unless `saved` has both."""
+    known = set(saved.levels if saved else ())
+    labels, levels = observed.float32_labels, (*observed.levels, *known)
+    forms = dict(zip(labels, match_unicode_forms(labels, levels, labels), strict=True))
+    for level in levels if labels else ():
+        rounded = round_to_float32(level)
+        if (other := forms.get(rounded, level)) != level and not known >= {level, other}:
+            message = describe_rounding(observed.name, rounded, level)
+            raise RefusalError("invalid_value", message, [observed.name])
 
 
 def sum_by_level(
