@@ -27,8 +27,8 @@ An independent tester (a model) of the fix found three faults, each now with a t
 
 A tester of that fix found that one outlier inside a logarithm broke every night, and that `exp(x)` inside one was validated
 (`outlier_inside_logarithm_breaks_every_night`, `operand_of_logarithm_is_validated`). Both have a fix and a test. A `clip` whose
-bound absorbs the wrong values still hides them (`unit_inside_clip_is_missed`); its argument may be infinite, so measuring it
-needs a summary without validation, which was not tried.
+lower bound absorbed the wrong values hid them (`unit_inside_clip_is_missed`). The delivery is now measured with that bound at 0.
+Values above an upper bound stay unjudged: a capped trend, such as the days since a launch, has only such values in correct deliveries.
 
 ## What no check can tell
 
@@ -42,4 +42,6 @@ no recent night had one (`rare_product_file_counts_as_rescaled`). It stays, sinc
 this asks for one review.
 
 A third tester found that a column of mostly zeros counted as one with outliers (`sparse_column_unit_is_missed`), which is fixed.
-Measuring the base of any power refused `0.5 ** x` of an infinite x (`power_of_infinity_is_refused`), and is undone.
+Measuring the base of any power refused `0.5 ** x` of an infinite x (`power_of_infinity_is_refused`), so only a positive constant
+exponent counts. A sparse column's outliers broke the limit for a delivery without them (`sparse_outliers_break_limit`). A unit does not
+change the variation, so the fit has outliers if its squared variation is over three times the largest that the delivery can have.

@@ -76,6 +76,8 @@ def run_night_in_unit(term, unit):
         "poly(mileage, 2)",
         "bs(sqrt(mileage / 2), df=4)",
         "age:mileage",
+        "I(mileage ** 0.5)",
+        "I((mileage + 1) ** 1.5)",
     ],
 )
 @pytest.mark.parametrize("unit", [0.001, 1, 1000])
@@ -86,8 +88,18 @@ def test_weak_column_in_another_unit_breaks_the_limit(term, unit):
 
 
 @pytest.mark.parametrize("unit", [0.001, 1])
-def test_capped_column_in_another_unit_breaks_the_limit(unit):
-    document = run_night_in_unit("log1p(clip(mileage, 0, 20000))", unit)
+@pytest.mark.parametrize(
+    "term",
+    [
+        "log1p(clip(mileage, 0, 20000))",
+        "clip(mileage, 2000, 9000)",
+        "log(maximum(mileage, 1000))",
+        "fuel:clip(mileage, 2000.0, 9000)",
+        "bs(clip(mileage, 2000, 9000), df=4)",
+    ],
+)
+def test_capped_column_in_another_unit_breaks_the_limit(term, unit):
+    document = run_night_in_unit(term, unit)
     assert document["changes"]["new_blocks"].get("rescaled_columns", []) == ["mileage"] * (
         unit != 1
     )
@@ -123,8 +135,7 @@ def test_one_file_in_an_unusual_unit_breaks_the_limit(minimum, units, expected):
     [
         ("mileage", 0.62),
         ("mileage", np.repeat([1, 0.001], 750)),
-        ("clip(mileage, 2000, 9000)", 0.001),
-        ("I(mileage ** 0.5)", 0.001),
+        ("clip(mileage, 2000, 9000)", 1000),
     ],
 )
 def test_weak_column_in_a_similar_or_partial_unit_breaks_a_limit(term, unit):
@@ -150,6 +161,18 @@ def test_fitted_outlier_makes_no_delivery_small():
     old = OLD.assign(density=np.r_[1e10, OLD.density[1:]])
     document = run_night(fit_claims(frame=old), {"new": create_policies(1500, 1)}, BOUNDS, old=old)
     assert list_broken_names(document) == []
+
+
+@pytest.mark.parametrize("term", ["log1p(trailer_value)", "log(maximum(trailer_value, 100000))"])
+def test_sparse_column_without_its_fitted_outliers_is_not_rescaled(term):
+    generator = np.random.default_rng(0)
+    old, new = create_policies(20_000), create_policies(5000, 1)
+    for rows in (old, new):
+        has_trailer = generator.random(len(rows)) < 0.03
+        rows["trailer_value"] = generator.uniform(200, 900, len(rows)) * has_trailer
+    old.loc[::400, "trailer_value"] = 99_999_999
+    document = run_night(fit_claims(f"age + {term}", old), {"new": new}, BOUNDS, old=old)
+    assert not document["changes"]["new_blocks"].get("rescaled_columns")
 
 
 def test_huge_value_inside_a_logarithm_is_valid():

@@ -43,7 +43,14 @@ def find_innermost_argument(expression: Expression, operators: Container[str]) -
     ]
     if expression.operator not in operators or len(arguments) != 1:
         return expression
+    if expression.operator == "power" and not _is_positive_constant(expression.arguments[1]):
+        return expression  # it may be finite where its argument is not
     return find_innermost_argument(arguments[0], operators)
+
+
+def _is_positive_constant(expression: Expression) -> bool:
+    value = expression.constants[0] if expression.operator == "constant" else None
+    return isinstance(value, int | float) and value > 0
 
 
 def list_columns(*expressions: Expression) -> list[str]:

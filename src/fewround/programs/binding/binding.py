@@ -54,7 +54,8 @@ _OFFSET_ROUNDING = 1e-3  # relative; a stored logarithm may have been rounded
 _MAXIMUM_SHIFT = 3.0  # in standard deviations from the mean
 # These pass on a null, and do not limit the effect of their argument.
 _UNBOUNDED_OPERATORS = frozenset(
-    {"abs", "negative", "add", "subtract", "multiply", "sqrt"} | {"log", "log2", "log10", "log1p"}
+    {"abs", "negative", "add", "subtract", "multiply", "sqrt", "power"}
+    | {"log", "log2", "log10", "log1p"}
 )
 
 

@@ -35,7 +35,7 @@ def score_parts(
     """Add `part_ratio` and `rescaled_columns` to the `totals` of `blocks`."""
     blocks = heapq.nsmallest(_MAXIMUM_FILE_COUNT, blocks, key=lambda x: x.id)  # ids are hashes
     design, recent = add_operand_ranges(earlier.design, previous), previous.recent_deliveries
-    columns = select_unit_columns(design)
+    design, columns = select_unit_columns(design)
     request = DeliveryRequest(
         replace(earlier, design=design),
         tuple(block.id for block in blocks),

@@ -3,7 +3,9 @@
 import math
 from collections.abc import Mapping, Sequence
 
-from fewround.expressions.nodes import find_innermost_argument
+from msgspec.structs import replace
+
+from fewround.expressions.nodes import Expression, create_constant, find_innermost_argument
 from fewround.model.design.design import Design, Variable
 from fewround.passes.refit.rate_changes import BlockTotals
 from fewround.protocol.aggregate import Range
@@ -13,17 +15,44 @@ _COUNTER_VALUES = frozenset(range(4))  # such as the first days of a year
 _CLIPS = ("minimum", "maximum")  # their result has the unit of their argument
 _UNIT_FACTOR = 100.0
 _MAXIMUM_VARIATION = 5.0  # deviation over mean; beyond it, a few rows set the root mean square
+_SAMPLING_MARGIN = 3.0  # the fitted variation comes from a sample
 _MINIMUM_UNIT_ROW_COUNT = 1000  # fewer values of a skewed column may all be small
 
 
-def select_unit_columns(design: Design) -> dict[int, str]:
-    """Return the column name of each variable that has the unit of a column, by its index."""
+def select_unit_columns(design: Design) -> tuple[Design, dict[int, str]]:
+    """Return the column name of each variable that has the unit of a column, by its index.
+
+    The indices refer to the returned design, which has further variables without a term.
+    """
     indices = {variable.expression: index for index, variable in enumerate(design.variables)}
-    return {
-        index: str(argument.constants[0])
-        for expression, index in indices.items()  # the last one, which has the latest scale
-        if (argument := find_innermost_argument(expression, _CLIPS)).operator == "column"
-    }
+    variables, columns = list(design.variables), {}
+    for expression, index in indices.items():  # the last one, which has the latest scale
+        if (argument := find_innermost_argument(expression, _CLIPS)).operator != "column":
+            continue
+        if unclipped := _remove_lower_bound(variables[index]):
+            variables.append(unclipped)
+        columns[len(variables) - 1 if unclipped else index] = str(argument.constants[0])
+    return replace(design, variables=tuple(variables)), columns
+
+
+def _remove_lower_bound(variable: Variable) -> Variable | None:
+    """Return `variable` clipped at 0, if it has a positive bound that would hide small values."""
+
+    def replace_bound(expression: Expression) -> Expression:
+        if expression.operator == "constant" and expression.constants[0] == variable.minimum:
+            return create_constant(0)
+        return replace(expression, arguments=tuple(map(replace_bound, expression.arguments)))
+
+    expression = replace_bound(variable.expression)
+    if not 0 < variable.minimum < variable.maximum or expression == variable.expression:
+        return None
+    # The bound has raised no value by more than itself.
+    center, scale = variable.center, variable.scale
+    if center:
+        center -= variable.minimum
+    elif scale > variable.minimum:  # the root mean square
+        scale -= variable.minimum
+    return replace(variable, expression=expression, minimum=0.0, center=center, scale=scale)
 
 
 def find_rescaled_columns(
@@ -31,12 +60,11 @@ def find_rescaled_columns(
 ) -> tuple[list[str], dict[str, float]]:
     """Return `rescaled_columns` and `file_magnitudes`. `sums` has the variables of `columns`."""
     magnitudes, names = _compute_file_magnitudes(sums, list(columns.values())), set()
-    shares = sums.nonzero_counts.sum(axis=0) / max(sums.row_count, 1)
-    for (index, name), extremes, share in zip(columns.items(), sums.ranges, shares, strict=True):
+    for position, (index, name) in enumerate(columns.items()):
         variable = design.variables[index]
         usual = [x.file_magnitudes[name] for x in recent if name in x.file_magnitudes]
         if sums.row_count >= _MINIMUM_UNIT_ROW_COUNT and _has_other_unit(
-            variable, extremes, share, usual
+            variable, sums.ranges[position], _has_outliers(variable, sums, position), usual
         ):
             names.add(name)
         if name in magnitudes and _has_rescaled_file(variable, magnitudes[name], usual):
@@ -45,7 +73,7 @@ def find_rescaled_columns(
 
 
 def _has_other_unit(
-    variable: Variable, extremes: Range, nonzero_share: float, usual: Sequence[float]
+    variable: Variable, extremes: Range, has_outliers: bool, usual: Sequence[float]
 ) -> bool:
     """Return whether all of `extremes` is far below the fitted values, or part of it far above."""
     largest, fitted = (max(-x.minimum, x.maximum) for x in (extremes, variable))
@@ -53,11 +81,21 @@ def _has_other_unit(
     is_counter = extremes.minimum >= 1 and largest in _COUNTER_VALUES
     if is_counter or (is_ordinary and variable.minimum <= extremes.maximum <= variable.maximum):
         return False
-    deviation = variable.scale * math.sqrt(nonzero_share)  # zeros also raise the variation
-    has_outliers = variable.minimum >= 0 and 0 < _MAXIMUM_VARIATION * variable.center < deviation
     is_accepted = bool(usual) and usual[-1] <= largest
     is_small = largest * _UNIT_FACTOR <= _compute_typical_magnitude(variable)
     return (is_small and not (has_outliers or is_accepted)) or largest >= fitted * _UNIT_FACTOR
+
+
+def _has_outliers(variable: Variable, sums: BlockTotals, position: int) -> bool:
+    """Return whether the fitted values vary more than the delivery does in any unit."""
+    if variable.minimum < 0 or variable.center <= 0:
+        return False
+    variation = variable.scale / variable.center
+    nonzero_share = sums.nonzero_counts[:, position].sum() / sums.row_count
+    mean = sums.magnitudes[:, position].sum() / sums.row_count
+    # The delivery's squared variation is less than its maximum over its mean.
+    exceeds_delivery = variation**2 * mean > _SAMPLING_MARGIN * abs(sums.ranges[position].maximum)
+    return bool(exceeds_delivery or variation * math.sqrt(nonzero_share) > _MAXIMUM_VARIATION)
 
 
 def _compute_file_magnitudes(sums: BlockTotals, names: Sequence[str]) -> dict[str, float]:

@@ -1,8 +1,7 @@
-"""Known issue: the unit of a sparse column whose fitted rows have a large placeholder."""
+"""The unit of a sparse column whose fitted rows have a large placeholder."""
 
 import numpy as np
 import pandas as pd
-import pytest
 
 from tests.support.cluster import run_cluster
 
@@ -16,7 +15,6 @@ def create_rows(seed, row_count=20_000):
     return rows
 
 
-@pytest.mark.xfail(strict=False, reason="Over 4% of the nonzero values do not count as outliers")
 def test_delivery_without_placeholders_is_not_rescaled(tmp_path):
     directory = tmp_path / "data" / "worker" / "motor"
     directory.mkdir(parents=True)
