@@ -237,8 +237,10 @@ def test_backup_of_a_nested_partition_is_refused(cluster):
     dataset.assert_commit()
 
 
-@pytest.mark.xfail(strict=True, reason="The copy has other keys, and resembles a new partition.")
-@pytest.mark.parametrize("label", ["spare", "north_before_fix"])
+NEW_PARTITION = pytest.mark.xfail(strict=True, reason="A new partition can have the same bytes.")
+
+
+@pytest.mark.parametrize("label", [pytest.param("spare", marks=NEW_PARTITION), "north_before_fix"])
 def test_copy_with_an_unrelated_label_or_a_replaced_original_is_refused(cluster, label):
     dataset = Dataset(cluster, label, key=["policy_id", "region"])
     for seed in range(1 if label == "spare" else 2):
@@ -246,6 +248,9 @@ def test_copy_with_an_unrelated_label_or_a_replaced_original_is_refused(cluster,
         dataset.assert_commit()
     dataset.write_month(f"region={label}/part.parquet", 1)
     dataset.assert_commit("refused")
+    dataset.assert_commit("dry_run", dry_run=True, allow_repeats=[f"region={label}/*"])
+    dataset.write_month(f"region={label}/part.parquet", 1, seed=2)
+    dataset.assert_commit()
 
 
 @pytest.mark.xfail(strict=True, reason="The equal part resembles an archived copy.")

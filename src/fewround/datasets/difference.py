@@ -37,6 +37,7 @@ class Difference:
     replicas: ReplicaIndex
     settled: SettledBlocks
     latest: PackedBlocks[HeldBlock]  # all blocks of the latest snapshot
+    committed_ids: Set[str]  # the blocks of all snapshots
     previous: BlockTable  # those that are not unchanged
     held: Set[str]  # the blocks, other than unchanged ones, of which a worker has any rows
     reinstated: Set[str]
@@ -344,6 +345,7 @@ def _compare_blocks(
         replicas=replicas,
         settled=settled,
         latest=latest,
+        committed_ids=committed_ids,
         previous=previous,
         held=held,
         reinstated=reinstated,

@@ -16,6 +16,7 @@ from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.obstacles import create_obstacle
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.schema import Schema
+from fewround.storage.partition_copies import list_affixes
 from fewround.storage.partitions import parse_partitions
 from fewround.store.records import HeldBlock
 
@@ -28,7 +29,6 @@ _AMBIGUOUS_SUFFIX = re.compile(
 )
 _VERSION_SUFFIX = re.compile(r"[ ._-](new|v\d+|\d{8})$", re.I)
 _MINIMUM_COPY_ROW_COUNT = 1000  # smaller partitions often have equal row counts by chance
-_TOKEN = re.compile(r"\d+|[^\W\d_]+|.", re.S)
 _PERIOD = re.compile(r"(19|20)\d\d(.*\d)?")
 _PADDING = re.compile(r"(?<![\d.])0+(?=\d)")
 _DECIMAL = re.compile(r"-?\d+\.\d+")
@@ -105,12 +105,21 @@ def _find_copied_directories(
 ) -> Iterator[tuple[str, str]]:
     """Yield each directory whose value extends another's, with that one, if it resembles a copy.
 
-    A copy has a file with the original's bytes, the row count that the original had before this
+    A copy has a file with present or former bytes of the original, its row count before this
     commit replaced its files, or, if the original is a period, its present row count.
     """
     directories = {item: directory for directory, item in values.items()}
     inventories = difference.replicas.inventories.values()
     equal_groups = {frozenset(group) for x in inventories for group in x.equal_partitions}
+    copied = {
+        (directory, unicodedata.normalize("NFC", stem))
+        for key in (difference.added if difference.committed_ids else ())
+        for _, file in difference.replicas.iterate_files(key)
+        for name, stem, block_id in file.original_ids
+        if block_id in difference.committed_ids
+        for directory in values.keys() & file.path.split("/")
+        if values[directory][0] == name
+    }
 
     @cache
     def count_rows() -> list[defaultdict[str, Counter[str | None]]]:
@@ -134,11 +143,13 @@ def _find_copied_directories(
         # A copy repeats keys, or exceeds the stated row count if the correction has new keys.
         if key_columns and name not in key_columns and difference.is_count_stated:
             continue
-        for stem, affix in _list_affixes(value):
+        for stem, affix in list_affixes(value):
             if original := directories.get((name, stem)):
                 is_period = bool(_PERIOD.fullmatch(stem)) and any(map(str.isalpha, affix))
-                if has_equal_row_count(directory, original, is_period) or any(
-                    group >= {directory, original} for group in equal_groups
+                if (
+                    (directory, stem) in copied
+                    or has_equal_row_count(directory, original, is_period)
+                    or any(group >= {directory, original} for group in equal_groups)
                 ):
                     yield directory, original
 
@@ -154,13 +165,6 @@ def _count_rows_by_parent(blocks: Iterable[HeldBlock]) -> defaultdict[str, Count
         for index, name in enumerate(names):
             row_counts[name].update({"/".join(names[:index]): row_count, None: row_count})
     return row_counts
-
-
-def _list_affixes(value: str) -> Iterator[tuple[str, str]]:
-    """Yield each division of `value` into a stem and an affix that splits no word or number."""
-    for token in _TOKEN.finditer(value):
-        if index := token.start():
-            yield from ((value[:index], value[index:]), (value[index:], value[:index]))
 
 
 def _list_values(

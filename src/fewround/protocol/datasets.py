@@ -57,6 +57,8 @@ class FileEntry(Struct, frozen=True, array_like=True, gc=False):
     is_live: bool | None = None
     move: DirectoryMove | None = None  # with which it may have arrived after `changed_at`
     created_at: float | None = None  # an upper bound, if its path is older than its last write
+    # Each column and other value that its partition value extends, with its id under that value.
+    original_ids: tuple[tuple[str, str, BlockId], ...] = ()
 
     @property
     def latest_arrival_time(self) -> float:

@@ -38,11 +38,16 @@ from fewround.storage.arrival_times import (
 from fewround.storage.checksums import FileChangedError, Signature, get_signature
 from fewround.storage.delta_log import DeltaLog, read_delta_log
 from fewround.storage.directories import Listing, describe_read_error, list_files
+from fewround.storage.partition_copies import (
+    MINIMUM_COPY_ROW_COUNT,
+    PartitionValues,
+    compute_original_ids,
+    list_partition_values,
+)
 from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
-_MINIMUM_COPY_ROW_COUNT = 25  # smaller files can have equal bytes by chance
 _TIMESTAMP_RESOLUTION = 0.01  # seconds by which the times of files can lag behind the clock
 _RECORD_FORMAT = "records 11"  # must change with `_Record` and `BlockFile`
 
@@ -59,8 +64,9 @@ class _Record(Struct, frozen=True, array_like=True, gc=False):
     hidden_names: tuple[str, ...] = ()  # see `DeltaLog.list_hidden_names`
     # Its block before a conversion to Delta, if the log spells a partition value differently.
     unconverted_file: BlockFile | None = None
-    move: DirectoryMove | None = None  # this and `created_at` are as in `FileEntry`
+    move: DirectoryMove | None = None  # this and the next two are as in `FileEntry`
     created_at: float | None = None
+    original_ids: tuple[tuple[str, str, str], ...] = ()
 
     def list_blocks(self) -> list[BlockFile]:
         return list(filter(None, (self.file, self.unconverted_file))) if self.file else []
@@ -140,7 +146,10 @@ class Scanner:
                 return state.inventory
             records = {path: previous[path] for path in listing.unchanged_paths}
             get_partitions = partial(_get_partitions, log, previous) if log else parse_partitions
-            records |= _create_records(directory, listing.files, state.record_step, get_partitions)
+            values = list_partition_values(listing.directory_times)
+            records |= _create_records(
+                directory, listing.files, state.record_step, get_partitions, values
+            )
             move_times = find_moved_files(listing, previous.keys(), previous_time)
             mounted_paths = find_mounted_files(listing, state.listing, previous_time)
             for path in listing.files.keys() - mounted_paths:
@@ -333,8 +342,12 @@ def _create_records(
     changed: dict[str, os.stat_result],
     on_progress: Callable[[], None],
     get_partitions: Callable[[str], Partitions],
+    partition_values: PartitionValues = frozenset(),
 ) -> dict[str, _Record]:
-    records, create_record = {}, partial(_create_record, directory, on_progress, get_partitions)
+    records = {}
+    create_record = partial(
+        _create_record, directory, on_progress, get_partitions, partition_values
+    )
     with ThreadPoolExecutor(count_usable_cores()) as executor:
         futures = {
             path: executor.submit(create_record, path, status)
@@ -359,14 +372,18 @@ def _create_record(
     directory: Path,
     on_progress: Callable[[], None],
     get_partitions: Callable[[str], Partitions],
+    partition_values: PartitionValues,
     path: str,
     status: os.stat_result,
 ) -> _Record:
     on_progress()
     signature = None if is_timestamp_recent(status) else get_signature(status)
     file, unconverted, problem = None, None, ""
+    original_ids: list[tuple[str, str, str]] = []
     try:
-        file = inspect_file(directory, path, on_progress, get_partitions)
+        inspected = inspect_file(directory, path, on_progress, get_partitions)
+        original_ids += compute_original_ids(directory, inspected, partition_values, on_progress)
+        file = inspected
         if get_partitions is not parse_partitions:
             unconverted = _inspect_unconverted_file(directory, file, on_progress)
     except FileChangedError:
@@ -384,6 +401,7 @@ def _create_record(
         modified_at,
         unconverted_file=unconverted,
         created_at=_read_creation_time(directory / path, status),
+        original_ids=tuple(original_ids),
     )
 
 
@@ -462,6 +480,7 @@ def _create_inventory(
                     record.is_live,
                     record.move,
                     record.created_at,
+                    record.original_ids,
                 )
             )
     if unconverted:
@@ -522,7 +541,7 @@ def _find_equal_partitions(records: dict[str, _Record]) -> tuple[tuple[str, ...]
     groups: dict[bytes, list[BlockFile]] = {}
     for file in (x.file for x in records.values() if x.file and x.file.partitions):
         first = first_files.setdefault(file.checksums, file)
-        if first.block_id != file.block_id and file.stop >= _MINIMUM_COPY_ROW_COUNT:
+        if first.block_id != file.block_id and file.stop >= MINIMUM_COPY_ROW_COUNT:
             groups.setdefault(file.checksums, [first]).append(file)
     names = ([set(file.path.split("/")[:-1]) for file in files] for files in groups.values())
     return tuple(sorted({tuple(sorted(set.union(*x) - set.intersection(*x))) for x in names}))
