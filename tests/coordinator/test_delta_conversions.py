@@ -126,16 +126,7 @@ def test_either_of_two_equal_copies_may_advance(dataset, tmp_path, operation, pr
     assert not workers.has_uncommitted_changes("ab")
 
 
-@pytest.mark.parametrize(
-    "is_recreated",
-    [
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, reason="A silent empty shard counts as a replica"),
-        ),
-        True,
-    ],
-)
+@pytest.mark.parametrize("is_recreated", [False, True])
 def test_empty_shard_keeps_its_own_version(dataset, tmp_path, is_recreated):
     workers = Workers(dataset, tmp_path / "workers")
     workers.data["c"] = DataDirectory(tmp_path / "c")
@@ -152,7 +143,8 @@ def test_empty_shard_keeps_its_own_version(dataset, tmp_path, is_recreated):
     assert workers.commit_files("abc") == 3
 
 
-def test_new_shard_with_a_replaced_id_commits_once_confirmed(dataset, tmp_path):
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_new_shard_with_a_replaced_id_needs_its_origin_or_reinstate(dataset, tmp_path, is_expired):
     workers = Workers(dataset, tmp_path / "workers")
     schema = pa.schema({"x": pa.int64(), "month": pa.int64()})
     DeltaTable.create(workers.data["a"].directory, schema, partition_by=["month"])
@@ -163,7 +155,10 @@ def test_new_shard_with_a_replaced_id_commits_once_confirmed(dataset, tmp_path):
     workers.write_month(2)
     assert workers.commit_files(expect_rows=1) == 1
     workers.write_month(3, name="b")
-    assert workers.commit_files("ab") == {"outdated_table"}
+    if is_expired:
+        workers.open_table("b").create_checkpoint()
+        (workers.data["b"].directory / f"_delta_log/{0:020}.json").unlink()
+    assert workers.commit_files("ab") == ({"outdated_table"} if is_expired else 2)
     assert workers.commit_files("ab", expect_rows=2, reinstate=("*",)) == 2
     workers.write_month(4, name="b")
     assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (3, False)

@@ -188,3 +188,70 @@ def test_lagging_copy_on_a_new_worker_is_no_shard(dataset, seed):
     for _ in range(3):
         checker.commit_during_copy(allows_reinstate=has_whole_logs)
     checker.commit_after_copy()
+
+
+FORWARD_OPERATIONS = [x for x in OPERATIONS if x not in ("restore", "rollback")]
+
+
+def advance_table(checker, table, operations=FORWARD_OPERATIONS, parts=("all",)):
+    """Apply one operation, copy it to some replicas, and attempt commits."""
+    history, generator = checker.history, checker.history.generator
+    history.apply_operation(table, generator.choice(operations))
+    for worker in table.workers[1:]:
+        if generator.random() < 0.4:
+            history.copy_table(table, worker, generator.choice(parts))
+    while generator.random() < 0.5:
+        checker.commit_during_copy(allows_reinstate=False)
+    checker.check_fit()
+
+
+@pytest.mark.parametrize("seed", range(scale_count(60)))
+def test_copy_without_a_log_keeps_no_removed_file(dataset, seed):
+    """A file that no log names may be a plain worker's own, so no log expires or is replaced."""
+    checker = HistoryChecker(dataset, seed)
+    history, generator = checker.history, checker.history.generator
+    operations = [x for x in FORWARD_OPERATIONS if x not in ("expire", "rebuild")]
+    checker.commit_after_copy()
+    for _ in range(8):
+        table = generator.choice(history.tables)
+        advance_table(checker, table, operations, ("all", "plain"))
+        if generator.random() < 0.3:  # a failover
+            history.copy_table(table, table.workers[-1])
+            table.workers.reverse()
+            history.copy_table(table, table.workers[-1], "plain")
+    checker.commit_after_copy()
+
+
+@pytest.mark.parametrize("operation", ["vacuum", "convert"])
+@pytest.mark.parametrize("seed", range(scale_count(60)))
+def test_replicas_may_write_logs_of_their_own(dataset, seed, operation):
+    checker = HistoryChecker(dataset, seed)
+    history, generator = checker.history, checker.history.generator
+    replicas = [worker for table in history.tables for worker in table.workers[1:]]
+    for worker in replicas:
+        history.apply_local_operation(worker, operation)
+    checker.commit_after_copy()
+    for _ in range(6):
+        advance_table(checker, generator.choice(history.tables))
+        if generator.random() < 0.4:
+            history.apply_local_operation(generator.choice(replicas), "vacuum")
+    checker.commit_after_copy()
+
+
+@pytest.mark.parametrize("seed", range(scale_count(60)))
+def test_shards_may_join_and_exchange_replicas(dataset, seed):
+    """Only the first change in its log identifies a shard of an empty table, so none expires."""
+    checker = HistoryChecker(dataset, seed)
+    history, generator = checker.history, checker.history.generator
+    operations = [x for x in FORWARD_OPERATIONS if x != "expire"]
+    checker.commit_after_copy()
+    for _ in range(8):
+        source, target = generator.choices(history.tables, k=2)
+        advance_table(checker, source, operations)
+        if generator.random() < 0.3 and len(history.tables) < 3:
+            history.apply_operation(history.add_empty_shard(), "append")
+            checker.commit_after_copy()
+        elif generator.random() < 0.5 and source is not target and len(source.workers) > 2:
+            history.move_replica(source, target)
+            checker.commit_after_copy()
+    checker.commit_after_copy()

@@ -262,7 +262,8 @@ def test_copy_without_its_log_adds_no_deleted_file(workers, name):
     workers.copy_directory("a", "b")
     shutil.rmtree(workers.data[name].directory / "_delta_log")
     assert workers.commit_files("ab") == {"outdated_table"}
-    assert workers.commit_files("ab", reinstate=("*",)) == 2
+    assert workers.commit_files("ab", reinstate=("*",)) == {"mixed_table_versions"}
+    assert workers.commit_files("ab", reinstate=("*",), expect_rows=2) == 2
     workers.data[name].write_file("month=3/plain", {"x": [3]})
     assert workers.commit_files("ab") == 3
 

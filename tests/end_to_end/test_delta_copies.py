@@ -4,14 +4,15 @@ import shutil
 from contextlib import suppress
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
-from deltalake import DeltaTable, write_deltalake
+from deltalake import DeltaTable, Schema, convert_to_deltalake, write_deltalake
 
 from fewround import CommitRefusedError, RefusalError
 from tests.end_to_end.portfolio import FORMULA, create_table
 from tests.support.cluster import run_cluster, wait_until
 
-WORKERS = ("w0", "w1", "w2")
+WORKERS = ("w0", "w1", "w2", "w3")
 ROW_COUNT = 1000  # of one batch
 
 
@@ -35,10 +36,31 @@ def write_batches(directory, *batches, mode="append"):
     write_deltalake(directory, rows, mode=mode, partition_by=["batch"])
 
 
-def copy_table(source, *targets):
+def append_batches(directory, *batches):
+    for batch in batches:
+        write_deltalake(directory, create_batch(batch), mode="append")
+
+
+def write_plain_file(batch, *directories):
+    for directory in directories:
+        directory.mkdir(exist_ok=True)
+        pq.write_table(create_batch(batch), directory / f"{batch}.parquet")
+
+
+def copy_table(source, *targets, **options):
     for target in targets:
         shutil.rmtree(target, ignore_errors=True)
-        shutil.copytree(source, target)
+        shutil.copytree(source, target, **options)
+
+
+def declare_dataset(cluster, dataset, worker_count, **options):
+    """Return the directory of `dataset` on each worker."""
+    cluster.client.create_dataset(dataset, worker_count=worker_count, **options)
+    return [cluster.data_root / worker / dataset for worker in WORKERS]
+
+
+def commit_batches(cluster, dataset, batch_count):
+    cluster.client.commit_dataset(dataset, expect_rows=batch_count * ROW_COUNT)
 
 
 def create_dataset(cluster, dataset, worker_count, replica_count):
@@ -209,3 +231,136 @@ def test_commit_refuses_a_changed_rebuild_on_a_new_worker(cluster):
     write_deltalake(cluster.data_root / WORKERS[1] / "new-holder", rows, partition_by=["batch"])
     with pytest.raises(CommitRefusedError):
         cluster.client.commit_dataset("new-holder")
+
+
+def test_update_counts_once_beside_a_copy_without_a_log(cluster):
+    first, second, *_ = declare_dataset(cluster, "promoted", 2)
+    append_batches(first, 1)
+    copy_table(first, second)
+    append_batches(first, 2)
+    commit_batches(cluster, "promoted", 2)
+    copy_table(first, second)
+    copy_table(second, first, ignore=shutil.ignore_patterns("_delta_log"))
+    DeltaTable(second).update({"exposure": "exposure / 2"}, predicate="batch = 2")
+    with pytest.raises(CommitRefusedError, match="copies of a Delta table differ"):
+        cluster.client.commit_dataset("promoted")
+    copy_table(second, first)
+    commit_batches(cluster, "promoted", 2)
+    assert count_fitted_rows(cluster, "promoted") == 2 * ROW_COUNT
+
+
+def test_converted_subset_accepts_an_append(cluster):
+    first, second, third, _ = declare_dataset(cluster, "subset", 3)
+    write_plain_file(1, first, second)
+    write_plain_file(2, second, third)
+    commit_batches(cluster, "subset", 2)
+    for directory in (first, second, third):
+        convert_to_deltalake(directory)
+    commit_batches(cluster, "subset", 2)
+    append_batches(first, 3)
+    commit_batches(cluster, "subset", 3)
+
+
+def test_fit_completes_beside_a_separately_converted_replica(cluster):
+    primary, replica, *_ = declare_dataset(cluster, "converted", 2)
+    write_plain_file(1, primary, replica)
+    commit_batches(cluster, "converted", 1)
+    for directory in (primary, replica):
+        convert_to_deltalake(directory)
+    commit_batches(cluster, "converted", 1)
+    append_batches(primary, 2)
+    commit_batches(cluster, "converted", 2)
+    assert count_fitted_rows(cluster, "converted") == 2 * ROW_COUNT
+
+
+def test_new_shard_commits_after_another_is_rebuilt(cluster, tmp_path):
+    first, second, third, _ = declare_dataset(cluster, "shards", 2)
+    write_deltalake(tmp_path, create_batch(0)[:0])
+    copy_table(tmp_path, first, second)
+    append_batches(first, 1)
+    append_batches(second, 2)
+    commit_batches(cluster, "shards", 2)
+    shutil.rmtree(first)
+    append_batches(first, 3, 4)
+    commit_batches(cluster, "shards", 3)
+    copy_table(tmp_path, third)
+    append_batches(third, 5)
+    commit_batches(cluster, "shards", 4)
+
+
+def test_append_commits_after_a_vacuum_of_the_replica(cluster):
+    primary, replica, *_ = declare_dataset(cluster, "vacuumed", 2)
+    append_batches(primary, 1, 2)
+    DeltaTable(primary).delete("batch = 1")
+    copy_table(primary, replica)
+    DeltaTable(replica).vacuum(0, dry_run=False, enforce_retention_duration=False)
+    commit_batches(cluster, "vacuumed", 1)
+    append_batches(primary, 3)
+    copy_table(primary, replica)
+    commit_batches(cluster, "vacuumed", 2)
+
+
+def test_worker_local_copy_without_a_log_adds_no_removed_file(cluster):
+    primary, replica, *_ = declare_dataset(cluster, "local", 2, worker_local_paths=True)
+    append_batches(primary, 1)
+    copy_table(primary, replica, ignore=shutil.ignore_patterns("_delta_log"))
+    commit_batches(cluster, "local", 1)
+    append_batches(primary, 2)
+    copy_table(primary, replica, ignore=shutil.ignore_patterns("_delta_log"))
+    DeltaTable(primary).delete("batch = 2")
+    append_batches(primary, 3)
+    with pytest.raises(CommitRefusedError, match="copies of a Delta table differ"):
+        cluster.client.commit_dataset("local")
+    copy_table(primary, replica)
+    commit_batches(cluster, "local", 2)
+    assert count_fitted_rows(cluster, "local") == 2 * ROW_COUNT
+
+
+def test_moved_table_commits_after_its_replica_changes_shard(cluster):
+    first, second, replica, target = declare_dataset(cluster, "reassigned", 3)
+    append_batches(first, 1)
+    append_batches(second, 2)
+    for source in (first, second):
+        copy_table(source, replica)
+        commit_batches(cluster, "reassigned", 2)
+    first.rename(target)
+    first.mkdir()
+    append_batches(target, 3)
+    DeltaTable(target).create_checkpoint()
+    (target / "_delta_log" / f"{0:020}.json").unlink()
+    commit_batches(cluster, "reassigned", 3)
+
+
+def test_conversion_of_decimal_partitions_commits(cluster):
+    directory, *_ = declare_dataset(cluster, "respelled", 1)
+    directory.mkdir()
+    for batch, text in enumerate(("1.10", "2.50")):
+        write_plain_file(batch, directory / f"share={text}")
+    commit_batches(cluster, "respelled", 2)
+    schema = Schema.from_arrow(pa.schema([("share", pa.decimal128(5, 2))]))
+    convert_to_deltalake(directory, partition_by=schema, partition_strategy="hive")
+    commit_batches(cluster, "respelled", 2)
+
+
+def test_returning_replica_adds_no_rows_of_a_replaced_table(cluster):
+    primary, replica, other, _ = declare_dataset(cluster, "returning", 3)
+    write_deltalake(primary, create_batch(0)[:0])
+    copy_table(primary, replica)
+    append_batches(other, 1)
+    commit_batches(cluster, "returning", 1)
+    append_batches(primary, 2)
+    copy_table(primary, replica)
+    cluster.kill("w1")
+    try:
+        wait_until(lambda: count_ready_workers(cluster) == len(WORKERS) - 1)
+        DeltaTable(primary).update({"exposure": "exposure / 2"})
+        commit_batches(cluster, "returning", 2)
+        shutil.rmtree(primary)
+        append_batches(primary, 3, 4)
+        commit_batches(cluster, "returning", 3)
+    finally:
+        cluster.restart("w1")
+        wait_until(lambda: count_ready_workers(cluster) == len(WORKERS))
+    with suppress(CommitRefusedError, RefusalError):
+        cluster.client.commit_dataset("returning")
+        assert count_fitted_rows(cluster, "returning") == 3 * ROW_COUNT

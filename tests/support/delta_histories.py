@@ -28,6 +28,7 @@ class Directory:
     log: tuple[tuple[int, frozenset[str]], ...] = ()
     paths: frozenset[str] = frozenset()
     expired_count: int = 0
+    has_log: bool = True
 
     @property
     def live_paths(self):
@@ -54,7 +55,7 @@ class DeltaHistory:
             for name in generator.choice(["a", "a", "ab"])
         ]
         # Shards may begin as copies of one empty table.
-        template = Directory(next(self._clock), ((0, frozenset()),))
+        self.template = template = Directory(next(self._clock), ((0, frozenset()),))
         has_template = generator.random() < 0.3
         for table in self.tables:
             directory = template if has_template else Directory(next(self._clock))
@@ -70,12 +71,17 @@ class DeltaHistory:
                 self.copy_table(table, worker)
 
     def copy_table(self, table, worker, part="all"):
-        """An interrupted copy has only the new "log" or only the new "data"."""
+        """An interrupted copy has only the new "log" or only the new "data".
+
+        A "plain" copy has all data files and no log.
+        """
         directory, previous = table.states[-1], self.directories.get(worker)
         if part == "log":
             directory = replace(directory, paths=previous.paths)
         elif part == "data":
             directory = replace(previous, paths=previous.paths | directory.paths)
+        elif part == "plain":
+            directory = replace(directory, has_log=False)
         self.events.append(("copy", worker, part))
         self.directories[worker] = directory
         unchanged = previous.live_paths & previous.paths if previous else set()
@@ -114,6 +120,28 @@ class DeltaHistory:
         self.events.append((operation, sorted(table.states[-1].live_paths)))
         self.copy_table(table, table.workers[0])
 
+    def apply_local_operation(self, worker, operation):
+        """Run "vacuum" or "convert" on one replica. Neither changes its live files."""
+        previous = self.directories[worker]
+        if previous.has_log and previous.live_paths <= previous.paths:
+            directory = Directory(next(self._clock)) if operation == "convert" else previous
+            directory = replace(directory, paths=previous.live_paths)
+            self.directories[worker] = self._add_version(directory, previous.live_paths)
+            self.events.append((f"local {operation}", worker))
+
+    def add_empty_shard(self):
+        """Return a new table whose two workers have copies of `template`."""
+        name = chr(ord("a") + len(self.tables))
+        self.tables.append(table := Table([f"{name}0", f"{name}1"], [self.template]))
+        for worker in table.workers:
+            self.copy_table(table, worker)
+        return table
+
+    def move_replica(self, source, target):
+        target.workers.append(source.workers.pop())
+        self.events.append(("move", target.workers[-1], target.workers[0]))
+        self.copy_table(target, target.workers[-1])
+
     def create_inventory(self, worker):
         directory = self.directories[worker]
         log, live = directory.log[directory.expired_count :], directory.live_paths
@@ -124,10 +152,18 @@ class DeltaHistory:
                 self.files[path].row_count,
                 self._change_times.get((worker, path), 0.0),
                 modified_at=float(path[1:].partition("/")[0]),
-                is_live=path in live,
+                is_live=path in live if directory.has_log else None,
             )
             for path in sorted(directory.paths)
         )
+        if not directory.has_log:
+            return Inventory(FileTable(files))
+        changes = [
+            (version, checksum)
+            for version, (checksum, paths) in enumerate(directory.log)
+            if version >= directory.expired_count
+            and paths != (directory.log[version - 1][1] if version else set())
+        ]
         removed = set().union(*(paths for _, paths in log)) - live - directory.paths
         return Inventory(
             FileTable(files),
@@ -138,6 +174,8 @@ class DeltaHistory:
                 len(directory.log) - 1,
                 tuple(checksum for checksum, _ in log),
                 sum(map(hash_removed_path, live)) % 2**63,
+                last_change=changes[-1] if changes else None,
+                origin_checksum=changes[0][1] if changes and not directory.expired_count else 0,
             ),
             removed_path_hashes=frozenset(map(hash_removed_path, removed)),
         )

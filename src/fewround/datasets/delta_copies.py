@@ -3,21 +3,24 @@
 from collections import defaultdict
 from collections.abc import Hashable, Iterator, Set
 from functools import cached_property
-from itertools import permutations
+from itertools import islice, permutations
 
 from msgspec.structs import replace
 
 from fewround.datasets.copies import get_file_identity
+from fewround.datasets.delta_lineage import add_replaced_ids, is_initial_version
 from fewround.datasets.delta_tables import DeltaTables, follows_version, has_version
 from fewround.datasets.difference import Difference
-from fewround.protocol.datasets import TableVersion, hash_removed_path
+from fewround.protocol.datasets import (
+    UNCONVERTED_PREFIX,
+    FileEntry,
+    TableVersion,
+    hash_removed_path,
+)
+from fewround.protocol.file_table import find_file
 
-_MAXIMUM_REPLACED_COUNT = 8  # of `TableVersion.replaced_ids`, which is saved for each worker
-
-
-def _is_initial_version(table: TableVersion) -> bool:
-    """Return whether the table has never had a file."""
-    return not table.paths_digest and (not table.version or table.last_deletion_version == -1)
+# Of `TableVersion.retained_hashes`. With more such files, each commit must state its result.
+_MAXIMUM_RETAINED_COUNT = 10_000
 
 
 class TableCopies:
@@ -33,6 +36,8 @@ class TableCopies:
     ) -> None:
         self._difference, self._tables, self._reset_workers = difference, tables, reset_workers
         self._abandoned = {tables.outdated.get(x) or tables.committed.get(x) for x in reset_workers}
+        saved = difference.dataset.table_versions.values()
+        self._retained_hashes = {x for version in saved for x in version.retained_hashes}
         self._live_files: dict[str, dict[str, str]] = {}
 
     def list_mixed_files(self) -> Iterator[tuple[str, str, str]]:
@@ -43,9 +48,9 @@ class TableCopies:
                     yield from ((x, worker, first) for x in self._list_extra_paths(worker, first))
             elif other := self._find_competing_copy(first, workers):
                 yield from ((x, first, other) for x in self._list_extra_paths(first, other))
-        plain_files = list(self._list_removed_plain_files())
-        if plain_files and not self._is_divergence_stated(list({x for _, _, x in plain_files})):
-            yield from plain_files
+        removed = list(self._list_new_removals())
+        if removed and not self._is_divergence_stated(list({x for _, _, x in removed})):
+            yield from removed
 
     def list_next_versions(self) -> dict[str, TableVersion]:
         """Return `DatasetRecord.table_versions` after an accepted commit."""
@@ -60,11 +65,13 @@ class TableCopies:
         for worker in sorted(tables.committed.keys() | sources.keys()):
             table, previous = tables.tables.get(worker), tables.committed.get(worker)
             source = sources.get(worker) or successors.get(self._get_content_key(previous))
+            if source and self._keeps_committed_version(worker, source):
+                source = None
             if table is None and (
                 worker in self._reset_workers or (source is None and previous in self._abandoned)
             ):
                 continue  # it has changed to plain files
-            version = tables.tables[source] if source else tables.committed[worker]
+            version = self._complete_origin(source) if source else tables.committed[worker]
             versions[worker] = replace(version, checksums=version.checksums[-1:])
             if table and has_version(version, table):
                 continue
@@ -76,20 +83,50 @@ class TableCopies:
         for worker, version in abandoned.items():
             if current := current_workers.get(versions[worker]):
                 versions[worker] = replace(version, is_rolled_back=True, current_worker=current)
-        return self._add_replaced_ids(versions)
-
-    def _add_replaced_ids(self, versions: dict[str, TableVersion]) -> dict[str, TableVersion]:
-        """All versions with one table id get the same ids, so that equal ones stay equal."""
-        ids: defaultdict[str, dict[int, None]] = defaultdict(dict)
+        versions = add_replaced_ids(versions, tables.committed)
         for worker, version in versions.items():
-            if previous := self._tables.committed.get(worker):
-                if previous.table_id != version.table_id and not _is_initial_version(previous):
-                    ids[version.table_id][previous.id_hash] = None
-                ids[version.table_id] |= dict.fromkeys(previous.replaced_ids)
-        return {
-            worker: replace(x, replaced_ids=tuple(ids[x.table_id])[:_MAXIMUM_REPLACED_COUNT])
-            for worker, x in versions.items()
-        }
+            if self._has_only_been_empty(worker) and not is_initial_version(version):
+                versions[worker] = replace(version, is_inferred=not version.is_rolled_back)
+        for worker in islice(versions, 1):
+            versions[worker] = replace(
+                versions[worker], retained_hashes=self._hash_retained_files()
+            )
+        return versions
+
+    def _complete_origin(self, worker: str) -> TableVersion:
+        """Return the table of `worker`, with the saved origin if its log no longer has that."""
+        table, previous = self._tables.tables[worker], self._committed_versions[worker]
+        if previous and not table.origin_checksum and has_version(table, previous):
+            return replace(table, origin_checksum=previous.origin_checksum)
+        return table
+
+    def _has_only_been_empty(self, worker: str) -> bool:
+        saved, table = (
+            self._difference.dataset.table_versions.get(worker),
+            self._tables.tables.get(worker),
+        )
+        return bool(saved and (saved.is_inferred or is_initial_version(saved))) and (
+            is_initial_version(table) if table else worker not in self._tables.inventories
+        )
+
+    def _keeps_committed_version(self, worker: str, source: str) -> bool:
+        """Return whether `worker` has another log than `source`, and no reason to adopt that one.
+
+        That holds if `source` has the committed files, or if it is another table that only appends.
+        """
+        tables, difference = self._tables, self._difference
+        own, other = tables.committed.get(worker), tables.committed.get(source)
+        if not (own and other and tables.outdated.keys().isdisjoint((worker, source))):
+            return False
+        table, successor = tables.tables.get(worker, own), tables.tables[source]
+        if worker in tables.rolled_back or follows_version(successor, own):
+            return False
+        if not (follows_version(table, own) and follows_version(successor, other)):
+            return False
+        return successor.paths_digest == own.paths_digest or (
+            successor.table_id != own.table_id
+            and all(worker not in difference.previous[key].holders for key in difference.dropped)
+        )
 
     @cached_property
     def _committed_versions(self) -> dict[str, TableVersion | None]:
@@ -148,7 +185,7 @@ class TableCopies:
     def _list_replica_pairs(self) -> set[tuple[str, str]]:
         """Until a commit saves versions, two holders of a changed block count as replicas.
 
-        That excludes two that still hold it, if each also has files that the other lacks.
+        That excludes two that still hold it.
         """
         difference = self._difference
         if self._tables.committed or not self._tables.tables:
@@ -163,11 +200,8 @@ class TableCopies:
             (worker, other)
             for previous, current in holder_sets
             for worker, other in permutations(workers & previous, 2)
-            if not ({worker, other}.issubset(current) and self._has_own_files(worker, other))
+            if not {worker, other}.issubset(current)
         }
-
-    def _has_own_files(self, first: str, second: str) -> bool:
-        return bool(self._list_extra_paths(first, second) and self._list_extra_paths(second, first))
 
     def _is_template(self, worker: str) -> bool:
         """Return whether `worker` has an empty table, and has deleted no committed file."""
@@ -175,9 +209,17 @@ class TableCopies:
         is_empty = not (table.paths_digest or worker in self._tables.outdated)
         return is_empty and has_version(self._tables.committed.get(worker, table), table)
 
-    def _get_precedence(self, worker: str) -> tuple[bool, float, int, bool, str]:
+    def _get_precedence(self, worker: str) -> tuple[bool, bool, float, int, bool, str]:
         table, is_current = self._tables.tables[worker], worker not in self._tables.outdated
-        return is_current, table.created_at, table.version, self._is_valid(worker), worker
+        is_changed = not self._tables.is_unchanged(worker)
+        return (
+            is_current,
+            is_changed,
+            table.created_at,
+            table.version,
+            self._is_valid(worker),
+            worker,
+        )
 
     def _select_sources(self, workers: list[str]) -> list[str]:
         """Return the latest of `workers` whose versions have all their files of the snapshot."""
@@ -194,9 +236,16 @@ class TableCopies:
     def _is_delete_pending(self, worker: str, other: str) -> bool:
         """Return whether the snapshot has the version of `other`, and `worker` only lacks files.
 
-        --reinstate alone does not prefer an older copy to a later one.
+        --reinstate alone does not prefer an older copy to a later one. Of two diverged copies that
+        have both changed since the commit, neither is the earlier version.
         """
-        difference = self._difference
+        difference, tables = self._difference, self._tables
+        if tables.committed.keys() >= {worker, other} and not (
+            follows_version(tables.tables[worker], tables.tables[other])
+            or other in tables.outdated
+            or tables.is_unchanged(other)
+        ):
+            return False
         keys = map(self._list_live_files(other).get, self._list_extra_paths(other, worker))
         return not self._list_extra_paths(worker, other) and (
             difference.is_result_stated or difference.added.isdisjoint(keys)
@@ -230,7 +279,7 @@ class TableCopies:
         """
         tables, difference = self._tables, self._difference
         missed = tables.outdated.get(worker)
-        if missed is None or missed in self._abandoned:
+        if missed is None or missed in map(tables.outdated.get, self._reset_workers):
             return True
         replicas = difference.replicas
         if replicas.silent_workers or replicas.unreadable or tables.find_follower(missed):
@@ -250,32 +299,92 @@ class TableCopies:
             key in difference.blocks for x in workers for key in self._list_live_files(x).values()
         )
 
-    def _list_removed_plain_files(self) -> Iterator[tuple[str, str, str]]:
-        """Yield the snapshot's files that a table has removed, and only copies without a log have.
+    @cached_property
+    def _removed_files(self) -> list[tuple[FileEntry, str, str]]:
+        """The snapshot's files that a table no longer has, each with a holder and that remover.
 
-        Each has a holder and that table's worker. Removals that a commit has accepted are omitted.
+        No holder is in that table's group: each has another table, or no log.
         """
         difference, tables = self._difference, self._tables
         replicas = difference.replicas
-        files = [
-            (file.path, worker, key)
-            for worker in (sorted(replicas.workers - tables.tables.keys()) if tables.tables else ())
-            for file in replicas.inventories[worker].files
-            if file.row_count
-            and file.is_live is None
-            and not file.piece
-            and (key := get_file_identity(file)) in difference.blocks
-            and tables.tables.keys().isdisjoint(replicas.whole[key].holders)
+        groups = {x: index for index, (workers, _) in enumerate(self._groups) for x in workers}
+        if len(set(map(groups.get, replicas.workers))) < 2:
+            return []
+        removers = tables.index_removed_paths()
+        # A rebuilt table, or a log that has expired since the commit, lists no removal.
+        untraced = [
+            worker
+            for worker, version in self._committed_versions.items()
+            if version
+            and worker not in tables.outdated
+            and not has_version(tables.tables[worker], version)
+            and not replicas.inventories[worker].problems
         ]
-        removers = tables.index_removed_paths() if files and not replicas.has_local_paths else {}
-        for path, worker, key in files:
-            lost_holders = difference.list_lost_holders(key) if key in difference.kept else set()
-            remover = removers.get(hash_removed_path(path))
-            is_new = key in difference.added or remover not in tables.committed
-            if remover and is_new and worker not in self._reset_workers:
-                yield path, worker, remover
-            elif others := lost_holders & tables.tables.keys():
-                yield path, worker, min(others)
+        files = []
+        for worker in sorted(replicas.workers) if removers or untraced else ():
+            others = [x for x in untraced if groups[x] != groups.get(worker)]
+            for file in replicas.inventories[worker].files:
+                if file.is_live is False or file.piece or not file.row_count:
+                    continue
+                candidates = [
+                    *removers.get(hash_removed_path(file.path), ()),
+                    *(x for x in others if self._was_committed_in(file.block_id, x)),
+                ]
+                if candidates and file.block_id in difference.blocks:
+                    holding_groups = set(map(groups.get, replicas.whole[file.block_id].holders))
+                    files += [
+                        (file, worker, x) for x in candidates if groups[x] not in holding_groups
+                    ]
+        return files
+
+    def _was_committed_in(self, key: str, worker: str) -> bool:
+        """Return whether a changed block was in the committed version of the table of `worker`."""
+        block, version = self._difference.previous.get(key), self._committed_versions[worker]
+        return (block is not None and version is not None) and any(
+            self._get_content_key(self._tables.committed.get(x)) == self._get_content_key(version)
+            for x in block.holders
+            if x not in self._difference.replicas.silent_workers
+        )
+
+    def _list_new_removals(self) -> Iterator[tuple[str, str, str]]:
+        """Yield the `_removed_files` that no commit has accepted, each with its latest remover."""
+        removers = defaultdict(list)
+        for file, worker, remover in self._removed_files:
+            if self._is_new_removal(file, remover):
+                removers[file.path, worker].append(remover)
+        precedences = {x: self._get_precedence(x) for x in set().union(*removers.values())}
+        for (path, worker), workers in removers.items():
+            yield path, worker, max(workers, key=precedences.__getitem__)
+
+    def _is_new_removal(self, file: FileEntry, remover: str) -> bool:
+        difference, key = self._difference, file.block_id
+        if hash_removed_path(key) in self._retained_hashes:
+            return False
+        if self._was_committed_in(key, remover):
+            return True
+        is_plain = self._is_plain_block(key)
+        if difference.replicas.has_local_paths:  # the path may be that of an unrelated file
+            paths, files = (
+                (file.path, UNCONVERTED_PREFIX + file.path),
+                difference.replicas.copies.files[remover],
+            )
+            ids = {x.block_id for path in paths if (x := find_file(files, path))}
+            if not (key in ids if ids else is_plain):
+                return False
+        is_unseen = key in difference.added or self._committed_versions[remover] is None
+        return is_plain or (is_unseen and not self._is_template(remover))
+
+    def _is_plain_block(self, key: str) -> bool:
+        files = self._difference.replicas.iterate_files(key)
+        return not any(file.is_live for _, file in files)
+
+    def _hash_retained_files(self) -> tuple[int, ...]:
+        """Return the next `TableVersion.retained_hashes`."""
+        keys = filter(self._is_plain_block, {file.block_id for file, _, _ in self._removed_files})
+        hashes, replicas = set(map(hash_removed_path, keys)), self._difference.replicas
+        if replicas.silent_workers or replicas.unreadable:
+            hashes |= self._retained_hashes
+        return tuple(sorted(hashes)[:_MAXIMUM_RETAINED_COUNT])
 
     def _find_competing_copy(self, source: str, workers: list[str]) -> str | None:
         """Return a worker with another history, if unlisted files replace live ones of `source`.

@@ -5,7 +5,7 @@ from decimal import Decimal
 
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.delta_copies import TableCopies
-from fewround.datasets.delta_tables import DeltaTables, follows_version
+from fewround.datasets.delta_tables import DeltaTables, follows_version, trim_version
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.obstacles import create_file_obstacle, report_blocks
@@ -50,7 +50,7 @@ def is_removed_by_later_version(difference: Difference, key: str) -> bool:
     return key not in difference.held and any(
         (table := replicas.inventories[worker].table)
         and (committed := difference.dataset.table_versions.get(worker))
-        and table.version > committed.version
+        and table.version > trim_version(committed, table).version
         and follows_version(table, committed)
         for worker in difference.list_lost_holders(key)
     )

@@ -8,6 +8,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from fewround.datasets.copies import HeldCopies
+from fewround.datasets.delta_lineage import is_other_shard
 from fewround.protocol.datasets import Inventory, TableVersion, hash_removed_path
 from fewround.protocol.file_table import FileTable
 from fewround.store.records import HeldBlock
@@ -27,11 +28,27 @@ def has_version(table: TableVersion, earlier: TableVersion) -> bool:
 
 def is_ahead(table: TableVersion, earlier: TableVersion) -> bool:
     """Return whether the log of `table` proves that it is a later version of `earlier`."""
-    return table.version > earlier.version and has_version(table, earlier)
+    if table.last_change and table.last_change == earlier.last_change:
+        return False
+    return table.version > trim_version(earlier, table).version and has_version(table, earlier)
+
+
+def trim_version(earlier: TableVersion, table: TableVersion) -> TableVersion:
+    """Return `earlier` as of its last change of files, if the log of `table` has that change.
+
+    Each copy may write versions that change no file, as `VACUUM` does.
+    """
+    if earlier.last_change and table.table_id == earlier.table_id:
+        version, checksum = earlier.last_change
+        distance = table.version - version
+        if 0 <= distance < len(table.checksums) and table.checksums[-1 - distance] == checksum:
+            return replace(earlier, version=version, checksums=(checksum,))
+    return earlier
 
 
 def _compare_histories(table: TableVersion, earlier: TableVersion) -> bool | None:
     """Return whether the log of `table` has `earlier`, or None if either checksum has expired."""
+    earlier = trim_version(earlier, table)
     distance = table.version - earlier.version
     if table.table_id != earlier.table_id or distance < 0:
         return False
@@ -82,7 +99,11 @@ def _list_unknown_paths(inventory: Inventory, paths: Set[str]) -> set[str]:
 
 def _resolve_versions(versions: Mapping[str, TableVersion]) -> dict[str, TableVersion]:
     """Return by worker the version whose live files the latest snapshot has."""
-    valid = {worker: x for worker, x in versions.items() if not (x.is_rolled_back or x.is_partial)}
+    valid = {
+        worker: replace(x, is_inferred=False, retained_hashes=())
+        for worker, x in versions.items()
+        if not (x.is_rolled_back or x.is_partial)
+    }
     by_id = {x.table_id: x for x in valid.values()}
     return {
         worker: version
@@ -114,6 +135,13 @@ class DeltaTables:
     ) -> None:
         self.tables = {worker: x.table for worker, x in inventories.items() if x.table}
         self.committed = _select_followed_versions(_resolve_versions(versions), self.tables)
+        for worker, table in self.tables.items():
+            if (
+                (saved := versions.get(worker))
+                and saved.is_inferred
+                and is_other_shard(table, saved)
+            ):
+                self.committed.pop(worker, None)
         self.inventories = inventories
         self._path_hashes: dict[str, tuple[Set[int], Set[int]]] = {}
         abandoned = {worker: x for worker, x in versions.items() if x.is_rolled_back}
@@ -187,9 +215,9 @@ class DeltaTables:
         if missed := self.outdated.get(worker):
             is_rebuilt = missed.table_id != table.table_id or missed in self._rebuilt_versions
             return missed if own or is_rebuilt or self.find_current_copy(worker) else None
-        followed = [x for x in others if x == own or has_version(table, x)] or [
-            x for x in others if x in self._rebuilt_versions and follows_version(table, x)
-        ]
+        followed = [
+            x for x in others if (follows_version if x == own else has_version)(table, x)
+        ] or [x for x in others if x in self._rebuilt_versions and follows_version(table, x)]
         return max(followed, key=lambda x: x.version, default=None if others else own)
 
     def has_common_files(self, worker: str, other: str) -> bool:
@@ -201,10 +229,25 @@ class DeltaTables:
             return True
         return not self._hash_paths(worker)[0].isdisjoint(self._hash_paths(other)[1])
 
-    def index_removed_paths(self) -> dict[int, str]:
-        """Return by `hash_removed_path` a worker whose table no longer has the path."""
-        hashes = {worker: self._hash_paths(worker) for worker in sorted(self.tables)}
-        return {x: worker for worker, (live, known) in hashes.items() for x in known - live}
+    def index_removed_paths(self) -> dict[int, list[str]]:
+        """Return by `hash_removed_path` the workers whose tables no longer have the path."""
+        removers = defaultdict(list)
+        for worker in self.tables:
+            inventory = self.inventories[worker]
+            paths = (file.path for file in inventory.files if file.is_live is False)
+            for path_hash in inventory.removed_path_hashes.union(map(hash_removed_path, paths)):
+                removers[path_hash].append(worker)
+        return removers
+
+    def is_unchanged(self, worker: str) -> bool:
+        """Return whether the log of `worker` has changed no file since a committed version."""
+        table = self.tables[worker]
+        return any(
+            x.paths_digest == table.paths_digest
+            and has_version(table, x)
+            and not is_ahead(table, x)
+            for x in self._committed_by_id[table.table_id]
+        )
 
     @cached_property
     def _rebuilt_versions(self) -> set[TableVersion]:
@@ -226,6 +269,8 @@ class DeltaTables:
 
     def _is_independent(self, worker: str, version: TableVersion) -> bool:
         """Return whether `worker` has diverged from the table of `version`, and shares no file."""
+        if is_other_shard(self.tables[worker], version):
+            return True
         if (other := self.find_follower(version)) is None:
             return False
         inventory, other_inventory = self.inventories[worker], self.inventories[other]
@@ -248,13 +293,12 @@ class DeltaTables:
         id_hash, workers = table.id_hash, self._workers_by_id[table.table_id]
         candidates = chain(
             (x for x in self.committed.values() if id_hash in x.replaced_ids),
-            (
-                x
-                for x in self._committed_by_id[table.table_id]
-                if x in self._rebuilt_versions and not follows_version(table, x)
-            ),
+            (x for x in self._committed_by_id[table.table_id] if x in self._rebuilt_versions),
         )
-        rebuilt = next(candidates, None)
+        rebuilt = next(
+            (x for x in candidates if not (follows_version(table, x) or is_other_shard(table, x))),
+            None,
+        )
         shards = (x for x in workers if x in self.committed and self.committed[x] != rebuilt)
         is_replica = rebuilt and any(
             self.has_common_files(worker, x) or self.has_common_files(x, worker) for x in shards
@@ -264,6 +308,8 @@ class DeltaTables:
     def _find_missed_version(self, worker: str) -> TableVersion | None:
         table, own = self.tables[worker], self.committed.get(worker)
         others = self._committed_by_id[table.table_id]
+        if own and is_other_shard(table, own) and worker not in self.rolled_back:
+            own = next((x for x in others if x.origin_checksum and has_version(table, x)), own)
         has_same_id = own is not None and own.table_id == table.table_id
         if own and (
             worker in self.rolled_back or (has_same_id and not follows_version(table, own))

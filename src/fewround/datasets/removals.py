@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from fewround.datasets.delta_tables import is_ahead
+from fewround.datasets.delta_tables import is_ahead, trim_version
 from fewround.datasets.difference import Difference
 from fewround.protocol.block_table import get_identity
 from fewround.protocol.commit import MAXIMUM_LISTED_FILE_COUNT, Change, CommitOutcome
@@ -28,6 +28,8 @@ def _may_have_deleted_rows(difference: Difference, worker: str) -> bool:
         return worker not in replicas.silent_workers  # it is retired
     table = replicas.inventories[worker].table
     committed = difference.dataset.table_versions.get(worker)
+    if table and committed:
+        committed = trim_version(committed, table)
     if not (table and committed and is_ahead(table, committed)):
         return bool(table or replicas.inventories[worker].files)
     return (

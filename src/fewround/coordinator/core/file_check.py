@@ -7,7 +7,12 @@ from itertools import islice
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.work_budget import FILES_PER_BLOCK, Work, WorkBudget
-from fewround.datasets.delta_tables import DeltaTables, follows_version, was_created_before
+from fewround.datasets.delta_tables import (
+    DeltaTables,
+    follows_version,
+    trim_version,
+    was_created_before,
+)
 from fewround.datasets.tombstone_paths import is_rewritten
 from fewround.protocol.datasets import (
     UNCONVERTED_PREFIX,
@@ -106,6 +111,8 @@ class FileCheck:
                 return
             others = (x for x in tables.committed.values() if x.table_id == table.table_id)
             committed = tables.committed.get(worker) or next(others, None)  # for a new copy
+        if table and committed:
+            committed = trim_version(committed, table)
         if has_earlier_change := _find_first_change_time(inventory, committed) <= cutoff:
             cutoff = math.inf  # a later version may have replaced that change's files or times
         if inventory is self._locations.inventories[worker]:
