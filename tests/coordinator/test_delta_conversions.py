@@ -1,14 +1,17 @@
 """Commits of directories that become Delta tables: by conversion, or from an empty table."""
 
+import os
 import shutil
+import time
 
 import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, Field, Schema, convert_to_deltalake
 
 from fewround.storage.scanner import Scanner, scan_directory
-from tests.coordinator.test_scanned_commits import Workers
+from tests.coordinator.test_scanned_commits import Workers, vacuum_table
 from tests.support.blocks import DATASET, DataDirectory
+from tests.support.cluster import wait_until
 
 
 def list_hashes(workers):
@@ -162,3 +165,87 @@ def test_new_shard_with_a_replaced_id_needs_its_origin_or_reinstate(dataset, tmp
     assert workers.commit_files("ab", expect_rows=2, reinstate=("*",)) == 2
     workers.write_month(4, name="b")
     assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (3, False)
+
+
+@pytest.mark.parametrize("modified_ns", [10**18, 10**18 + 1000], ids=["equal", "truncated"])
+def test_respelled_partition_is_no_other_version_of_its_file(dataset, tmp_path, modified_ns):
+    workers = Workers(dataset, tmp_path / "workers")
+    path = workers.data["a"].write_file("month=1.50/part.parquet", {"x": [1]})
+    os.utime(path, ns=(modified_ns, modified_ns))
+    assert workers.commit_files() == 1
+    commit_time = dataset.open_repository().datasets["claims"].get_commit_time("a")
+    wait_until(lambda: time.time() > commit_time + 0.001)  # a log's times are in milliseconds
+    convert_directory(workers, "double")
+    assert (workers.commit_files(), workers.has_uncommitted_changes()) == (1, False)
+
+
+@pytest.mark.parametrize("has_local_paths", [False, True])
+@pytest.mark.parametrize("is_vacuumed", [False, True])
+def test_file_committed_without_a_log_leaves_with_its_delete(
+    dataset, tmp_path, is_vacuumed, has_local_paths
+):
+    workers = Workers(dataset, tmp_path / "workers")
+    dataset.create(1, worker_local_paths=has_local_paths)
+    workers.data["source"] = DataDirectory(tmp_path / "source")
+    for month, name in enumerate("ab", 1):
+        workers.write_month(month, month, name="source")
+        workers.copy_directory("source", name)
+    shutil.rmtree(workers.data["b"].directory / "_delta_log")
+    assert workers.commit_files("ab", expect_rows=2) == 2
+    workers.copy_directory("source", "a")
+    workers.open_table().update({"x": "5"}, predicate="month = 2")
+    if is_vacuumed:
+        vacuum_table(workers)
+    assert workers.commit_files("ab") == {"mixed_table_versions"}
+    workers.copy_directory("a", "b")
+    assert workers.commit_files("ab", expect_rows=2) == 2
+
+
+@pytest.mark.parametrize("converted", ["a", "ab"])
+def test_removed_local_path_is_unrelated_to_another_workers_file(dataset, tmp_path, converted):
+    workers = Workers(dataset, tmp_path / "workers")
+    dataset.create(1, worker_local_paths=True)
+    for value, name in enumerate("ab"):
+        workers.data[name].write_file("month=1/part.parquet", {"x": [value]})
+    for name in converted:
+        convert_directory(workers, "long", name)
+    workers.open_table().update({"x": "5"})
+    assert workers.commit_files("ab") == 2
+    vacuum_table(workers)
+    workers.write_month(2, 2)
+    assert workers.commit_files("ab") == 3
+
+
+@pytest.mark.parametrize("operation", ["update", "rebuild"])
+def test_overlapping_table_keeps_no_file_that_another_has_replaced(dataset, tmp_path, operation):
+    workers = Workers(dataset, tmp_path / "workers")
+    for name, month in [("a", 1), ("a", 2), ("b", 2), ("b", 3)]:
+        workers.data[name].write_file(f"month={month}/part.parquet", {"x": [month]})
+    for name in "ab":
+        convert_directory(workers, "long", name)
+    assert workers.commit_files("ab") == 3
+    workers.open_table().update({"x": "5"}, predicate="month = 2")
+    if operation == "rebuild":
+        vacuum_table(workers)
+        shutil.rmtree(workers.data["a"].directory / "_delta_log")
+        convert_directory(workers, "long")
+    assert workers.commit_files("ab") == {"incomplete_rewrite", "mixed_table_versions"}
+    workers.open_table("b").delete("month = 2")
+    assert workers.commit_files("ab", expect_rows=3) == 3
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+def test_pending_delete_of_a_separately_converted_copy_refuses_fits(dataset, tmp_path, order):
+    workers = Workers(dataset, tmp_path / "workers")
+    for name in order:
+        for month in (1, 2):
+            workers.data[name].write_file(f"month={month}/part.parquet", {"x": [month]})
+        convert_directory(workers, "long", name)
+    assert workers.commit_files("ab") == 2
+    workers.open_table().delete("month = 1")
+    vacuum_table(workers)
+    assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (2, True)
+    workers.write_month(3, 3, name="b")
+    assert workers.commit_files("ab") == {"mixed_table_versions"}
+    workers.copy_directory("a", "b")
+    assert workers.commit_files("ab", expect_rows=1) == 1

@@ -205,7 +205,7 @@ def advance_table(checker, table, operations=FORWARD_OPERATIONS, parts=("all",))
     checker.check_fit()
 
 
-@pytest.mark.parametrize("seed", range(scale_count(60)))
+@pytest.mark.parametrize("seed", sorted({*range(scale_count(60)), 275}))
 def test_copy_without_a_log_keeps_no_removed_file(dataset, seed):
     """A file that no log names may be a plain worker's own, so no log expires or is replaced."""
     checker = HistoryChecker(dataset, seed)
@@ -238,7 +238,7 @@ def test_replicas_may_write_logs_of_their_own(dataset, seed, operation):
     checker.commit_after_copy()
 
 
-@pytest.mark.parametrize("seed", range(scale_count(60)))
+@pytest.mark.parametrize("seed", sorted({*range(scale_count(60)), 124, 171}))
 def test_shards_may_join_and_exchange_replicas(dataset, seed):
     """Only the first change in its log identifies a shard of an empty table, so none expires."""
     checker = HistoryChecker(dataset, seed)

@@ -45,7 +45,9 @@ class TableCopies:
         for workers, (first, *others) in self._groups:
             if others and not self._is_divergence_stated([first, *others]):
                 for worker in others:
-                    yield from ((x, worker, first) for x in self._list_extra_paths(worker, first))
+                    has_extra = self._list_extra_paths(worker, first)
+                    pair = (worker, first) if has_extra else (first, worker)
+                    yield from ((x, *pair) for x in self._list_extra_paths(*pair))
             elif other := self._find_competing_copy(first, workers):
                 yield from ((x, first, other) for x in self._list_extra_paths(first, other))
         removed = list(self._list_new_removals())
@@ -225,7 +227,10 @@ class TableCopies:
         """Return the latest of `workers` whose versions have all their files of the snapshot."""
         sources: list[str] = []
         for worker in sorted(workers, key=self._get_precedence, reverse=True):
-            if all(self._list_extra_paths(worker, x) for x in sources):
+            if all(
+                self._list_extra_paths(worker, x) or self._has_diverged_delete(worker, x)
+                for x in sources
+            ):
                 sources.append(worker)
         return [
             worker
@@ -233,19 +238,25 @@ class TableCopies:
             if not any(self._is_delete_pending(worker, x) for x in sources[index + 1 :])
         ]
 
+    def _has_diverged_delete(self, worker: str, other: str) -> bool:
+        """Return whether the logs have advanced separately, and only `worker` removes a file."""
+        tables = self._tables
+        first, second = tables.tables[worker], tables.tables[other]
+        if follows_version(first, second) or follows_version(second, first):
+            return False
+        if any(x in tables.outdated or tables.is_unchanged(x) for x in (worker, other)):
+            return False
+        hashes = map(hash_removed_path, self._list_extra_paths(other, worker))
+        return any(worker in tables.removers.get(x, ()) for x in hashes)
+
     def _is_delete_pending(self, worker: str, other: str) -> bool:
         """Return whether the snapshot has the version of `other`, and `worker` only lacks files.
 
-        --reinstate alone does not prefer an older copy to a later one. Of two diverged copies that
-        have both changed since the commit, neither is the earlier version.
+        --reinstate alone does not prefer an older copy to a later one.
         """
-        difference, tables = self._difference, self._tables
-        if tables.committed.keys() >= {worker, other} and not (
-            follows_version(tables.tables[worker], tables.tables[other])
-            or other in tables.outdated
-            or tables.is_unchanged(other)
-        ):
+        if self._has_diverged_delete(worker, other):
             return False
+        difference = self._difference
         keys = map(self._list_live_files(other).get, self._list_extra_paths(other, worker))
         return not self._list_extra_paths(worker, other) and (
             difference.is_result_stated or difference.added.isdisjoint(keys)
@@ -310,7 +321,7 @@ class TableCopies:
         groups = {x: index for index, (workers, _) in enumerate(self._groups) for x in workers}
         if len(set(map(groups.get, replicas.workers))) < 2:
             return []
-        removers = tables.index_removed_paths()
+        removers = tables.removers
         # A rebuilt table, or a log that has expired since the commit, lists no removal.
         untraced = [
             worker

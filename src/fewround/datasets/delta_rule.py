@@ -1,5 +1,6 @@
 """The commit rule that a Delta table has one version, only advances, and never changes a file."""
 
+import math
 from collections.abc import Iterator
 from decimal import Decimal
 
@@ -10,7 +11,8 @@ from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.obstacles import create_file_obstacle, report_blocks
 from fewround.protocol.commit import Obstacle
-from fewround.protocol.datasets import TableVersion
+from fewround.protocol.datasets import UNCONVERTED_PREFIX, TableVersion
+from fewround.protocol.file_table import find_file
 from fewround.store.records import HeldBlock
 
 
@@ -54,6 +56,23 @@ def is_removed_by_later_version(difference: Difference, key: str) -> bool:
         and follows_version(table, committed)
         for worker in difference.list_lost_holders(key)
     )
+
+
+def is_converted_block(difference: Difference, key: str) -> bool:
+    """Return whether a block has its predecessor's bytes, and a new log respells its partitions.
+
+    An equal time may instead be that of a damaged log whose version 0.4.0 did not save.
+    """
+    replicas, dataset = difference.replicas, difference.dataset
+    old = difference.previous[difference.predecessors[key]]
+    commit_time = max(map(dataset.get_commit_time, old.holders), default=math.inf)
+    return any(
+        (table := replicas.inventories[worker].table)
+        and (entry := find_file(replicas.copies.files[worker], UNCONVERTED_PREFIX + file.path))
+        and entry.block_id == old.id
+        and (file.modified_at != old.modified_at or table.created_at > commit_time)
+        for worker, file in replicas.iterate_files(key)
+    ) and dataset.table_versions.keys().isdisjoint(old.holders)
 
 
 def _list_rollbacks(
@@ -106,6 +125,8 @@ def _list_changed_files(difference: Difference) -> Iterator[HeldBlock]:
     }
     for key, old_key in difference.predecessors.items():
         block, old = replicas.blocks[key], difference.previous[old_key]
+        if is_converted_block(difference, key):
+            continue
         if not (difference.is_hash_listed(key) or key in difference.reinstated) and any(
             file.is_live and (worker in committed or file.modified_at == old.modified_at)
             for worker, file in replicas.iterate_files(key)

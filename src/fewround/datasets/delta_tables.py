@@ -229,8 +229,9 @@ class DeltaTables:
             return True
         return not self._hash_paths(worker)[0].isdisjoint(self._hash_paths(other)[1])
 
-    def index_removed_paths(self) -> dict[int, list[str]]:
-        """Return by `hash_removed_path` the workers whose tables no longer have the path."""
+    @cached_property
+    def removers(self) -> dict[int, list[str]]:
+        """By `hash_removed_path`, the workers whose tables no longer have the path."""
         removers = defaultdict(list)
         for worker in self.tables:
             inventory = self.inventories[worker]

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from itertools import accumulate
 from posixpath import dirname, join
 
+from fewround.datasets.delta_rule import is_converted_block
 from fewround.datasets.difference import Difference, find_conflicts
 from fewround.datasets.evidence import has_deletion_evidence, has_replacement_evidence, is_unlisted
 from fewround.datasets.globs import match_globs
@@ -133,6 +134,8 @@ def _check_replacements(difference: Difference) -> Iterator[Obstacle]:
         if not conflicts.isdisjoint(difference.get_locations(successor)):
             continue
         if difference.is_hash_listed(successor) or successor in difference.reinstated:
+            continue
+        if is_converted_block(difference, successor):
             continue
         old, new = difference.previous[key], difference.replicas.blocks[successor]
         if new.modified_at < old.modified_at:
