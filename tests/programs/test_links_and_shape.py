@@ -8,6 +8,7 @@ import pandas as pd
 import pytest
 from msgspec import structs
 
+import fewround
 from fewround.errors import RefusalError
 from fewround.kernels.scores import compute_scores
 from fewround.model.design.design import EncodedBatch
@@ -16,7 +17,6 @@ from fewround.passes.inference.dense_derivatives import evaluate_rows
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 from tests.support.batches import create_design
-from tests.support.fits import fit_locally
 from tests.support.panels import create_panel, fit_panel, get_column, recompute_panel, split_panel
 
 PANEL = create_panel()
@@ -126,13 +126,18 @@ def test_counts_without_overdispersion_have_no_shape():
         fit_panel(split_panel(PANEL), "has_claim", family="negative_binomial", shape="auto")
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="predictor bounds ignore cells' ranges")
-def test_cloglog_interaction_of_levels_with_different_ranges_has_a_certificate():
-    generator, row_count = np.random.default_rng(5), 300_000
+@pytest.mark.parametrize(("link", "ratio"), [("cloglog", 30), ("cloglog", 100), ("logit", 100)])
+def test_interaction_of_levels_with_different_ranges_has_a_certificate(link, ratio):
+    generator, row_count = np.random.default_rng(5 if ratio == 30 else 6), 300_000
     is_truck = generator.integers(0, 2, (2, row_count))[1]
     size = generator.lognormal(0, 0.7, row_count)
     has_claim = generator.random(row_count) < -np.expm1(-np.exp(-2.5 + 0.15 * size))
-    values = size * np.where(is_truck, 30_000, 1000)
+    values = size * np.where(is_truck, 1000 * ratio, 1000)
     frame = pd.DataFrame({"y": has_claim * 1, "is_truck": is_truck, "value": values})
-    fit = fit_locally(frame, "y ~ C(is_truck) * poly(value, 2)", family="binomial", link="cloglog")
-    assert fit["row_count"] == row_count
+    fit = fewround.fit(frame, "y ~ C(is_truck) * poly(value, 2)", family="binomial", link=link)
+    assert fit.verify() == []
+    for _, rows in frame.groupby("is_truck"):  # each level by itself is well conditioned
+        expected = fewround.fit(
+            rows, "y ~ poly(value, 2)", family="binomial", link=link, tolerance=1e-4
+        )
+        np.testing.assert_allclose(fit.predict(rows), expected.predict(rows), rtol=1e-3)

@@ -164,15 +164,7 @@ def test_quintic_spline_with_a_long_flat_part_is_fitted():
     assert fit.result.deviance / 2 == pytest.approx(expected, abs=0.02)
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        0,
-        pytest.param(
-            27, marks=pytest.mark.xfail(reason="The fit has no certificate.", strict=False)
-        ),
-    ],
-)
+@pytest.mark.parametrize("seed", [0, 27])
 def test_quartic_spline_across_gaps_is_fitted(seed):
     generator = np.random.default_rng(seed)
     x = np.sort(generator.random(500) + generator.choice([0, 5, 50, 300], 500))

@@ -23,6 +23,7 @@ from fewround.passes.inference.likelihood import LikelihoodRequest
 from fewround.passes.inference.score_products import RandomInformationRequest, ScoreProductsRequest
 from fewround.passes.layouts.request import LayoutRequest
 from fewround.passes.newton.diagnosis import DiagnosisRequest
+from fewround.passes.newton.row_extremes import RowExtremesRequest
 from fewround.passes.newton.separation import SeparationRequest
 from fewround.passes.newton.shape import ShapeRequest
 from fewround.passes.newton.sums import SumsRequest
@@ -59,6 +60,7 @@ AnyRequest = (
     | RateChangeRequest
     | ResponseMatchRequest
     | RandomInformationRequest
+    | RowExtremesRequest
     | SchemaRequest
     | ScoreProductsRequest
     | ConditionCountsRequest

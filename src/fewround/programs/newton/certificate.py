@@ -47,6 +47,7 @@ def certify_step(
     is_level_wise: bool = True,
     solver_error: float = 0.0,
     rounding: Rounding = Rounding(),
+    maximum_row_norm: float = math.inf,
 ) -> Certificate | None:
     """Return the certificate for a loss with |f'''| <= `curvature_rate` * f'', or None.
 
@@ -64,7 +65,9 @@ def certify_step(
         level_wise_norm = _bound_score_by_level(bounds, curvature_rate, hessian, step, decrement)
         score_norm = min(score_norm, level_wise_norm)
     score_norm += solver_error
-    return certify_score(bounds, curvature_rate, inverse_root, change, score_norm, rounding)
+    return certify_score(
+        bounds, curvature_rate, inverse_root, change, score_norm, rounding, maximum_row_norm
+    )
 
 
 def certify_score(
@@ -74,16 +77,19 @@ def certify_score(
     change: float,
     score_norm: float,
     rounding: Rounding,
+    maximum_row_norm: float = math.inf,
 ) -> Certificate | None:
     """Return the certificate of an estimate whose score has at most `score_norm`, or None.
 
     `change` bounds |log| of each row's information there over that in `inverse_root`.
+    `maximum_row_norm` is a measured bound on the norm of each row times `inverse_root`.
     """
     if not rounding.hessian_error < 1:
         return None
     change -= math.log1p(-rounding.hessian_error)
     score_norm *= 1 + rounding.hessian_error
-    row_norm = curvature_rate * bounds.bound_norm(np.linalg.norm(inverse_root, axis=1))
+    row_norm = bounds.bound_norm(np.linalg.norm(inverse_root, axis=1))
+    row_norm = curvature_rate * min(row_norm, maximum_row_norm)
     rounding_change = min(row_norm, curvature_rate * rounding.row_norm_limit) * rounding.score_error
     contraction = math.exp(change) * (row_norm * score_norm + rounding_change)
     if not contraction < 1:

@@ -14,7 +14,12 @@ from enum import Enum, auto
 from typing import Generic, NamedTuple, TypeVar
 
 from fewround.programs.newton.line_search import SAFE_CHANGE
-from fewround.programs.newton.newton_step import NewtonStep, compute_newton_step, correct_step
+from fewround.programs.newton.newton_step import (
+    NewtonStep,
+    certify_with_row_extremes,
+    compute_newton_step,
+    correct_step,
+)
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.round_sums import RoundSums, Score
 from fewround.protocol.aggregate import FloatArray
@@ -152,6 +157,8 @@ def _advance(
         step = correct_step(previous, sums)
     else:
         step = compute_newton_step(iteration.objective, sums)
+        if _is_limited_by_bounds(iteration):
+            step = yield from certify_with_row_extremes(iteration.objective, step)
     iteration.objective, iteration.step = step.objective, step
     iteration.deviance_limit = step.sums.deviance * (1 + 1e-10)
     is_slow = previous is not None and step.decrease >= _SLOW_DECREASE_RATIO * previous.decrease
@@ -168,9 +175,21 @@ def _advance(
     return verdict.drift_bound
 
 
-def _is_limited_by_rounding(step: NewtonStep, stalled_count: int) -> bool:
+def _is_stationary(step: NewtonStep, stalled_count: int = 0) -> bool:
     is_short = step.decrease < _STATIONARY_DECREASE * step.objective.event_information
-    is_stationary = (is_short or stalled_count > 1) and step.has_stationary_strengths
+    return (is_short or stalled_count > 1) and step.has_stationary_strengths
+
+
+def _is_limited_by_bounds(iteration: Iteration) -> bool:
+    """Return whether neither another step nor more precise sums are likely to give a stop."""
+    if (step := iteration.step) is None or step.sums.is_sampled:
+        return False
+    is_stalled = iteration.stalled_count >= _STALLED_ROUND_LIMIT // 2
+    return is_stalled or (step.sums.is_precise and _is_stationary(step))
+
+
+def _is_limited_by_rounding(step: NewtonStep, stalled_count: int) -> bool:
+    is_stationary = _is_stationary(step, stalled_count)
     if step.certificate is None:
         return is_stationary
     rounding = step.certificate.rounding

@@ -8,6 +8,7 @@ import numpy as np
 
 from fewround.model.design.penalty import Penalty
 from fewround.model.matrices import Decomposition
+from fewround.passes.newton.row_extremes import RowExtremesRequest
 from fewround.programs.newton.certificate import Certificate, certify_score
 from fewround.programs.newton.credibility import (
     are_strengths_stationary,
@@ -18,14 +19,13 @@ from fewround.programs.newton.credibility_dispersion import estimate_credibility
 from fewround.programs.newton.curvature import certify_within_range
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.penalized_certificate import certify_penalized_step
-from fewround.programs.newton.penalized_step import (
-    PenalizedStep,
-)
+from fewround.programs.newton.penalized_step import PenalizedStep, SubspaceDecomposition
 from fewround.programs.newton.quadratic_model import create_quadratic_model
 from fewround.programs.newton.round_sums import RoundSums, Score
 from fewround.programs.newton.rounding import bound_rounding
 from fewround.programs.newton.steps import adjust_penalized_step, adjust_step, shorten_step
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
 
 _MAXIMUM_CORRECTED_CHANGE = 50.0
 
@@ -139,6 +139,21 @@ def _compute_penalized_step(objective: Objective, penalty: Penalty, sums: RoundS
         penalty, step, objective.bound_change(step.independent_step)
     )
     return NewtonStep(objective, sums, step.step, decomposition, certificate, step, is_stationary)
+
+
+def certify_with_row_extremes(objective: Objective, step: NewtonStep) -> Steps[NewtonStep]:
+    """Return the `step` of `objective`, with a certificate that uses one more pass over the rows.
+
+    `PredictorBounds` combines the extremes of all terms, which no row may have together.
+    """
+    decomposition, root = step.decomposition, step.decomposition.inverse_root
+    if not (decomposition.is_well_conditioned and objective.family.curvature_rate):
+        return step
+    if isinstance(decomposition, SubspaceDecomposition):
+        root = decomposition.compute_independent_root()
+    request = RowExtremesRequest(objective.design, step.sums.estimate, root)
+    extremes = yield from run_exchange("ranges", request)
+    return compute_newton_step(objective, replace(step.sums, row_extremes=(request, extremes)))
 
 
 def correct_step(step: NewtonStep, score: Score) -> NewtonStep:

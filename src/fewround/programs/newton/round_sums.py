@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fewround.model.matrices import unpack_triangle
+from fewround.passes.newton.row_extremes import RowExtremes, RowExtremesRequest
 from fewround.passes.newton.sums import Query, QueryResult
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.steps import get_variance_power, solve_shift
@@ -26,6 +27,7 @@ class RoundSums:
     magnitude: float
     is_sampled: bool = False  # True if they are estimates, which give no certificate
     is_precise: bool = False  # see `Query`
+    row_extremes: tuple[RowExtremesRequest, RowExtremes] | None = None
 
 
 @dataclass(frozen=True, slots=True)
