@@ -136,10 +136,7 @@ def test_narrow_integers_of_a_file_share_one_widened_footer(data, monkeypatch):
     assert spy.call_count == 1
 
 
-WIDE_DELTAS = pytest.mark.xfail(strict=True, reason="Only flat integers are widened.")
-
-
-@pytest.mark.parametrize("minimum", [-5, pytest.param(-(2**31), marks=WIDE_DELTAS)])
+@pytest.mark.parametrize("minimum", [-5, -(2**31)])
 def test_nested_int32_with_deltas_as_duckdb_writes_them(data, minimum):
     values = [{"x": minimum}, {"x": -1 - minimum}] * 50
     options = {"use_dictionary": False, "write_statistics": False, "store_schema": False}

@@ -153,7 +153,7 @@ def restore_zone(
 ) -> ColumnDefinition:
     """Return a `definition` that `may_lack_zone` with the zone, if all `files` name the same."""
     zones = {item.type.time_zone for item in files if not item.has_only_nulls}
-    zone = zones.pop() if len(zones) == 1 and UTC_ZONE not in zones else None
+    zone = zones.pop() if len(zones) == 1 else None
     return replace(
         definition, type=replace(definition.type, time_zone=zone), is_zone_checked=zone is None
     )

@@ -4,13 +4,14 @@ pyarrow's `RowGroupMetaData.column` has the same facts, but it aborts the proces
 encrypted or its metadata is invalid.
 """
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fewround.jit import define_kernel
-from fewround.parquet.bit_packing import ZERO, Bytes
+from fewround.parquet.bit_packing import ZERO, Bytes, read_varint
 from fewround.parquet.thrift import ABSENT, Fields, create_fields, parse_struct, read_list_header
 
 # Values of CompressionCodec and Type in parquet.thrift.
@@ -20,10 +21,15 @@ PHYSICAL_TYPES = {"INT32": 1, "INT64": 2, "FLOAT": 4, "DOUBLE": 5, "BYTE_ARRAY":
 # Field ids of FileMetaData, RowGroup, ColumnChunk, ColumnMetaData and Statistics.
 _SCHEMA, _ROW_GROUPS = 2, 4
 _COLUMNS, _ROW_COUNT = 1, 3
-_CRYPTO_METADATA = 8
+_METADATA, _CRYPTO_METADATA = 3, 8
 _TYPE, _CODEC, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 1, 4, 7, 9, 11
 _ENCODINGS, _VALUE_COUNT, _STATISTICS = 2, 5, 12
 _DEPRECATED_MAXIMUM, _NULL_COUNT, _MAXIMUM = 1, 3, 5
+_NAME, _CHILD_COUNT = 4, 5  # of a SchemaElement, which also has `_TYPE`
+
+# What follows the name of a SchemaElement: a logical type with an unassigned id, and three stops.
+# Arrow then reads the physical type, and decodes no statistics.
+_UNKNOWN_LOGICAL_TYPE = b"\x6c\x9c\x00\x00\x00"
 
 _DELTA_BYTE_ARRAY = 14  # Encoding 7, as a zigzag byte
 _ROW_COUNT_FIELD_BYTES = 12  # at most, with the header of the next field
@@ -52,6 +58,52 @@ def locate_chunks(footer: Bytes, group_count: int, column_count: int) -> NDArray
     locations = np.zeros((group_count, column_count, len(ChunkLocation._fields)), np.int64)
     _fill_locations(footer, locations, create_fields())
     return locations
+
+
+def replace_column_types(
+    footer: bytes, group_count: int, column_count: int, physical_types: Mapping[int, int]
+) -> bytes:
+    """Give leaf columns, by index, a physical type and no logical one, or raise `ValueError`.
+
+    Arrow must have serialized `footer`, so that the type is the first field of each struct.
+    """
+    content = np.frombuffer(footer, np.uint8).copy()
+    positions = np.full((column_count, 3 + group_count), ABSENT, np.int64)
+    _fill_type_positions(content, positions, create_fields())
+    parts, start = [], 0
+    for index, physical_type in sorted(physical_types.items()):
+        if positions[index].min() < 0:
+            raise ValueError(f"its Parquet footer lacks the metadata of column {index + 1}")
+        content[positions[index, 2:] + 1] = 2 * physical_type  # a zigzag byte after a field header
+        parts.append(content[start : positions[index, 0]])
+        start = positions[index, 1]
+    return _UNKNOWN_LOGICAL_TYPE.join(part.tobytes() for part in (*parts, content[start:]))
+
+
+@define_kernel
+def _fill_type_positions(footer: Bytes, positions: NDArray[np.int64], fields: Fields) -> None:
+    """Write the end of each leaf's name, its element's end and start, and its chunks' starts."""
+    parse_struct(footer, ZERO, fields)
+    group_count, _, group_position = read_list_header(footer, fields[0, _ROW_GROUPS])
+    element_count, _, start = read_list_header(footer, fields[0, _SCHEMA])
+    column = 0
+    for _ in range(min(element_count, len(footer))):
+        stop = parse_struct(footer, start, fields)
+        if stop < 0 or fields[0, _NAME] == ABSENT:
+            return
+        if fields[0, _CHILD_COUNT] <= 0 <= fields[0, _TYPE] and column < len(positions):
+            name_length, name_start = read_varint(footer, fields[0, _NAME])
+            positions[column, 0] = name_start + name_length
+            positions[column, 1] = stop
+            positions[column, 2] = start
+            column += 1
+        start = stop
+    for group in range(min(group_count, positions.shape[1] - 3)):
+        group_position = parse_struct(footer, group_position, fields)
+        column_count, _, position = read_list_header(footer, fields[0, _COLUMNS])
+        for column in range(min(column_count, len(positions))):
+            position = parse_struct(footer, position, fields)
+            positions[column, 3 + group] = fields[0, _METADATA]
 
 
 @define_kernel

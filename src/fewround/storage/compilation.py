@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow.compute  # noqa: F401 (Arrow would import it during the first cast)
 
 from fewround.parquet.bit_packing import read_varint
-from fewround.parquet.footer import list_row_groups, locate_chunks
+from fewround.parquet.footer import list_row_groups, locate_chunks, replace_column_types
 from fewround.parquet.labels import NO_LABEL_TABLE
 from fewround.parquet.page_headers import parse_pages
 from fewround.parquet.pages import decode_chunk_values, decode_pages
@@ -15,6 +15,7 @@ def compile_metadata_parsers() -> None:
     read_varint(data, 0)
     list_row_groups(data)
     locate_chunks(data, 1, 1)
+    replace_column_types(b"\0", 1, 1, {})
     parse_pages(data, True)
 
 

@@ -26,6 +26,7 @@ from fewround.model.design.selection import list_role_inputs
 from fewround.protocol.aggregate import Label
 from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedFit
+from fewround.protocol.specification import ModelSpecification
 
 _OPERATOR_NAMES = dict(zip((ast.Lt, ast.LtE, ast.Gt, ast.GtE), ORDERING_OPERATORS, strict=True))
 _COMPARATORS = dict(
@@ -66,6 +67,8 @@ def check_band_comparisons(fit: SavedFit) -> None:
     saved = map_saved_comparisons(expression for _, expression in inputs)
     parsed = {comparison: key for key, comparison in saved.items()}
     for name, expression in inputs:
+        if not may_compare_bands(name, fit.model):
+            continue
         reparsed = replace_nodes(expression, parsed)
         if _has_changed_comparison([reparsed]) or replace_nodes(reparsed, saved) != expression:
             message = (
@@ -73,6 +76,12 @@ def check_band_comparisons(fit: SavedFit) -> None:
                 " the order of the bands. List the labels with `in [...]`, and run `fit`."
             )
             raise RefusalError("invalid_model", message, [name])
+
+
+def may_compare_bands(name: str, specification: ModelSpecification) -> bool:
+    """Return False if neither the input `name` nor a named term in it is written with < or >."""
+    definitions = (text for key, text in (specification.terms or {}).items() if key in name)
+    return any("<" in text or ">" in text for text in (name, *definitions))
 
 
 def list_saved_inputs(design: Design) -> list[tuple[str, Expression]]:
