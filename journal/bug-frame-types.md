@@ -11,5 +11,6 @@
   `astype("category")` of an int32 column, which must be a factor. The manual now names a reader that keeps the types.
   Refusing a bare term of that type was tried and undone: it also refused `frame.date.dt.month.astype("category")`.
   The two frames are identical (`test_pandas_extract_equals_a_deliberate_categorical`), so no fix exists.
+  `fit` logs a warning with both remedies for a bare term of that type.
 - **Cost:** One Python loop over a column of time objects; not measured.
 - **Test:** `tests/notebook/test_frame_types.py`.

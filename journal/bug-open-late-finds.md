@@ -19,7 +19,5 @@ otherwise, no fix was tried. The tests are in `tests/end_to_end/`.
 | | `converted_replica_refuses_fit`, `converted_subset_refuses_append`, `vacuum_of_one_copy_refuses_append` | Separately converted or vacuumed copies get another copy's version |
 | | `new_shard_after_rebuild_is_refused`, `reassigned_replica_marks_table_replaced` | `replaced_ids` has an id that is still in use |
 | | `conversion_is_older_version` | Not traced. The block id changes, but the file does not |
-| Input, `test_open_csv_subtotals.py` and `test_open_legacy_zones.py` | `csv_subtotals_accepted` | In a small file, the sum may be chance. Without that rule, 1% of correct small files were refused |
-| | `utc_dataset_refuses_other_zone` | `restore_zone` turns UTC into no zone |
 
 Several of the refusals are regressions, whose fixes stay.

@@ -8,6 +8,7 @@
   the parsed model instead. An operand that a new fit refuses, such as bands against other text, is parsed from its
   rewritten text.
 - **Remains:** They refuse a term for which that does not give the saved expression: one that has decomposed accents,
-  or is parsed like another term. So is a role that a new fit refuses.
+  or has both a comparison and the `in` to which one is now parsed. An operand without `<` and `>` is left as it is.
+  So is a role that a new fit refuses.
 - **Cost:** Not measured.
 - **Test:** `tests/compatibility/test_legacy_bands.py`, `tests/end_to_end/test_band_refits.py`.

@@ -7,7 +7,8 @@
 - **Cause:** Arrow's reader restores neither.
 - **Fix:** `storage/stored_times.py` restores both, for workers and for commands. A timestamp before 1900 keeps its local
   time in the zone of the key `org.apache.spark.timeZone`. Without that key, equal bytes can come from any zone, and UTC
-  is assumed. Nine times in each of 603 zones were compared with Java 17: 484 zones agreed. Most of the others are links
+  is assumed, with a warning in the log.
+  Nine times in each of 603 zones were compared with Java 17: 484 zones agreed. Most of the others are links
   in Java's database, which have another mean time.
 - **Cost:** Legacy dates use the slower decoder; not measured.
 - **Test:** `test_categoricals_and_zones_are_kept` and `test_legacy_calendar_of_spark` in

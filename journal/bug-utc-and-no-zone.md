@@ -4,5 +4,7 @@
 - **Showed:** A pure premium was refused, and the deviance test was null.
 - **Cause:** The zones None and UTC were compared by name.
 - **Fix:** They are one reading.
-- **Cost:** None. A change of kind, even a lossless one, still gives no deviance test.
+- **Cost:** None. Dates and local timestamps, and booleans and numbers, are one reading in a deviance test too
+  (`end_to_end/test_column_types.py`). A change from or to text gives none: a result does not show whether `01` and `1`
+  merged.
 - **Test:** `programs/test_pure_premium_frames.py`.

@@ -57,7 +57,7 @@ def check_saved_term(comparison):
 
 def test_term_whose_meaning_cannot_be_restored_is_refused():
     with pytest.raises(RefusalError, match="by code point"):
-        check_saved_term(f">= 'medium') + I({BANDS} not in ['low']")
+        check_saved_term(f">= 'medium' or x > 99 and {BANDS} not in ['low']")
 
 
 def test_term_with_sorted_labels_is_accepted():
@@ -91,7 +91,15 @@ def test_terms_are_added_to_a_named_term_that_compares_bands_with_other_text():
         fewround.fit(TABLE, "y ~ band", terms=document["model"]["terms"])
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="both terms are now parsed alike")
-def test_saved_comparison_is_accepted_beside_a_term_with_its_new_meaning():
-    document = create_legacy_document(f"y ~ I({BANDS} >= 'medium') + I({BANDS} not in ['low'])")
-    assert fewround.terms(fewround.Fit(document), TABLE, "x")["terms"]
+@pytest.mark.parametrize("is_named", [False, True])
+def test_saved_comparison_is_accepted_beside_a_term_with_its_new_meaning(is_named):
+    def compute_changes(comparison):
+        terms = {"first": f"I({BANDS} {comparison})", "second": f"I({BANDS} not in ['low'])"}
+        names = list(terms if is_named else terms.values())
+        document = create_legacy_document(
+            f"y ~ {'+'.join(names)}", terms=terms if is_named else None
+        )
+        tests = fewround.terms(fewround.Fit(document), TABLE, [f"x:{x}" for x in names])["terms"]
+        return sorted(item["deviance_change"] for item in tests)
+
+    assert compute_changes(">= 'medium'") == pytest.approx(compute_changes("== 'medium'"))

@@ -191,3 +191,14 @@ def test_int96_of_release_0_4_0_takes_the_zone_of_the_committed_files(history, z
     history.data.write_file("b", {"x": second}, flavor="spark")
     definition = history.commit().schema["x"]
     assert (definition.type, definition.may_lack_zone) == (ColumnType("timestamp", expected), False)
+
+
+def test_legacy_utc_column_gets_the_type_of_a_new_dataset(tmp_path):
+    history = History(tmp_path)
+    first, second = (pa.array([1], pa.timestamp("s", zone)) for zone in ("UTC", "Asia/Tokyo"))
+    history.data.write_file("a", {"x": first}, flavor="spark")
+    schema = history.commit().schema
+    expected = schema["x"].type  # instants of another zone convert to it
+    schema["x"] = ColumnDefinition(ColumnType("timestamp"))  # as 0.4.0 saved it
+    history.data.write_file("b", {"x": second}, flavor="spark")
+    assert history.commit().schema["x"].type == expected

@@ -402,14 +402,28 @@ CHANGED_KIND = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("declared", ["date", pytest.param("timestamp", marks=CHANGED_KIND)])
-def test_lossless_type_change_keeps_the_deviance_test(dataset, declared):
-    dataset.write_column("a", [date(2023, 7, 1), date(2024, 7, 1)])
+DATES = [date(2023, 7, 1), date(2024, 7, 1)]
+
+
+@pytest.mark.parametrize(
+    ("values", "term", "declared"),
+    [
+        (DATES, "year", "date"),
+        (DATES, "year", "timestamp"),
+        ([0, 1], "I", "boolean"),
+        pytest.param(DATES, "year", "text", marks=CHANGED_KIND),
+    ],
+)
+def test_lossless_type_change_keeps_the_deviance_test(dataset, values, term, declared):
+    dataset.write_column("a", values)
     dataset.commit()
-    smaller = dataset.client.fit(dataset.name, "claims ~ C(year(x))")
+    formula = f"claims ~ C({term}(x))"
+    smaller = dataset.client.fit(dataset.name, formula)
+    expected = smaller.compare(dataset.client.fit(dataset.name, f"{formula} + noise"))
     dataset.commit(column_types={"x": declared})
-    larger = dataset.client.fit(dataset.name, "claims ~ C(year(x)) + noise")
-    assert smaller.compare(larger)["deviance_test"] is not None
+    test = smaller.compare(dataset.client.fit(dataset.name, f"{formula} + noise"))["deviance_test"]
+    assert test is not None
+    assert test["statistic"] == pytest.approx(expected["deviance_test"]["statistic"], abs=0.01)
 
 
 @pytest.mark.parametrize("value", [12345.67, 1048576.2])

@@ -56,6 +56,17 @@ def test_pandas_extract_has_the_types_of_its_dataset(tmp_path):
     assert len(fewround.fit(pd.read_parquet(tmp_path), "y ~ year").params) == 2
 
 
+def test_pandas_extract_warns_of_its_factor_with_remedies_that_work(tmp_path, caplog):
+    YEARS.to_parquet(tmp_path, partition_cols=["year"])
+    frame = pd.read_parquet(tmp_path)
+    assert len(fewround.fit(frame, "y ~ C(year)").params) == 3
+    assert len(fewround.fit(frame.astype({"year": "Int64"}), "y ~ year").params) == 2
+    assert len(fewround.fit(YEARS, "y ~ tariff").params) == 3
+    assert not caplog.text
+    fewround.fit(frame, "y ~ year")
+    assert "'year' is a categorical of integers" in caplog.text
+
+
 def test_pandas_extract_equals_a_deliberate_categorical(tmp_path):
     YEARS.to_parquet(tmp_path, partition_cols=["year"])
     frame = YEARS.assign(year=pd.to_datetime(YEARS.year.astype(str)).dt.year.astype("category"))

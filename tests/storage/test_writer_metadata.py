@@ -275,3 +275,17 @@ def test_legacy_timestamp_of_spark_without_a_session_zone_has_local_mean_time(da
     pq.write_table(table, data.directory / "a")
     expected = pa.scalar(datetime(1850, 1, 1, 7, 52, 58, tzinfo=UTC)).value
     assert data.read_values(data.scan_files()["a"], "time") == [expected]
+
+
+@pytest.mark.parametrize(
+    ("year", "zone", "warning_count"),
+    [(1850, "", 1), (1900, "", 0), (None, "", 0), (1850, "UTC", 0)],
+)
+def test_assumed_session_zone_is_logged_if_it_matters(data, caplog, year, zone, warning_count):
+    name, time = f"time {year} {zone}", year and datetime(year, 1, 1, tzinfo=UTC)
+    metadata = SPARK_LEGACY_METADATA | ({"org.apache.spark.timeZone": zone} if zone else {})
+    table = pa.table({name: pa.array([None, time], pa.timestamp("us", "UTC"))}, metadata=metadata)
+    pq.write_table(table, data.directory / "a")
+    data.read_values(data.scan_files()["a"], name)
+    assert read_table(data.directory / "a")[name].to_pylist() == [None, time]
+    assert caplog.text.count("does not record the session's zone") == warning_count

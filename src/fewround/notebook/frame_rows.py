@@ -74,6 +74,14 @@ class Frame:
                 if series.dtype.kind in "iuf":
                     yield str(label), np.asarray(series.astype(np.float64))
 
+    def may_be_partition(self, name: str) -> bool:
+        """Return whether a column has the type that pandas gives to partitions of integers."""
+        arrow_type = self._get_table(name)[name].type
+        is_categorical = isinstance(self._frame, pd.DataFrame) and pa.types.is_dictionary(
+            arrow_type
+        )
+        return is_categorical and not arrow_type.ordered and arrow_type.value_type == pa.int32()
+
     def divide_rows(self) -> list["FramePart"]:
         """Return one part for each thread that is worth starting."""
         core_count = min(count_usable_cores(), _MAXIMUM_THREAD_COUNT)

@@ -6,6 +6,7 @@ from fewround.model.formula.combinations import Feature, find_conflict
 from fewround.model.formula.parser import parse_model
 from fewround.protocol.comparison import DevianceTest
 from fewround.protocol.results import FRAME_BLOCK_ID, FitResult, Manifest
+from fewround.protocol.schema import ColumnType
 from fewround.results.manifests import compute_row_digest
 from fewround.results.nesting import ModelSpace
 
@@ -62,9 +63,16 @@ def _have_same_rows(first: Manifest, second: Manifest) -> bool:
 
 def _have_same_readings(first: Roles, second: Roles) -> bool:
     """Return whether an expression of the columns that both fits read has the same values."""
-    kinds = {name: item.kind for name, item in first.column_types}
-    has_same_kinds = all(kinds.get(name, x.kind) == x.kind for name, x in second.column_types)
+    types = dict(first.column_types)
+    has_same_kinds = all(_have_same_kind(types.get(name, x), x) for name, x in second.column_types)
     return has_same_kinds and not find_conflicting_columns(first, second)
+
+
+def _have_same_kind(first: ColumnType, second: ColumnType) -> bool:
+    """Only 0 and 1 convert to booleans, and only local midnights to dates, so no value changes."""
+    kinds = {first.kind, second.kind}
+    is_lossless = kinds in ({"boolean", "number"}, {"date", "timestamp"})
+    return len(kinds) == 1 or (is_lossless and first.time_zone == second.time_zone)
 
 
 def _describe_likelihood(fit: FitResult, design: Design) -> list[object]:

@@ -1,7 +1,9 @@
 """The time zones and calendars that a footer records, and that Arrow's reader ignores."""
 
+import logging
 import re
-from datetime import UTC, datetime, timedelta, tzinfo
+from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from functools import cache
 
 import numpy as np
 import pyarrow as pa
@@ -19,6 +21,8 @@ _FIRST_GREGORIAN_DAY = -141_427  # 1582-10-15
 _FIRST_ZONED_DAY = -25_567  # 1900-01-01, before which java.util.TimeZone has no transitions
 _JULIAN_MARCH_OF_YEAR_0 = -719_470
 _JULIAN_CENTURY_DAYS = 36_525
+
+_ASSUMED_ZONE = timezone(timedelta(), "assumed UTC")
 
 
 def restore_time_zones(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Schema:
@@ -58,7 +62,7 @@ def list_julian_columns(metadata: pq.FileMetaData) -> dict[str, tzinfo]:
         if is_julian:
             names.add(column.path)
     zone_name = entries.get(SPARK_KEY_PREFIX + b"timeZone", b"").decode(errors="replace")
-    return dict.fromkeys(names, load_time_zone(zone_name or "UTC") or UTC)
+    return dict.fromkeys(names, (load_time_zone(zone_name) or UTC) if zone_name else _ASSUMED_ZONE)
 
 
 def restore_times(
@@ -74,8 +78,24 @@ def restore_times(
         return array
     if julian_zone is None:
         return array
+    if julian_zone is _ASSUMED_ZONE and day_ticks > 1:
+        chunks = (np.from_dlpack(x.drop_null().view(pa.int64())) for x in array.chunks)
+        if any((ticks < _FIRST_ZONED_DAY * day_ticks).any() for ticks in chunks):
+            _warn_of_assumed_zone(field.name)
     return pa.chunked_array(
         [_rebase_array(x, day_ticks, julian_zone) for x in array.chunks if x], field.type
+    )
+
+
+@cache
+def _warn_of_assumed_zone(name: str) -> None:
+    """Log once for each column. A refusal would also reject placeholders such as 0001-01-01."""
+    logging.getLogger("fewround").warning(
+        "Column %r has timestamps before 1900 in Spark's legacy calendar, but the file does not"
+        " record the session's zone. UTC is assumed; with another zone they can be minutes off."
+        " Rewrite the file with a current Spark in that zone, or name the zone in the footer key"
+        " org.apache.spark.timeZone.",
+        name,
     )
 
 
