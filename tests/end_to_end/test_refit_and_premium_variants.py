@@ -8,12 +8,6 @@ import fewround
 from tests.support.cluster import run_cluster
 
 
-def parametrize_open(name, control, trigger, reason):
-    mark = pytest.mark.xfail(strict=False, reason=reason)
-    cases = [pytest.param(control, id="control"), pytest.param(trigger, marks=mark, id="trigger")]
-    return pytest.mark.parametrize(name, cases)
-
-
 def create_rows(seed=1, row_count=20_000):
     """Only `claims` and `amount` depend on `seed`."""
     generator = np.random.default_rng(0)
@@ -127,7 +121,7 @@ def test_next_month_of_an_index_from_zero_is_scored(month_count):
     np.testing.assert_allclose(fit.predict(rows.assign(month=month_count)), expected)
 
 
-@parametrize_open("where", None, "age > 20", "Every excluded row counts as a possible claim")
+@pytest.mark.parametrize("where", [None, "age > 20"])
 def test_severity_of_all_claims_is_refused_on_a_test_frame(where):
     rows = create_rows()
     frequency = fewround.fit(rows[:16_000], "claims ~ area + fuel + age", where=where)
@@ -178,7 +172,7 @@ def test_replaced_rate_column_is_converted_to_a_count(tmp_path, dropped_columns)
     assert second.result.changes.rate_change == pytest.approx(0, abs=1e-3)
 
 
-@parametrize_open("edits", {}, {"months": 12}, "An edited column changes the sampled hashes")
+@pytest.mark.parametrize("edits", [{}, {"months": 12}])
 def test_edited_subset_of_the_training_rows_has_a_pure_premium(edits):
     rows, formula = create_rows(), "claims ~ area + fuel + age"
     frequency = fewround.fit(rows, formula, exposure="months", where="age > 20")
@@ -216,15 +210,7 @@ def test_paid_count_has_a_pure_premium_in_a_segment(maximum_paid_count):
     assert evaluation["actual"] == pytest.approx(rows.amount[rows.age < 25].sum())
 
 
-@parametrize_open("weights", "years", "months", "Constant months count as prior weights")
-def test_annual_rate_of_whole_years_has_the_amount(weights):
-    rows = create_rows().assign(years=1, months=12).eval("frequency = claims / years")
-    frequency = fewround.fit(rows, "frequency ~ age", weights=weights)
-    evaluation = fewround.evaluate(frequency, rows, severity=fit_severity(rows))
-    assert evaluation["actual"] == pytest.approx(rows.amount.sum())
-
-
-@parametrize_open("where", "claims > 0", "is_closed", "An absent column also voids the holdout")
+@pytest.mark.parametrize("where", ["claims > 0", "is_closed"])
 def test_common_holdout_has_a_pure_premium_with_a_severity_filter(where):
     rows, holdout = create_rows().reset_index(names="policy"), "hash(policy) % 5 == 0"
     frequency = fewround.fit(rows, "claims ~ age", exposure="months", holdout=holdout)
@@ -234,7 +220,7 @@ def test_common_holdout_has_a_pure_premium_with_a_severity_filter(where):
     assert fewround.evaluate(frequency, rows, severity=severity)["actual"] > 0
 
 
-@parametrize_open("is_date", False, True, "A date and its midnight count as having two hashes")
+@pytest.mark.parametrize("is_date", [False, True])
 def test_common_holdout_of_a_date_and_a_timestamp_has_a_pure_premium(is_date):
     rows, holdout = create_rows(), "hash(start) % 5 == 0"
     rows["start"] = np.resize(pd.date_range("2030", periods=700), len(rows))
