@@ -226,3 +226,14 @@ def test_removed_directory_with_a_marker_is_redelivered_only_if_it_returns(
         shutil.rmtree(disk.directory / "state")
     disk.restart_scanner()
     assert disk.commit_list("m3") == ["skipped_files"] * returns
+
+
+def test_returned_directory_is_found_without_any_other_change(disk):
+    disk.write_parts("m2")
+    assert not disk.commit_list("m2")
+    archive = (disk.root / "m2").rename(disk.root / "../m2")
+    assert not disk.commit_list(remove=("m2/*",))
+    (archive.rename(disk.root / "m2") / "_SUCCESS").touch()
+    shutil.rmtree(disk.directory / "state")
+    disk.restart_scanner()
+    assert disk.commit_list() == ["skipped_files"]

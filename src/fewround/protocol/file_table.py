@@ -194,7 +194,7 @@ def _create_chunk(files: Sequence[FileEntry]) -> _Chunk:
     packed_ids = bytes.fromhex("".join(block_ids))
     content = _encode((prefix, suffixes, packed_ids, row_counts, change_times, *others))
     # A copy, because the encoder leaves spare capacity in its result.
-    return _Chunk(paths[0], bytes(memoryview(content)), max(change_times))
+    return _Chunk(paths[0], bytes(memoryview(content)), max(map(_get_change_time, files)))
 
 
 def _find_in_chunk(chunk: _Chunk, path: str) -> FileEntry | None:
