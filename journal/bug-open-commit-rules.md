@@ -13,6 +13,10 @@ Each other lead has two histories with the same paths, times, store and request:
 | `older_versions` | An old disk with an earlier month in place of the latest | A window whose new month was written before its expired one (`equal_window_is_older_version`). Pass `--remove` |
 | `skipped_files` | An empty list after a night that was not committed | An empty list before a night that has already arrived. Commit that night's list, with both nights' `--remove` |
 | `ambiguous_partitions` | A correction that is staged as `T1_temp` beside `T1` | Two labels with these names. Pass `--allow-repeats` once |
+| `skipped_files` | A backfill with an old modification time, after an uncommitted night | A backlog that one copy delivers in another order |
+| `skipped_files` | A later night's copy that was killed on one worker before a counted list's files reached another | A stale temporary file on that worker |
+| `skipped_files` | A killed correction, and then a restore of the committed version | A killed repair, and then its retry (`retried_repair_refuses_list`). Only the temporary file's bytes may differ |
+| `uncommitted_changes` | The next night delivers a removed file again | A counted list's own copy does so last (`counted_list_leaves_fits_refused`) |
 
 An old disk commits only if that file is its sole difference: a missing file, a tombstone or a missing replica refuses it.
 The file's status change time does not help. A restore sets it to the present, and a backfill that is staged and then

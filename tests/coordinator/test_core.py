@@ -234,6 +234,25 @@ def test_returning_worker_is_checked_for_files_that_precede_the_job(delay_second
     assert bool(scenario.outputs) == is_refused
 
 
+@pytest.mark.parametrize("evidence", [None, "modified_at", "created_at", "file", "problem"])
+def test_returning_worker_is_checked_for_earlier_files_that_have_changed_since(evidence):
+    scenario = Scenario(first="abc", second="abc")
+    files = scenario.inventories["second"].files
+    scenario.inventories["second"] = Inventory(
+        (*files, *[FileEntry("new.pq", "m", 1)] * (evidence == "file")),
+        (FileProblem("new.pq", "It is truncated."),) * (evidence == "problem"),
+    )
+    scenario.open_job(job_id="earlier", committed_ids=None)
+    scenario.handle_event(events.WorkerDisconnected("second"))
+    scenario.open_job()
+    del scenario.inventories["second"]
+    scenario.advance_time(50)
+    times = {x: 40 if x == evidence else 90 for x in ("changed_at", "modified_at", "created_at")}
+    scenario.inventories["second"] = Inventory((*files, FileEntry("new.pq", "n", 1, **times)))
+    scenario.handle_event(events.WorkerConnected("second"))
+    assert any(isinstance(x, events.RefuseJob) for x in scenario.outputs) == bool(evidence)
+
+
 LATE_REPLY = pytest.mark.xfail(
     strict=True, reason="a late reply does not show the worker's time at submission"
 )

@@ -237,3 +237,12 @@ def test_returned_directory_is_found_without_any_other_change(disk):
     shutil.rmtree(disk.directory / "state")
     disk.restart_scanner()
     assert disk.commit_list() == ["skipped_files"]
+
+
+@pytest.mark.xfail(strict=True, reason="A directory that was written in place has the same times.")
+def test_moved_backfill_that_gains_a_later_file_follows_the_earlier_night(disk):
+    disk.write_parts("../backfill", "m2")
+    (disk.root / "../backfill").rename(disk.root / "backfill")
+    time.sleep(0.05)
+    disk.write_parts("backfill/late", "m5")
+    assert disk.commit_list("backfill") == ["skipped_files"]

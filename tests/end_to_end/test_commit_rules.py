@@ -1,5 +1,6 @@
 """The rules for commits of plain files, on real workers."""
 
+import json
 import os
 import time
 from argparse import ArgumentParser, Namespace
@@ -235,6 +236,32 @@ def test_backup_of_a_nested_partition_is_refused(cluster):
     dataset.assert_commit("refused")
     dataset.get_path(backup).unlink()
     dataset.assert_commit()
+
+
+LATER_COPY = pytest.mark.xfail(strict=False, reason="A later copy leaves the same times.")
+
+
+@pytest.mark.parametrize(
+    "change", ["none", "chmod", "resumed", pytest.param("marker", marks=LATER_COPY)]
+)
+def test_earlier_file_of_a_stopped_worker_refuses_a_fit(cluster, change):
+    dataset = Dataset(cluster, f"stopped-{change}")
+    dataset.write_month("m1.parquet", 1)
+    dataset.assert_commit()
+    cluster.kill("w0")
+    dataset.write_month("m2.parquet", 2, is_truncated=change in ("resumed", "marker"))
+    job = cluster.client.submit({"dataset": dataset.name, "model": {"formula": "policy_id ~ 1"}})
+    time.sleep(2)  # exceeds the margin of a submission
+    if change == "chmod":
+        dataset.get_path("m2.parquet").chmod(0o640)
+    elif change != "none":
+        dataset.write_month("m2.parquet", 2)
+    if change == "marker":
+        dataset.get_path("_SUCCESS").touch()
+    cluster.restart("w0")
+    result = json.loads(cluster.client.wait(job["job_id"]))
+    assert result["status"] == "refused"
+    assert result["reason"]["code"] == "uncommitted_changes"
 
 
 NEW_PARTITION = pytest.mark.xfail(strict=True, reason="A new partition can have the same bytes.")

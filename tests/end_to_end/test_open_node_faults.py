@@ -1,8 +1,6 @@
 """Known issues: jobs during a worker's restarts, and repeated keys in a full store."""
 
-import json
 import subprocess
-import time
 from base64 import b64encode
 from contextlib import contextmanager
 
@@ -19,10 +17,6 @@ from tests.support.cluster import COMMAND, is_listening, run_cluster, run_comman
 from tests.support.etcd import run_etcd
 
 QUOTA_BYTES = 8 * 2**20
-
-
-def mark_open(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=False, reason=reason), id="trigger")
 
 
 def write_rows(path, seed, row_count=2000):
@@ -56,26 +50,6 @@ def run_node(role, configuration_path):
             yield
         finally:
             process.kill()
-
-
-@pytest.mark.parametrize(
-    "changes_mode",
-    [pytest.param(False, id="control"), mark_open(True, "chmod dates a file after the submission")],
-)
-def test_uncommitted_file_of_a_stopped_worker_refuses_a_fit(tmp_path, changes_mode):
-    directory = tmp_path / "data/w0/claims"
-    write_rows(directory / "1.parquet", 1)
-    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        write_rows(directory / "2.parquet", 2)
-        cluster.kill("w0")
-        job = cluster.client.submit({"dataset": "claims", "model": {"formula": "y ~ x"}})
-        time.sleep(2)
-        if changes_mode:
-            (directory / "2.parquet").chmod(0o640)
-        cluster.restart("w0")
-        result = json.loads(cluster.client.wait(job["job_id"]))
-    assert result["status"] == "refused"
-    assert result["reason"]["code"] == "uncommitted_changes"
 
 
 @pytest.mark.xfail(strict=False, reason="Progress clears no end during ordinary memory growth")

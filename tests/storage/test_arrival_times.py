@@ -129,3 +129,12 @@ def test_file_that_stays_on_a_stopped_worker_has_not_arrived(tmp_path, change):
         os.utime(directory.parent, (1, 1))
     scanner = Scanner(tmp_path / "data", tmp_path / ("lost" if change == "rsync" else "state"))
     assert scanner.scan_dataset("claims").files[0] == committed
+
+
+def test_resumed_copy_was_created_before_its_last_write(tmp_path):
+    write_part(directory := tmp_path / "data/claims")
+    resumed_at = time.time()
+    time.sleep(0.05)
+    pq.write_table(pa.table({"x": [1, 2]}), directory / "part")
+    (file,) = Scanner(tmp_path / "data", tmp_path / "state").scan_dataset("claims").files
+    assert file.created_at < resumed_at < file.changed_at

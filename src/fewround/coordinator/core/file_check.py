@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Container, Generator, Iterator, Mapping
+from collections.abc import Callable, Container, Generator, Iterator, Mapping
 from itertools import islice
 
 from fewround.coordinator.core.block_locations import BlockLocations
@@ -17,10 +17,12 @@ from fewround.datasets.tombstone_paths import is_rewritten
 from fewround.protocol.datasets import (
     UNCONVERTED_PREFIX,
     FileEntry,
+    FileProblem,
     Inventory,
     Snapshot,
     TableVersion,
 )
+from fewround.protocol.file_table import find_file
 from fewround.storage.partitions import list_staged_columns
 from fewround.store.records import HeldBlock
 
@@ -50,6 +52,31 @@ def _find_first_change_time(inventory: Inventory, committed: TableVersion | None
     return min((x for x in times if x is not None), default=math.inf)
 
 
+def _create_cutoff_filter(
+    earlier: Inventory, committed_ids: Container[str], cutoff: float
+) -> Callable[[FileEntry | FileProblem], bool]:
+    """Return a predicate that is false only if all evidence dates a file after `cutoff`.
+
+    `chmod` and a resumed copy advance the status change time of a file that existed before.
+    """
+    unreadable_paths = {problem.path for problem in earlier.problems if cutoff < math.inf}
+
+    def may_precede_cutoff(file: FileEntry | FileProblem) -> bool:
+        if file.changed_at <= cutoff:
+            return True
+        # A log dates a Delta file, and a tombstone has existed before any redelivery.
+        if isinstance(file, FileEntry) and (file.is_live or file.block_id in committed_ids):
+            return False
+        known = find_file(earlier.files, file.path)
+        return (
+            any(time and time <= cutoff for time in (file.modified_at, file.created_at))
+            or file.path in unreadable_paths
+            or (known is not None and known.block_id not in committed_ids)
+        )
+
+    return may_precede_cutoff
+
+
 class FileCheck:
     """Files of the snapshot are not visited if an earlier check of the worker has seen them."""
 
@@ -59,10 +86,13 @@ class FileCheck:
         locations: BlockLocations,
         table_versions: Mapping[str, TableVersion],
         has_local_paths: bool = False,
+        is_pinned: bool = False,
     ) -> None:
         self.uncommitted_paths: dict[str, list[str]] = {}  # by worker
         self._snapshot = snapshot
         self._locations = locations
+        # Those of the job's submission, each until its worker is checked.
+        self._earlier_inventories = {} if is_pinned else dict(locations.inventories)
         self._table_versions = table_versions
         self._has_local_paths = has_local_paths
         self._pending: deque[Work] = deque()
@@ -77,7 +107,7 @@ class FileCheck:
         committed_time: float,
         cutoff: float,
     ) -> None:
-        """Only files that were last changed before `cutoff` count."""
+        """Only files that may have existed at `cutoff` count."""
         arguments = worker, inventory, committed_ids, committed_time, cutoff
         self._pending.append(self._check_inventory(*arguments))
 
@@ -120,11 +150,13 @@ class FileCheck:
         else:
             files = [x for x in inventory.files if not self._snapshot.has_block(x.block_id)]
             examined_count = len(inventory.files)
-        files = [file for file in files if file.changed_at <= cutoff and file.is_live is not False]
+        earlier = self._earlier_inventories.pop(worker, Inventory())
+        may_precede_cutoff = _create_cutoff_filter(earlier, committed_ids, cutoff)
+        files = [file for file in files if file.is_live is not False and may_precede_cutoff(file)]
         paths = {file.path for file in files if file.block_id not in committed_ids}
         paths.update(file.path for file in files if is_rewritten(file, committed_ids))
-        suspects = {file.path for file in files if file.changed_at > committed_time}
-        suspects.update(x.path for x in inventory.problems if x.changed_at <= cutoff)
+        suspects = {file.path for file in files if file.latest_arrival_time > committed_time}
+        suspects.update(x.path for x in inventory.problems if may_precede_cutoff(x))
         has_other_paths = table and (not committed or committed.paths_digest != table.paths_digest)
         if has_other_paths and has_earlier_change:
             examined_count += len(inventory.files)

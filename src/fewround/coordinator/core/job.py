@@ -84,7 +84,11 @@ class JobRun:
         self._covers_snapshot = True  # of the current exchange
         self._discarded: Counter[Discard] = Counter()
         self._file_check = FileCheck(
-            job.snapshot, locations, job.table_versions, job.has_local_paths
+            job.snapshot,
+            locations,
+            job.table_versions,
+            job.has_local_paths,
+            is_pinned=job.committed_ids is None,
         )
         self._removal_check = RemovalCheck(job.snapshot, scan, registry, locations)
         # Removed by a later commit, and on no worker.
