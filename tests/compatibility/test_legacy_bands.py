@@ -103,3 +103,9 @@ def test_saved_comparison_is_accepted_beside_a_term_with_its_new_meaning(is_name
         return sorted(item["deviance_change"] for item in tests)
 
     assert compute_changes(">= 'medium'") == pytest.approx(compute_changes("== 'medium'"))
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="both spellings are now parsed alike")
+def test_saved_comparison_is_accepted_in_one_operand_with_its_new_meaning():
+    term = f"I({BANDS} >= 'medium' or x > 99 and {BANDS} not in ['low'])"
+    assert fewround.terms(fewround.Fit(create_legacy_document(f"y ~ {term}")), TABLE, "x")["terms"]

@@ -218,3 +218,20 @@ def test_files_do_not_split_a_value_that_float32_rounds(value):
 def test_float64_clusters_with_equal_float32_values_stay_distinct():
     columns = {"x": [654321.125, 654321.1, 20240100, 20240101] * 9, "y": [1, 2, 3, 3] * 9}
     assert fewround.fit(columns, "y ~ 1", cluster="x").result.cluster_count == 4
+
+
+@pytest.mark.parametrize(
+    ("term", "value"), [("round(100 * x)", 1 / 12), ("group(x, {0: [0, 5]})", 1048576.2)]
+)
+@pytest.mark.parametrize("dtypes", [("float32", "float64"), ("float64", "float32")])
+def test_computed_label_is_the_same_for_float32_and_float64(term, value, dtypes):
+    first, second = ({"x": np.array([0, value] * 50, x), "y": [1, 3] * 50} for x in dtypes)
+    fit = fewround.fit(first, f"y ~ C({term}, fallback=0)")
+    assert list(fit.predict(second)) == pytest.approx(second["y"], rel=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1048576.25 may be a float64 value")
+def test_decimal_has_the_level_of_a_widened_float32_whose_exact_value_is_short():
+    columns = {"x": np.float32([1, 1048576.2] * 50).astype(np.float64), "y": [1, 3] * 50}
+    fit = fewround.fit(columns, "y ~ C(x, fallback=1)")
+    assert list(fit.predict({"x": [1048576.2]})) == pytest.approx([3], rel=0.01)

@@ -279,7 +279,14 @@ def test_legacy_timestamp_of_spark_without_a_session_zone_has_local_mean_time(da
 
 @pytest.mark.parametrize(
     ("year", "zone", "warning_count"),
-    [(1850, "", 1), (1900, "", 0), (None, "", 0), (1850, "UTC", 0)],
+    [
+        (1850, "", 1),
+        (1900, "", 0),
+        (None, "", 0),
+        (1850, "UTC", 0),
+        (1850, "GMT+08:00", 0),
+        (1850, "PST", 1),
+    ],
 )
 def test_assumed_session_zone_is_logged_if_it_matters(data, caplog, year, zone, warning_count):
     name, time = f"time {year} {zone}", year and datetime(year, 1, 1, tzinfo=UTC)
@@ -288,4 +295,4 @@ def test_assumed_session_zone_is_logged_if_it_matters(data, caplog, year, zone, 
     pq.write_table(table, data.directory / "a")
     data.read_values(data.scan_files()["a"], name)
     assert read_table(data.directory / "a")[name].to_pylist() == [None, time]
-    assert caplog.text.count("does not record the session's zone") == warning_count
+    assert caplog.text.count("does not record a known session zone") == warning_count

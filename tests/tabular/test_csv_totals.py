@@ -84,3 +84,11 @@ def test_subtotals_apart_from_their_groups_are_refused(tmp_path, state_count, la
         read_table(tmp_path / "a.csv")
     rows.replace({"cover": {"full": None}}).to_csv(tmp_path / "a.csv", index=False)
     assert len(read_table(tmp_path / "a.csv")) == len(rows)
+
+
+@pytest.mark.xfail(strict=True, reason="So few terms can match by chance.")
+def test_subtotals_of_four_values_are_refused(tmp_path):
+    rows = ["state,cover,claims", "A,basic,1", "A,full,2", "B,basic,4", "B,full,1", "A,,3", "B,,5"]
+    (tmp_path / "a.csv").write_text("\n".join(rows))
+    with pytest.raises(RefusalError, match="totals"):
+        read_table(tmp_path / "a.csv")

@@ -18,6 +18,10 @@ def round_to_float32(label: Label) -> float | None:
     return float(np.float32(label)) if is_number else None
 
 
+def is_float32(column: Column) -> bool:
+    return column.has_float32_labels or get_entries(column).dtype == np.float32
+
+
 def may_be_rounded(label: Label) -> bool:
     """Return whether `label` is a float32 of more than seven digits, such as 1048576.25."""
     value = round_to_float32(label)
@@ -34,7 +38,7 @@ def describe_rounding(name: str, float32_label: Label, other_label: Label) -> st
     return (
         f"The float32 {float32_label!r} of {name} may be {other_label!r} or another value, since a"
         " float32 keeps only seven digits. Store the original values in one type, or fit a factor"
-        " of rounded values, as in C(round(x, 2))."
+        " of rounded values, as in C(round(100 * x))."
     )
 
 

@@ -43,6 +43,7 @@ class Column:
     extension_name: str | None = None  # an unknown Arrow extension type, whose storage this is
     is_digest: bool = False  # the integers stand for text, in row hashes only
     is_decimal_text: bool = False  # the text stands for decimals, of which float64 would round some
+    has_float32_labels: bool = False  # `group` kept some numbers of a float32 column as labels
     # Only `convert_to_type` and `interpret_column` set these.
     exact_texts: NDArray[Any] | None = None  # the decimal that each entry of `dictionary` rounds
     order: tuple[str, ...] = ()  # see `ColumnType.order`

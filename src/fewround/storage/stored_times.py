@@ -2,7 +2,7 @@
 
 import logging
 import re
-from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from datetime import datetime, timedelta, timezone, tzinfo
 from functools import cache
 
 import numpy as np
@@ -44,7 +44,7 @@ def restore_time_zones(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Schem
 def list_julian_columns(metadata: pq.FileMetaData) -> dict[str, tzinfo]:
     """Return the columns that Spark wrote in its legacy calendar, with the zone of its session.
 
-    A file that does not record the zone counts as written in UTC.
+    A file that records no known zone counts as written in UTC.
     """
     entries = metadata.metadata or {}
     if not (
@@ -62,7 +62,9 @@ def list_julian_columns(metadata: pq.FileMetaData) -> dict[str, tzinfo]:
         if is_julian:
             names.add(column.path)
     zone_name = entries.get(SPARK_KEY_PREFIX + b"timeZone", b"").decode(errors="replace")
-    return dict.fromkeys(names, (load_time_zone(zone_name) or UTC) if zone_name else _ASSUMED_ZONE)
+    zone_name = re.sub(r"^(GMT|UTC?)(?=[+-]\d\d:)", "", zone_name)  # Java's GMT+08:00
+    zone = load_time_zone(zone_name) if zone_name else None
+    return dict.fromkeys(names, zone or _ASSUMED_ZONE)
 
 
 def restore_times(
@@ -92,7 +94,7 @@ def _warn_of_assumed_zone(name: str) -> None:
     """Log once for each column. A refusal would also reject placeholders such as 0001-01-01."""
     logging.getLogger("fewround").warning(
         "Column %r has timestamps before 1900 in Spark's legacy calendar, but the file does not"
-        " record the session's zone. UTC is assumed; with another zone they can be minutes off."
+        " record a known session zone. UTC is assumed; with another zone they can be minutes off."
         " Rewrite the file with a current Spark in that zone, or name the zone in the footer key"
         " org.apache.spark.timeZone.",
         name,

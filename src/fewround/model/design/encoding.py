@@ -9,7 +9,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.columns.construction import slice_column
-from fewround.columns.float32_labels import describe_rounding, may_be_rounded, round_to_float32
+from fewround.columns.float32_labels import (
+    describe_rounding,
+    is_float32,
+    may_be_rounded,
+    round_to_float32,
+)
 from fewround.columns.operations import (
     NUMERIC_KINDS,
     can_be_zero,
@@ -192,7 +197,7 @@ class _FactorEncoder:
     ) -> list[Label]:
         """Return `labels` in the forms of the levels. Report one that may be another level."""
         float32_labels = set(self._factor.float32_labels)
-        if get_entries(column).dtype == np.float32:
+        if is_float32(column):
             float32_labels.update(filter(may_be_rounded, labels))
         if not (float32_labels or column.kind in ("string", "float")):
             return labels
