@@ -249,3 +249,10 @@ def test_pending_delete_of_a_separately_converted_copy_refuses_fits(dataset, tmp
     assert workers.commit_files("ab") == {"mixed_table_versions"}
     workers.copy_directory("a", "b")
     assert workers.commit_files("ab", expect_rows=1) == 1
+
+
+def test_conversion_to_double_does_not_relabel_text(dataset, tmp_path):
+    workers = Workers(dataset, tmp_path / "workers")
+    convert_months(workers, ["1"], "double", column_types={"month": "text"})
+    assert workers.commit_files() != 1
+    assert workers.commit_files(column_types={"month": "number"}) == 1

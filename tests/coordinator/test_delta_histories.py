@@ -228,7 +228,7 @@ def test_replicas_may_write_logs_of_their_own(dataset, seed, operation):
     checker = HistoryChecker(dataset, seed)
     history, generator = checker.history, checker.history.generator
     replicas = [worker for table in history.tables for worker in table.workers[1:]]
-    for worker in replicas:
+    for worker in generator.sample(list(history.directories), len(history.directories)):
         history.apply_local_operation(worker, operation)
     checker.commit_after_copy()
     for _ in range(6):

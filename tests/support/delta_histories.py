@@ -121,13 +121,16 @@ class DeltaHistory:
         self.copy_table(table, table.workers[0])
 
     def apply_local_operation(self, worker, operation):
-        """Run "vacuum" or "convert" on one replica. Neither changes its live files."""
+        """Run "vacuum" or "convert" on one copy. Neither changes its live files."""
         previous = self.directories[worker]
         if previous.has_log and previous.live_paths <= previous.paths:
             directory = Directory(next(self._clock)) if operation == "convert" else previous
             directory = replace(directory, paths=previous.live_paths)
             self.directories[worker] = self._add_version(directory, previous.live_paths)
             self.events.append((f"local {operation}", worker))
+            for table in self.tables:
+                if worker == table.workers[0]:
+                    table.states.append(self.directories[worker])
 
     def add_empty_shard(self):
         """Return a new table whose two workers have copies of `template`."""

@@ -13,6 +13,7 @@ from fewround.datasets.obstacles import create_file_obstacle, report_blocks
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import UNCONVERTED_PREFIX, TableVersion
 from fewround.protocol.file_table import find_file
+from fewround.protocol.schema import decode_schema
 from fewround.store.records import HeldBlock
 
 
@@ -70,9 +71,24 @@ def is_converted_block(difference: Difference, key: str) -> bool:
         (table := replicas.inventories[worker].table)
         and (entry := find_file(replicas.copies.files[worker], UNCONVERTED_PREFIX + file.path))
         and entry.block_id == old.id
+        and not _may_relabel_text(
+            difference, replicas.inventories[worker].schemas[file.schema_index]
+        )
         and (file.modified_at != old.modified_at or table.created_at > commit_time)
         for worker, file in replicas.iterate_files(key)
     ) and dataset.table_versions.keys().isdisjoint(old.holders)
+
+
+def _may_relabel_text(difference: Difference, file_schema: bytes) -> bool:
+    """A `double` turns the text `1` into `1.0`. `schema_rule.py` refuses labels such as `01`."""
+    stored = difference.dataset.get_schema(difference.dataset.latest_snapshot) or {}
+    return any(
+        (old := stored.get(name))
+        and old.type.kind == "text" != new.type.kind
+        and not (old.has_padded_integer or old.has_noncanonical_text)
+        for name, new in decode_schema(file_schema).items()
+        if new.is_partition and name not in difference.request.column_types
+    )
 
 
 def _list_rollbacks(

@@ -323,7 +323,7 @@ class DeltaTables:
             for version in (x for x in others if x.version > table.version):
                 if (other := self.find_follower(version)) and is_ahead(self.tables[other], table):
                     return version
-        may_be_replaced = table.paths_digest and (not own or was_created_before(table, own))
+        may_be_replaced = table.paths_digest and not has_same_id
         if may_be_replaced and (rebuilt := self._find_replacement(worker)):
             return own or rebuilt
         if has_same_id or any(follows_version(table, x) for x in others):
