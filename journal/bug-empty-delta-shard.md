@@ -11,7 +11,5 @@
 - **Cost:** Not measured.
 - **Test:** `test_empty_shard_keeps_its_own_version`.
 
-The fix for a silent shard is undone: a silent replica of an empty table then added its old rows after a rebuild
-(`returning_replica_adds_replaced_table`, from another independent tester, a model). That wrong answer is worse than the refusal.
-`test_returning_replica_adds_no_rows_of_a_replaced_table` passes, and one case of `test_empty_shard_keeps_its_own_version` is
-expected to fail.
+That fix was undone for a silent shard: a silent replica of an empty table then added its old rows after a rebuild
+(`returning_replica_adds_replaced_table`, from another independent tester, a model). `bug-delta-shard-origins.md` has its successor.

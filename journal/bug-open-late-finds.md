@@ -12,9 +12,5 @@ otherwise, no fix was tried. The tests are in `tests/end_to_end/`.
 | | `repeated_key_fails_in_full_store` | `_save_request_record` raises once its share of the reserve is used |
 | Refits and reviews, `test_refit_and_premium_variants.py` | `zero_placeholder_disorders_weeks`, `day_first_dates_refuse_next_day` | 0 may be a week, and 19012031 may begin with a year |
 | The same, `test_open_sparse_columns.py` | `sparse_outliers_break_limit` | Outliers in over 4% of a sparse column's nonzero values set its typical magnitude |
-| Delta tables, `test_open_delta_copies.py` | `copy_without_log_doubles_update`, `local_copy_without_log_adds_deleted_file` | `_list_removed_plain_files` needs a recorded holder as the remover, and shared paths |
-| | `converted_replica_refuses_fit`, `converted_subset_refuses_append`, `vacuum_of_one_copy_refuses_append` | Separately converted or vacuumed copies get another copy's version |
-| | `new_shard_after_rebuild_is_refused`, `reassigned_replica_marks_table_replaced` | `replaced_ids` has an id that is still in use |
-| | `conversion_is_older_version` | Not traced. The block id changes, but the file does not |
 
 Several of the refusals are regressions, whose fixes stay.

@@ -9,7 +9,7 @@ import pytest
 from deltalake import DeltaTable, Field, Schema, convert_to_deltalake
 
 from fewround.storage.scanner import Scanner, scan_directory
-from tests.coordinator.test_scanned_commits import Workers, vacuum_table
+from tests.coordinator.test_scanned_commits import Workers, expire_versions, vacuum_table
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.cluster import wait_until
 
@@ -256,3 +256,25 @@ def test_conversion_to_double_does_not_relabel_text(dataset, tmp_path):
     convert_months(workers, ["1"], "double", column_types={"month": "text"})
     assert workers.commit_files() != 1
     assert workers.commit_files(column_types={"month": "number"}) == 1
+
+
+@pytest.mark.parametrize(
+    "is_expired",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="no common change is left")),
+    ],
+)
+def test_vacuum_of_a_replica_does_not_outdate_its_primary(dataset, tmp_path, is_expired):
+    workers = Workers(dataset, tmp_path / "workers")
+    for month in (1, 2):
+        workers.write_month(month, mode="overwrite")
+    if is_expired:
+        workers.open_table().alter.set_table_description("claims")
+        expire_versions(workers)
+    workers.copy_directory("a", "b")
+    workers.open_table("b").vacuum(0, dry_run=False, enforce_retention_duration=False)
+    assert workers.commit_files("ab") == 1
+    workers.write_month(3)
+    workers.copy_directory("a", "b")
+    assert workers.commit_files("ab") == 2

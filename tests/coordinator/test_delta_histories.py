@@ -128,6 +128,10 @@ def test_snapshot_has_one_version_of_each_table(dataset, seed):
     checker.commit_after_copy()
 
 
+def test_data_files_of_a_rebuild_are_no_delete_on_a_lagging_replica(dataset):
+    test_snapshot_has_one_version_of_each_table(dataset, 2038)
+
+
 def create_committed_table(dataset):
     """Return a checker and a table whose replicas may lag."""
     checker = HistoryChecker(dataset, 0, replica_count=1)

@@ -239,14 +239,20 @@ class TableCopies:
         ]
 
     def _has_diverged_delete(self, worker: str, other: str) -> bool:
-        """Return whether the logs have advanced separately, and only `worker` removes a file."""
+        """Return whether the logs have advanced separately, and only `worker` drops a kept file."""
         tables = self._tables
         first, second = tables.tables[worker], tables.tables[other]
         if follows_version(first, second) or follows_version(second, first):
             return False
-        if any(x in tables.outdated or tables.is_unchanged(x) for x in (worker, other)):
-            return False
-        hashes = map(hash_removed_path, self._list_extra_paths(other, worker))
+        for name in (worker, other):
+            version = self._committed_versions[name]
+            if tables.is_unchanged(name) or name in tables.outdated:
+                return False
+            if not (version and follows_version(tables.tables[name], version)):
+                return False
+        files, added = self._list_live_files(other), self._difference.added
+        paths = (x for x in self._list_extra_paths(other, worker) if files[x] not in added)
+        hashes = map(hash_removed_path, paths)
         return any(worker in tables.removers.get(x, ()) for x in hashes)
 
     def _is_delete_pending(self, worker: str, other: str) -> bool:
