@@ -170,3 +170,16 @@ def test_quartic_spline_across_gaps_is_fitted(seed):
     x = np.sort(generator.random(500) + generator.choice([0, 5, 50, 300], 500))
     y = generator.poisson(0.3 * np.exp(np.linspace(0, 1, 500)))
     assert fewround.fit({"x": x, "y": y}, "y ~ increasing(bs(x, df=13, degree=4))").verify() == []
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_quartic_spline_across_gaps_is_fitted_with_a_lasso(seed):
+    generator = np.random.default_rng(seed)
+    x = np.sort(generator.random(5000) + generator.choice([0, 5, 50, 300], 5000))
+    expected = np.linspace(0, 2, 5000)
+    rows = {"x": x, "y": generator.normal(expected, 0.01)}
+    options = {"family": "gaussian", "alpha": 1e-3, "l1_ratio": 1}
+    fit = fewround.fit(rows, "y ~ increasing(bs(x, df=13, degree=4))", **options)
+    assert fit.verify() == []
+    assert fit.predict(rows).mean() == pytest.approx(rows["y"].mean(), abs=1e-4)
+    assert np.diff(fit.predict({"x": np.linspace(x[0], x[-1], 100_000)})).min() > -1e-9

@@ -21,6 +21,9 @@ _ITERATION_LIMIT, _PROJECTION_ITERATION_LIMIT = 30, 200
 _REFINEMENT_LIMIT = 6
 _TRIAL_LENGTHS = (1.0, 0.5, 0.25, 0.1, 0.03, 0.01, 0.001)
 _ROUNDING = 1e-12  # relative to the norm of the Newton point
+# A projection is repeated with this share of `_bound_rounding` if its zeros and shifts leave a
+# residual above the limit.
+_STRICT_ROUNDING_SHARE, _RESIDUAL_LIMIT = 1e-3, 1e-6
 # In rounding errors of a slope. A tangency with less curvature keeps its cutting planes, which
 # leave the curve within about the square root of that many rounding errors.
 _MINIMUM_CURVATURES = (1e4, 1e6, 1e8, 1e10, 1e12, 1e14)
@@ -103,8 +106,7 @@ def _allow_for_ridge(
     monotonic spline of degree k have a norm of at most k 2^k times their sum (Scherer and Shadrin).
     """
     values, directions = projection.values, penalty.directions[penalty.is_curve]
-    nearest = solve_triangular(root, values, lower=True)
-    error = projection.error + np.linalg.norm(nearest - newton_point + projection.score @ root)
+    error = _compute_error(projection, root, newton_point)
     degree = penalty.curve_constraints.polynomials.shape[1]
     norm_bound = degree * 2**degree * abs(directions @ values) * math.sqrt(ridge.max())
     norm_bound += math.sqrt(ridge @ values**2)
@@ -121,7 +123,30 @@ def _bound_rounding(root: FloatArray, newton_point: FloatArray) -> FloatArray:
 def _project_on_constraints(
     penalty: Penalty, root: FloatArray, newton_point: FloatArray
 ) -> _Projection | None:
-    """Return the feasible `root @ z` whose z is nearest to `newton_point`.
+    """Return the feasible `root @ z` whose z is nearest to `newton_point`."""
+    best, least_error = None, math.inf
+    for share in (1.0, _STRICT_ROUNDING_SHARE):
+        errors = share * _bound_rounding(root, newton_point)
+        projection = _project_within_errors(penalty, root, newton_point, errors)
+        if projection and (error := _compute_error(projection, root, newton_point)) < least_error:
+            best, least_error = projection, error
+        if least_error <= _RESIDUAL_LIMIT:
+            break
+    return best
+
+
+def _compute_error(projection: _Projection, root: FloatArray, newton_point: FloatArray) -> float:
+    """Return `projection.error` plus the residual of its final `values`."""
+    nearest = solve_triangular(root, projection.values, lower=True)
+    return projection.error + float(
+        np.linalg.norm(nearest - newton_point + projection.score @ root)
+    )
+
+
+def _project_within_errors(
+    penalty: Penalty, root: FloatArray, newton_point: FloatArray, errors: FloatArray
+) -> _Projection | None:
+    """Return the projection for the rounding `errors` of its values.
 
     Newton steps cannot locate a tangency whose curvature is small beside the rounding of `root`.
     So each attempt refines fewer of them, until that can no longer lower the error.
@@ -132,14 +157,18 @@ def _project_on_constraints(
         error = _ROUNDING * math.sqrt(excess) * float(np.linalg.norm(newton_point))
         if error >= least_error:
             break
-        result = _refine_projection(penalty, root, newton_point, curvature)
+        result = _refine_projection(penalty, root, newton_point, errors, curvature)
         if result is not None and result[2] + error < least_error:
             best, least_error = _Projection(*result, error), result[2] + error
     return best
 
 
 def _refine_projection(
-    penalty: Penalty, root: FloatArray, newton_point: FloatArray, minimum_curvature: float
+    penalty: Penalty,
+    root: FloatArray,
+    newton_point: FloatArray,
+    errors: FloatArray,
+    minimum_curvature: float,
 ) -> tuple[FloatArray, FloatArray, float] | None:
     """Return the `values`, `score` and `residual` of a `_Projection`.
 
@@ -149,7 +178,6 @@ def _refine_projection(
     The result is None unless it is feasible, and complementary to the score, to rounding.
     """
     size = float(np.linalg.norm(newton_point)) or 1.0
-    errors = _bound_rounding(root, newton_point)
     rows, metric_root = root[:0], np.eye(len(root))
     for _ in range(_REFINEMENT_LIMIT):
         solution = _solve_by_cutting_planes(
