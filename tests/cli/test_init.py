@@ -110,3 +110,17 @@ def test_revocation_removes_a_token_whose_name_was_edited(root):
     path.write_text(path.read_text().replace('"bob"', '"robert"'))
     assert run_init(root, "--revoke-token=bob") == 0
     assert read_tokens(root) == []
+
+
+def test_revocation_edits_tokens_that_are_an_array_of_tables(root):
+    for name in ("alice", "bob"):
+        assert run_init(root, f"--issue-token={name}", "--role=read") == 0
+    path, tokens = root / "coordinator-1/coordinator.toml", read_tokens(root)
+    lines = [x for x in path.read_text().splitlines() if not x.startswith("named_tokens")]
+    for token in tokens:
+        lines += ["", f"# of {token['name']}", "[[named_tokens]]"]
+        lines += [f'{key} = "{value}"' for key, value in token.items()]
+    path.write_text("\n".join(lines))
+    assert run_init(root, "--revoke-token=alice") == 0
+    assert read_tokens(root) == tokens[1:]
+    assert "# of bob" in path.read_text()

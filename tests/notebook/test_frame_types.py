@@ -96,3 +96,45 @@ def test_arrow_column_of_a_dictionary_keeps_its_time_zone(other, is_chunked):
     fit = fewround.fit(pd.DataFrame({"t": times, "y": [500, 100]}), "y ~ C(month(t))")
     column = pa.chunked_array([pa.array(times)]) if is_chunked else pa.array(times)
     assert list(fit.predict({"t": column, **other})) == pytest.approx([500, 100], rel=0.01)
+
+
+def test_dictionary_of_series_keeps_its_categoricals():
+    risk = pd.Categorical(["low", "high", "low"], ["low", "high"])
+    for name, frame in [("tariff", YEARS), ("risk", YEARS.assign(risk=risk))]:
+        expected = fewround.fit(frame, f"y ~ {name}").params.to_dict()
+        assert fewround.fit({**frame}, f"y ~ {name}").params.to_dict() == pytest.approx(expected)
+
+
+def test_extract_compares_an_ordered_partition_only_if_it_has_periods(tmp_path):
+    labels = {"risk": ["low", "medium", "high"], "month": ["2030-11", "2030-12", "2031-01"]}
+    frame = YEARS.assign(**{key: pd.Categorical(x, x, ordered=True) for key, x in labels.items()})
+    frame.to_parquet(tmp_path, partition_cols=list(labels))
+    table = pyarrow.dataset.dataset(tmp_path, partitioning="hive").to_table()
+    assert len(fewround.fit(table, "y ~ risk").params) == 3
+    assert fewround.fit(table, "y ~ 1", where="month >= '2030-12'").nobs == 2
+    with pytest.raises(fewround.RefusalError, match="ordered categorical"):
+        fewround.fit(table, "y ~ 1", where="risk >= 'medium'")
+    assert fewround.fit(table.replace_schema_metadata(), "y ~ 1", where="risk >= 'm'").nobs == 1
+
+
+def test_extract_has_the_types_of_its_partition_schema(tmp_path):
+    frame = YEARS.assign(month=["01", "02", "03"], excess=[0.25, 0.5, 0.75])
+    frame.to_parquet(tmp_path, partition_cols=["month", "excess"])
+    schema = pa.schema({"month": pa.string(), "excess": pa.float64()})
+    partitioning = pyarrow.dataset.partitioning(schema, flavor="hive")
+    table = pyarrow.dataset.dataset(tmp_path, partitioning=partitioning).to_table()
+    assert [len(fewround.fit(table, f"y ~ {name}").params) for name in schema.names] == [3, 2]
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [
+        pd.cut(YEARS.year, [2019, 2020, 2022]),
+        pd.cut(YEARS.year, 2),
+        pd.Categorical(pd.period_range("2030-01", periods=3, freq="M")),
+    ],
+)
+def test_single_row_with_an_interval_or_a_period_is_scored(labels):
+    frame = YEARS.assign(band=labels)
+    fit = fewround.fit(frame, "y ~ band")
+    assert [fit.predict(row)[0] for _, row in frame.iterrows()] == list(fit.predict(frame))

@@ -20,7 +20,7 @@ from fewround.results.scoring import Scorer
 from fewround.storage.file_partitions import read_file_partitions
 from fewround.storage.partitions import Partitions
 from fewround.tabular.csv_scoring import ScoredCsv
-from fewround.tabular.parquet_tables import iterate_parquet_tables
+from fewround.tabular.parquet_tables import add_range_indexes, iterate_parquet_tables
 from fewround.tabular.table_files import (
     check_names,
     is_parquet_file,
@@ -72,7 +72,8 @@ def run_predict(arguments: Namespace) -> int:
     source = None
     with refuse_unreadable_file(path):
         if is_parquet_file(path):
-            scored = score_tables(read_parquet(path), read_file_partitions(path))
+            tables = read_parquet(path, stores_indexes=writes_csv)
+            scored = score_tables(tables, read_file_partitions(path))
         else:
             source = ScoredCsv(path, create_csv_format(arguments), scorer, writes_csv)
             scored = score_tables([source.table])
@@ -112,13 +113,14 @@ def has_parquet_footer(path: Path) -> bool:
         return first_bytes == file.read() == b"PAR1"
 
 
-def read_parquet(path: Path) -> Iterator[pa.Table]:
+def read_parquet(path: Path, stores_indexes: bool = False) -> Iterator[pa.Table]:
     """Yield at least one table, so that an empty file keeps its columns."""
     with refuse_unreadable_file(path):
         if not has_parquet_footer(path):  # it is compressed or truncated
             yield read_table(path)
             return
-        for table in iterate_parquet_tables(path, BATCH_ROW_COUNT):
+        tables = iterate_parquet_tables(path, BATCH_ROW_COUNT)
+        for table in add_range_indexes(tables, path) if stores_indexes else tables:
             check_names(table.column_names)
             yield table
 

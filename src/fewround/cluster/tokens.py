@@ -165,8 +165,14 @@ def replace_value(path: Path, text: str, key: str, value: object) -> str:
         for start in re.finditer(rf"""\b{key}["']?\s*[=:]\s*""", text)
         for end in re.compile(r"""[]"']""").finditer(text, start.end())
     ]
-    for candidate in [*candidates, format_toml({key: value}).decode() + text]:
+    tables = rf"""(?m)^[ \t]*\[\[\s*["']?{key}["']?\s*]].*(\n(?![ \t]*\[).*)*\n?"""
+    prepended = format_toml({key: value}).decode() + re.sub(tables, _keep_comments, text)
+    for candidate in [*candidates, prepended]:
         with suppress(ValueError):
             if parse_text(candidate) == parse_text(text) | {key: msgspec.to_builtins(value)}:
                 return candidate
     raise ClusterError(f"{path} is invalid, so {key} cannot be set; no file was changed")
+
+
+def _keep_comments(match: re.Match[str]) -> str:
+    return "".join(x for x in match[0].splitlines(keepends=True) if x.lstrip().startswith("#"))

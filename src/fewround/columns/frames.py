@@ -26,8 +26,8 @@ def convert_frame(frame: Any, column_names: Collection[str]) -> pa.Table:
         return table
     # pandas would read an Arrow or Polars column through NumPy, without its zone or categories.
     items = frame.items() if isinstance(frame, dict) else ()
-    arrays = {str(name): value for name, value in items if _is_arrow_column(value)}
-    frame = pd.DataFrame([dict(frame)] if _is_single_row(frame) else frame)
+    arrays = {str(name): value for name, value in items if is_arrow_column(value)}
+    frame = _convert_single_row(frame) if _is_single_row(frame) else pd.DataFrame(frame)
     names = list(map(str, frame.columns))
     _check_unique_names(names, column_names)
     columns = {
@@ -60,7 +60,7 @@ def _convert_polars_frame(frame: Any, column_names: Collection[str]) -> pa.Table
     return _create_table(names, columns, len(selected))
 
 
-def _is_arrow_column(value: Any) -> bool:
+def is_arrow_column(value: Any) -> bool:
     return isinstance(value, pa.Array) or is_arrow_stream(value)
 
 
@@ -84,6 +84,12 @@ def _check_unique_names(names: Iterable[str], used_names: Collection[str]) -> No
 def _is_single_row(frame: Any) -> bool:
     is_mapping = isinstance(frame, pd.Series | dict)
     return is_mapping and all(pd.api.types.is_scalar(value) for _, value in frame.items())
+
+
+def _convert_single_row(row: Any) -> pd.DataFrame:
+    """An interval or a period is a label only as the value of a categorical."""
+    names = [name for name, value in row.items() if isinstance(value, pd.Interval | pd.Period)]
+    return pd.DataFrame([dict(row)]).astype(dict.fromkeys(names, "category"))
 
 
 def _convert_series(series: Any) -> pa.Array:

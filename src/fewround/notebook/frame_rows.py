@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from fewround.columns.construction import convert_column
 from fewround.columns.definitions import contradicts_order, merge_orders
-from fewround.columns.frames import convert_frame, is_arrow_stream
+from fewround.columns.frames import convert_frame, is_arrow_column, is_arrow_stream
 from fewround.columns.operations import convert_to_labels, get_values
 from fewround.errors import RefusalError
 from fewround.passes.row_cache import RowCache
@@ -19,7 +19,7 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FRAME_BLOCK_ID
 from fewround.protocol.rows import Batch, Categories, Column
 from fewround.resources import count_usable_cores
-from fewround.storage.categoricals import is_marked_categorical
+from fewround.storage.categoricals import is_marked_categorical, is_marked_ordered
 
 _BATCH_ROW_COUNT = 2**20
 _MAXIMUM_THREAD_COUNT = 8  # more would contend for the interpreter lock
@@ -49,12 +49,14 @@ class Frame:
         for name in column_names:
             table = self._get_table(name)
             is_dictionary = pa.types.is_dictionary(table[name].type)
-            if (is_dictionary and isinstance(self._frame, pd.DataFrame)) or is_marked_categorical(
+            if (is_dictionary and self._is_pandas_column(name)) or is_marked_categorical(
                 table.schema, name
             ):
                 orders[name] = (
                     _merge_categories(name, table[name]) if is_dictionary else Categories((), False)
                 )
+            elif is_marked_ordered(table.schema, name):  # a partition column of an extract
+                orders[name] = Categories((), True)
         return orders
 
     def iterate_numeric_columns(self) -> Iterator[tuple[str, FloatArray]]:
@@ -77,9 +79,7 @@ class Frame:
     def may_be_partition(self, name: str) -> bool:
         """Return whether a column has the type that pandas gives to partitions of integers."""
         arrow_type = self._get_table(name)[name].type
-        is_categorical = isinstance(self._frame, pd.DataFrame) and pa.types.is_dictionary(
-            arrow_type
-        )
+        is_categorical = self._is_pandas_column(name) and pa.types.is_dictionary(arrow_type)
         return is_categorical and not arrow_type.ordered and arrow_type.value_type == pa.int32()
 
     def divide_rows(self) -> list["FramePart"]:
@@ -88,6 +88,11 @@ class Frame:
         count = max(min(self.row_count // _BATCH_ROW_COUNT, core_count), 1)
         starts = [self.row_count * index // count for index in range(count + 1)]
         return [FramePart(self, starts[i], starts[i + 1] - starts[i]) for i in range(count)]
+
+    def _is_pandas_column(self, name: str) -> bool:
+        if isinstance(self._frame, dict):
+            return not any(is_arrow_column(x) for key, x in self._frame.items() if str(key) == name)
+        return isinstance(self._frame, pd.DataFrame)
 
     def _get_table(self, name: str) -> pa.Table:
         with self._lock:

@@ -1,7 +1,6 @@
 """What a worker remembers of a file between scans: its identity, checksums and layout."""
 
 import os
-import re
 import sys
 import time
 from collections import Counter
@@ -15,7 +14,7 @@ import pyarrow.parquet as pq
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fewround.columns.definitions import describe_field, describe_partition
+from fewround.columns.definitions import SORTABLE_LABEL, describe_field, describe_partition
 from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.parquet.footer import ChunkLocation, locate_chunks
 from fewround.protocol.datasets import Piece
@@ -47,9 +46,6 @@ MAXIMUM_SEGMENT_BYTES = 2**28  # of all the columns of a file, decoded
 MINIMUM_SEGMENT_ROWS = 2**15  # smaller row groups share a segment
 MAXIMUM_KEPT_ROW_BYTES = 64  # of all columns that a commit keeps before any model has used some
 
-# Periods that begin with the year, such as 2024-01 and 2024Q1, which code points sort. Other digits
-# may have any order, as the months of a fiscal year do.
-_SORTABLE_LABEL = re.compile(r"(19|20)\d\d(\d{4}|[-/ ]?([QH]\d|[WM]?\d\d))?")
 _PARQUET_MAGIC = b"PAR1"
 _ARROW_BUFFER_BYTES = 2**20
 _MEASURED_BATCH_ROWS = 2**10
@@ -223,7 +219,7 @@ def _encode_file_schema(
             schema[name] = replace(definition, type=replace(definition.type, is_factor=True))
         elif name in stored:
             text_names.append(name)
-        elif categoricals[name] and not _SORTABLE_LABEL.fullmatch(dict(partitions)[name] or ""):
+        elif categoricals[name] and not SORTABLE_LABEL.fullmatch(dict(partitions)[name] or ""):
             schema[name] = replace(definition, has_unstored_order=True)
     categories, unstored_names = _read_categories(file, metadata, text_names)
     unstored_names += [x.name for x in arrow_schema if UNSTORED_ORDER_KEY in (x.metadata or {})]

@@ -31,22 +31,46 @@ class PandasColumn(msgspec.Struct):
         return "boolean" if self.pandas_type == "bool" else None
 
 
+class _PandasIndex(msgspec.Struct):
+    name: Any = None
+    start: int = 0
+    stop: int = 0
+    step: int = 0
+
+
 class _PandasMetadata(msgspec.Struct):
     columns: list[PandasColumn] = []
     partition_columns: list[PandasColumn] = []  # only from fastparquet
+    index_columns: Any = None
 
 
 def read_pandas_columns(metadata: pq.FileMetaData | pa.Schema) -> dict[str, PandasColumn]:
     """Return the stored columns and the partition columns by name, or raise `ValueError`."""
-    content = (metadata.metadata or {}).get(b"pandas") or b"{}"
-    try:  # unlike msgspec, `json` accepts the NaN that pandas writes
-        document = msgspec.convert(json.loads(content), _PandasMetadata)
-    except (ValueError, RecursionError, msgspec.ValidationError) as error:
-        raise ValueError(f"the pandas metadata in its footer is invalid ({error})") from error
+    document = _read_pandas_metadata(metadata)
     return {
         str(item.name if item.field_name is None else item.field_name): item
         for item in (*document.partition_columns, *document.columns)
     }
+
+
+def read_range_indexes(metadata: pq.FileMetaData | pa.Schema) -> dict[str, range]:
+    """Return each named `RangeIndex`, which no column stores, or raise `ValueError`."""
+    items = msgspec.convert(
+        _read_pandas_metadata(metadata).index_columns or [], list[str | _PandasIndex]
+    )
+    return {
+        str(x.name): range(x.start, x.stop, x.step)
+        for x in items
+        if isinstance(x, _PandasIndex) and x.name is not None and x.step
+    }
+
+
+def _read_pandas_metadata(metadata: pq.FileMetaData | pa.Schema) -> _PandasMetadata:
+    content = (metadata.metadata or {}).get(b"pandas") or b"{}"
+    try:  # unlike msgspec, `json` accepts the NaN that pandas writes
+        return msgspec.convert(json.loads(content), _PandasMetadata)
+    except (ValueError, RecursionError, msgspec.ValidationError) as error:
+        raise ValueError(f"the pandas metadata in its footer is invalid ({error})") from error
 
 
 def read_written_fields(metadata: pq.FileMetaData) -> dict[str, pa.Field] | None:

@@ -1,6 +1,6 @@
 """A user's Parquet file as Arrow tables, which keep its meaning when they are written again."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import pyarrow as pa
@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 from fewround.storage.categoricals import list_categorical_indices
 from fewround.storage.checked_reader import CheckedReader
 from fewround.storage.table_restorer import TableRestorer
+from fewround.storage.writer_metadata import read_range_indexes
 
 
 def iterate_parquet_tables(source: Path | pa.NativeFile, row_count: int) -> Iterator[pa.Table]:
@@ -30,6 +31,20 @@ def iterate_parquet_tables(source: Path | pa.NativeFile, row_count: int) -> Iter
             f"it has {read_row_count:,} readable rows, but its Parquet footer states"
             f" {file.metadata.num_rows:,}."
         )
+
+
+def add_range_indexes(tables: Iterable[pa.Table], source: Path) -> Iterator[pa.Table]:
+    """Append each named index of consecutive numbers, of which pandas stores only the range."""
+    metadata, start = _open_parquet(source).metadata, 0
+    indexes = read_range_indexes(metadata)
+    for table in tables:
+        result = table
+        for name, values in indexes.items():
+            if len(values) == metadata.num_rows and name not in table.column_names:
+                column = pa.array(values[start : start + len(table)], pa.int64())
+                result = result.append_column(name, column)
+        start += len(table)
+        yield result
 
 
 def _open_parquet(

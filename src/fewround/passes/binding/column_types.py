@@ -6,11 +6,11 @@ import msgspec
 from msgspec.structs import replace
 
 from fewround.columns.decimals import parse_decimals
-from fewround.columns.definitions import LOGICAL_KINDS, describe_partition
+from fewround.columns.definitions import LOGICAL_KINDS, SORTABLE_LABEL, describe_partition
 from fewround.columns.operations import get_used_entries, is_entirely_null, mark_nan_as_null
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import Label
-from fewround.protocol.rows import Batch, Column
+from fewround.protocol.rows import Batch, Categories, Column
 from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema, decode_schema
 
 EncodedDefinitions = dict[str, set[Label]]  # by column, each `ColumnDefinition` as JSON
@@ -31,8 +31,11 @@ class ColumnTypesRequest(ColumnRequest[EncodedDefinitions], frozen=True):
     def add_batch(self, result: EncodedDefinitions, batch: Batch) -> None:
         for name, stored_column in batch.columns.items():
             column = parse_decimals(stored_column)
-            for definition in _describe_column(column):
-                if categories := batch.categories.get(name):
+            categories = batch.categories.get(name)
+            lacks_order = categories == Categories((), True) and column.kind == "string"
+            describe_column = _describe_ordered_partition if lacks_order else _describe_column
+            for definition in describe_column(column):
+                if categories and not lacks_order:
                     column_type = replace(definition.type, is_factor=column.kind != "string")
                     definition = ColumnDefinition(
                         column_type, categories.labels, is_unordered=not categories.is_ordered
@@ -78,6 +81,12 @@ def decode_definitions(definitions: set[Label]) -> list[ColumnDefinition]:
 
 def _encode_definition(definition: ColumnDefinition) -> str:
     return msgspec.json.encode(definition).decode()
+
+
+def _describe_ordered_partition(column: Column) -> Iterator[ColumnDefinition]:
+    for text in map(str, get_used_entries(column)):
+        has_unstored_order = not SORTABLE_LABEL.fullmatch(text)
+        yield replace(describe_partition(text, "text"), has_unstored_order=has_unstored_order)
 
 
 def _describe_column(column: Column) -> Iterator[ColumnDefinition]:

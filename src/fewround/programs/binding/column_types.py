@@ -156,6 +156,7 @@ def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tupl
         message = (
             f"Column {name!r} is an ordered categorical, but its files do not store the order that"
             f" < and > need. Declare it, as in --column-type '{name}=low<medium<high'."
+            " In a frame, make it an ordered categorical, or drop the table's schema metadata."
         )
         raise RefusalError("invalid_model", message, [name])
     has_periods = labels == sorted(labels) and all(map(PERIOD_LABEL.match, labels))
