@@ -1,5 +1,6 @@
 """A page that decodes, but has a value that its type or its dictionary excludes."""
 
+import base64
 from unittest.mock import Mock
 
 import numpy as np
@@ -147,3 +148,14 @@ def test_nested_int32_with_deltas_as_duckdb_writes_them(data, minimum):
     file.write_bytes(content)
     assert pq.read_metadata(file).row_group(0).column(0).physical_type == "INT32"
     assert pa.concat_tables(iterate_parquet_tables(file, 100))["s"].to_pylist() == values
+
+
+@pytest.mark.xfail(strict=True, raises=pa.ArrowNotImplementedError, reason="Arrow has no Int128.")
+def test_unused_int128_column_is_ignored(tmp_path):
+    table = pa.table({"x": pa.array([1], "int32"), "id": pa.array([bytes(16)], pa.binary(16))})
+    schema = pa.schema({"x": "int32", "id": "int64"}).serialize().to_pybytes()
+    schema = schema.replace(np.int32(64).tobytes(), np.int32(128).tobytes())  # as Polars writes it
+    with pq.ParquetWriter(tmp_path / "a", table.schema, store_schema=False) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({"ARROW:schema": base64.b64encode(schema)})
+    assert next(iterate_parquet_tables(tmp_path / "a", 1))["x"].to_pylist() == [1]

@@ -14,6 +14,7 @@ from fewround.columns.decimals import EXACT_DIGIT_COUNT, MINIMUM_LONG_DECIMAL
 from fewround.columns.infinite_times import INFINITE_TIME, convert_to_microseconds
 from fewround.columns.logical_types import (
     INT96_KEY,
+    UTC_KEY,
     convert_extension,
     get_column_kind,
     get_time_zone,
@@ -52,6 +53,8 @@ def convert_column(array: pa.Array | pa.ChunkedArray, field: pa.Field | None = N
     column = _convert_array(array)
     if column.time_zone and field is not None and INT96_KEY in (field.metadata or {}):
         return replace(column, is_int96=True)
+    if column.kind == "timestamp" and field is not None and UTC_KEY in (field.metadata or {}):
+        return replace(column, stores_utc=True)
     return replace(column, extension_name=extension_name) if extension_name else column
 
 
@@ -161,6 +164,7 @@ def concatenate_columns(parts: Sequence[Column]) -> Column | None:
         is_partition=first.is_partition,
         time_zone=first.time_zone,
         is_int96=first.is_int96,
+        stores_utc=first.stores_utc,
         is_decimal_text=first.is_decimal_text,
     )
 
@@ -172,7 +176,7 @@ def _get_storage_type(column: Column) -> tuple[object, ...] | None:
     dtype = get_entries(column).dtype
     can_widen = dtype.kind in "iu" and dtype != np.uint64
     meaning = column.kind, column.is_partition, column.time_zone, column.is_decimal_text
-    return *meaning, column.is_int96, None if can_widen else dtype.str
+    return *meaning, column.is_int96, column.stores_utc, None if can_widen else dtype.str
 
 
 def count_column_bytes(column: Column) -> int:

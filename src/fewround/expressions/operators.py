@@ -226,6 +226,8 @@ def _select_branch(expression: Expression, operands: list[Column]) -> Column:
     is_left = get_values(condition) != 0
     nulls = _get_null_rows(condition) | np.where(is_left, *map(_get_null_rows, (left, right)))
     kinds = {branch.kind for branch in (left, right) if not is_entirely_null(branch)}
+    if kinds == {"date", "timestamp"}:
+        return _select_branch(expression, [condition, *align_times(expression, [left, right])])
     if len(kinds) > 1 and not kinds.issubset(NUMERIC_KINDS):
         raise EvaluationError("its alternatives have different types", expression)
     widest_first: list[ColumnKind] = ["float", "integer", *kinds, "boolean"]

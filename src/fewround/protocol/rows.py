@@ -40,6 +40,7 @@ class Column:
     # Of timestamps that are instants. Text has one only in a model of release 0.2.0.
     time_zone: str | None = None
     is_int96: bool = False  # `time_zone` comes from the writer's metadata, not from the stored type
+    stores_utc: bool = False  # the timestamps have no zone, but their writer stores UTC instants
     extension_name: str | None = None  # an unknown Arrow extension type, whose storage this is
     is_digest: bool = False  # the integers stand for text, in row hashes only
     is_decimal_text: bool = False  # the text stands for decimals, of which float64 would round some

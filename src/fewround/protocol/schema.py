@@ -29,6 +29,7 @@ class ColumnType(Struct, frozen=True, omit_defaults=True):
     stores_utc: bool = False  # a stored timestamp without a zone is UTC, not a local time
     # Only in a model of 0.4.0 or earlier: texts to which no stored value of another kind converts.
     ambiguous_texts: tuple[str, ...] = ()
+    ignores_stored_utc: bool = False  # such a model read Spark's INT96 as local times in its zone
 
     def has_same_values(self, other: "ColumnType") -> bool:
         return (self.kind, self.time_zone) == (other.kind, other.time_zone)

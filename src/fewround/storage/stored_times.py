@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from fewround.columns.logical_types import INT96_KEY
+from fewround.columns.logical_types import INT96_KEY, UTC_KEY
 from fewround.expressions.time_zones import compute_instants, load_time_zone
 from fewround.storage.writer_metadata import read_written_fields
 
@@ -38,6 +38,20 @@ def restore_time_zones(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Schem
                 schema = schema.set(
                     index, field.with_type(pa.timestamp(field.type.unit, time_zone))
                 )
+    return _mark_spark_instants(schema, metadata)
+
+
+def _mark_spark_instants(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Schema:
+    """Spark writes only instants as INT96. They get no zone, so that stored schemas stay valid."""
+    if SPARK_KEY_PREFIX + b"version" not in (metadata.metadata or {}):
+        return schema
+    names = {x.path for x in pq.ParquetSchema(metadata) if x.physical_type == "INT96"}
+    names.difference_update(read_written_fields(metadata) or ())  # Arrow copies Spark's keys
+    for index, field in enumerate(schema):
+        if field.name in names:
+            schema = schema.set(
+                index, field.with_metadata({**(field.metadata or {}), UTC_KEY: b""})
+            )
     return schema
 
 

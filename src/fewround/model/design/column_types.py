@@ -129,13 +129,16 @@ def _convert_related(name: str, column: Column, column_type: ColumnType) -> Colu
         )
     if column_type.time_zone and column.kind in TIME_KINDS:
         return convert_to_timestamps(create_column(name), column, column_type.time_zone)
-    if column.kind in TIME_KINDS and column_type.kind == "text":
+    if column.stores_utc:
+        column = dataclasses.replace(column, time_zone=UTC_ZONE)
+    # Like an offset in text, a zone states the local time. Many writers store any instant in UTC.
+    if column.kind in TIME_KINDS and column_type.kind == "text" and column.time_zone != UTC_ZONE:
         return column
-    if column.time_zone and column_type.kind == "timestamp":
+    if column.time_zone and column_type.kind in ("timestamp", "text"):
         raise ConversionError(
             f"Column {name!r} has the time zone {column.time_zone}, but none in the model, whose"
-            " times may be local or UTC. Convert it to those times, or declare the zone with"
-            f" `--column-type {name}=timestamp:{column.time_zone}` and fit a new model."
+            " times may be local or UTC. Convert it to those times without a zone, or declare the"
+            f" zone with `--column-type {name}=timestamp:{column.time_zone}` and fit a new model."
         )
     raise ConversionError(
         f"Column {name!r} has the type {format_type(column_type)} in the model, but holds"
@@ -164,8 +167,11 @@ def list_column_types(roles: Roles, expression: Expression) -> list[ColumnType]:
 
 
 def add_column_types(roles: Roles, types: Mapping[str, ColumnType]) -> Roles:
-    """A column that has a type in `roles` keeps it. Only its order may gain labels."""
+    """A column that has a type in `roles` keeps it. It may gain only labels and `stores_utc`."""
     kept = {name: _extend_order(item, types.get(name, item)) for name, item in roles.column_types}
+    for name, item in kept.items():
+        if item.time_zone and types.get(name, item).stores_utc and not item.ignores_stored_utc:
+            kept[name] = replace(item, stores_utc=True)
     return replace(roles, column_types=tuple(sorted({**types, **kept}.items())))
 
 
@@ -238,7 +244,10 @@ def _convert_to_date(column: Column, _: ColumnType) -> Column:
 
 def _convert_to_timestamp(column: Column, column_type: ColumnType) -> Column:
     """A timestamp without a zone may be a local time or UTC, unless those are the same."""
-    if column_type.stores_utc and column.kind == "timestamp" and column.time_zone is None:
+    stores_utc = column_type.stores_utc or (
+        column.stores_utc and not column_type.ignores_stored_utc
+    )
+    if stores_utc and column.kind == "timestamp" and column.time_zone is None:
         column = dataclasses.replace(column, time_zone=UTC_ZONE)
     zones = {column.time_zone, column_type.time_zone}
     is_ambiguous = column.kind == "timestamp" and None in zones and UTC_ZONE not in zones

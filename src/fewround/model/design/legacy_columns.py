@@ -74,6 +74,16 @@ def restrict_text_conversions(design: Design) -> tuple[tuple[str, ColumnType], .
     return tuple(types.items())
 
 
+def infer_boolean_texts(design: Design) -> dict[str, ColumnType]:
+    """Return the type text for each column whose labels are only `True` and `False`, in any case.
+
+    Release 0.3.0 saved no such type, and a dataset now gives pandas' partitions the type boolean.
+    """
+    names = set(list_columns(*_list_expressions(design))) - dict(design.roles.column_types).keys()
+    labels = {name: set(map(str.lower, _list_text_labels(design, name))) for name in names}
+    return {x: ColumnType("text") for x in names if labels[x] and labels[x] <= {"true", "false"}}
+
+
 def _list_ambiguous_texts(design: Design, name: str) -> tuple[str, ...]:
     """Return the texts such as `1` that the model has only in another spelling, such as `1.0`."""
     labels = {

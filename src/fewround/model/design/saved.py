@@ -12,10 +12,15 @@ from fewround.expressions.interpreter import is_well_formed
 from fewround.expressions.nodes import Expression
 from fewround.model.design.column_types import add_column_types
 from fewround.model.design.design import Design, Roles, Variable, get_coefficient_transform
-from fewround.model.design.legacy_columns import list_legacy_columns, restrict_text_conversions
+from fewround.model.design.legacy_columns import (
+    infer_boolean_texts,
+    list_legacy_columns,
+    restrict_text_conversions,
+)
 from fewround.model.design.selection import list_role_inputs
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
+from fewround.protocol.rows import UTC_ZONE
 from fewround.protocol.saved_fits import SavedCoefficient, SavedFit
 from fewround.protocol.schema import ColumnType
 
@@ -50,7 +55,18 @@ def load_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> tuple[Design, F
         raise _refuse_document("an expression of its design is incomplete")
     if "legacy_columns" not in document.get("roles", {}):
         roles = replace(design.roles, legacy_columns=list_legacy_columns(design))
-        roles = replace(roles, column_types=restrict_text_conversions(design))
+        types = (
+            (
+                name,
+                replace(
+                    x, ignores_stored_utc=x.is_declared and x.time_zone not in (None, UTC_ZONE)
+                ),
+            )
+            for name, x in restrict_text_conversions(design)
+        )
+        roles = replace(roles, column_types=tuple(types))
+        if not roles.ignores_logical_types:
+            roles = add_column_types(roles, infer_boolean_texts(design))
         design = replace(design, roles=roles)
     return design, np.array([entry.estimate for entry in saved.coefficients])
 

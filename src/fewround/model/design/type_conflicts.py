@@ -23,7 +23,10 @@ def find_conflicting_columns(first: Roles, second: Roles) -> set[str]:
             for order in orders
             if order is not None
         }
-        has_other_zone = len({(x.time_zone or UTC_ZONE, x.stores_utc) for x in (old, new)}) > 1
+        has_other_zone = (
+            len({(x.time_zone or UTC_ZONE, x.stores_utc, x.ignores_stored_utc) for x in (old, new)})
+            > 1
+        )
         if old.kind == new.kind and (has_other_zone or len(sequences) > 1):
             names.add(name)
     return names

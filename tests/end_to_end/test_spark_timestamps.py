@@ -1,0 +1,139 @@
+"""UTC instants are not read as local times, nor the reverse."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import fewround
+from tests.support.cluster import run_cluster, run_command
+
+ZONE, FORMULA = "Europe/Berlin", "claims ~ C(year(start))"
+SPARK_FIELDS = [
+    {"name": name, "type": type_name, "nullable": True, "metadata": {}}
+    for name, type_name in [("id", "long"), ("start", "timestamp"), ("claims", "long")]
+]
+SPARK_SCHEMA = json.dumps({"type": "struct", "fields": SPARK_FIELDS})
+
+
+def create_policies(row_count=4000):
+    generator = np.random.default_rng(1)
+    starts = pd.date_range("2022-04-01", "2024-10-01", freq="QS", tz=ZONE, unit="us")
+    starts = starts[generator.integers(len(starts), size=row_count)]
+    claims = generator.poisson(np.exp(0.4 * (starts.year - 2023)))
+    return pd.DataFrame({"id": np.arange(row_count), "start": starts, "claims": claims})
+
+
+def write_spark_file(path, frame, uses_int96=True):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    table = pa.Table.from_pandas(frame, preserve_index=False)
+    metadata = {"version": "4.3.0", "sql.parquet.row.metadata": SPARK_SCHEMA}
+    with pq.ParquetWriter(
+        path, table.schema, store_schema=False, use_deprecated_int96_timestamps=uses_int96
+    ) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({f"org.apache.spark.{x}": y for x, y in metadata.items()})
+
+
+def append_delta_version(directory, version, frame, uses_int96):
+    path = directory / f"part-{version}.parquet"
+    write_spark_file(path, frame, uses_int96)
+    metadata = {"id": "0f8fad5b-d9cb-469f-a165-70867728950e", "schemaString": SPARK_SCHEMA}
+    metadata |= {"format": {"provider": "parquet", "options": {}}}
+    addition = {"path": path.name, "size": path.stat().st_size, "partitionValues": {}}
+    actions = [
+        {"protocol": {"minReaderVersion": 1, "minWriterVersion": 2}},
+        {"metaData": metadata | {"partitionColumns": [], "configuration": {}}},
+        {"add": addition | {"modificationTime": version + 1, "dataChange": True}},
+    ]
+    lines = map(json.dumps, actions[-1:] if version else actions)
+    (directory / "_delta_log").mkdir(exist_ok=True)
+    (directory / "_delta_log" / f"{version:020}.json").write_text("\n".join(lines))
+
+
+def fit_with_declared_zone(cluster):
+    cluster.client.commit_dataset("claims", column_types={"start": f"timestamp:{ZONE}"})
+    return cluster.client.fit("claims", FORMULA)
+
+
+def compute_drift(fit, frame):
+    expected = fewround.fit(frame, FORMULA)
+    return ((fit.params - expected.params).abs() / expected.bse).max()
+
+
+def check_file_predictions(fit, input_path, expected):
+    """`expected` is None for a refusal."""
+    fit_path, output_path = input_path.with_name("fit.json"), input_path.with_name("out.parquet")
+    fit.save(fit_path)
+    process = run_command("predict", fit_path, input_path, "--output", output_path, exit_code=None)
+    if expected is None:
+        assert process.returncode == 3
+        assert "time zone" in process.stderr
+    else:
+        np.testing.assert_allclose(pq.read_table(output_path)["prediction"], expected)
+
+
+def test_declared_zone_keeps_spark_instants(tmp_path):
+    frame = create_policies()
+    write_spark_file(tmp_path / "data/worker/claims/part-0.parquet", frame)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
+
+
+def test_refit_keeps_instants_of_appended_int96(tmp_path):
+    frame, directory = create_policies(), tmp_path / "data/worker/claims"
+    append_delta_version(directory, 0, frame[:2000], uses_int96=False)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = fit_with_declared_zone(cluster)
+        append_delta_version(directory, 1, frame[2000:], uses_int96=True)
+        refit = cluster.client.refit(fit, commit=True, expect_rows=len(frame))
+    assert compute_drift(refit, frame) < 0.02
+
+
+def test_predict_keeps_spark_instants(tmp_path):
+    frame = create_policies()
+    fit = fewround.fit(frame, FORMULA)
+    write_spark_file(tmp_path / "in.parquet", frame)
+    check_file_predictions(fit, tmp_path / "in.parquet", fit.predict(frame))
+
+
+def test_fit_of_delta_table_scores_local_times(tmp_path):
+    append_delta_version(tmp_path / "data/worker/claims", 0, create_policies(), uses_int96=True)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = fit_with_declared_zone(cluster)
+    (tmp_path / "in.csv").write_text("id,start\n1,2023-12-31 23:30\n")
+    expected = fit.predict({"start": pd.Timestamp("2023-12-31 23:30", tz=ZONE)})
+    check_file_predictions(fit, tmp_path / "in.csv", None)
+    (tmp_path / "in.csv").write_text("id,start\n1,2023-12-31 23:30+01:00\n")
+    check_file_predictions(fit, tmp_path / "in.csv", expected)
+
+
+def test_fit_of_text_times_scores_equal_instants_alike(tmp_path):
+    frame = create_policies()
+    text_frame = frame.astype({"start": str})  # as `partition` reads CSV times with an offset
+    fit = fewround.fit(text_frame, FORMULA)
+    frame.assign(start=frame["start"].dt.tz_convert("UTC")).to_parquet(tmp_path / "in.parquet")
+    check_file_predictions(fit, tmp_path / "in.parquet", None)
+    frame.to_parquet(tmp_path / "in.parquet")
+    check_file_predictions(fit, tmp_path / "in.parquet", fit.predict(text_frame))
+
+
+def test_partitioned_spark_file_keeps_its_instants(tmp_path):
+    frame = create_policies()
+    write_spark_file(tmp_path / "claims.parquet", frame)
+    run_command("partition", tmp_path / "claims.parquet", tmp_path / "data", "--workers", "1")
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
+
+
+def test_legacy_fit_with_a_declared_zone_keeps_its_prices(tmp_path):
+    frame = create_policies()
+    fit = fewround.fit(frame, FORMULA)
+    document = json.loads(json.dumps(fit.document)) | {"format_version": 3}
+    del document["checksum"], document["design"]["roles"]["legacy_columns"]
+    dict(document["design"]["roles"]["column_types"])["start"]["is_declared"] = True
+    write_spark_file(tmp_path / "in.parquet", frame)
+    expected = fit.predict({"start": frame["start"].dt.tz_convert(None)})
+    check_file_predictions(fewround.Fit(document), tmp_path / "in.parquet", expected)
