@@ -7,7 +7,7 @@
 - **Cause:** Only a Delta commit recorded that INT96 is UTC, and the fit then applied that to any input. A fit of text
   read timestamps in whichever zone they had.
 - **Fix:** Spark's footer key marks its INT96 columns, also in the files that commands derive. A refit takes `stores_utc`
-  from the dataset. `predict` refuses times without a zone for a fit that has it, and a fit of text refuses timestamps
+  from the dataset. `predict` and frames refuse times without a zone for a fit that has it, and a fit of text refuses timestamps
   in UTC.
 - **Tried:** Refusing every zone for a fit of text also refused the frame that the text came from. Another zone therefore
   gives its local time, as an offset in text does.

@@ -6,6 +6,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 import fewround
 from tests.support.cluster import run_cluster, run_command
@@ -106,6 +107,10 @@ def test_fit_of_delta_table_scores_local_times(tmp_path):
     (tmp_path / "in.csv").write_text("id,start\n1,2023-12-31 23:30\n")
     expected = fit.predict({"start": pd.Timestamp("2023-12-31 23:30", tz=ZONE)})
     check_file_predictions(fit, tmp_path / "in.csv", None)
+    frame = create_policies()
+    assert fewround.evaluate(fit, frame)["deviance"] == pytest.approx(fit.result.deviance)
+    with pytest.raises(fewround.RefusalError, match="no time zone"):
+        fewround.evaluate(fit, frame.assign(start=frame["start"].dt.tz_localize(None)))
     (tmp_path / "in.csv").write_text("id,start\n1,2023-12-31 23:30+01:00\n")
     check_file_predictions(fit, tmp_path / "in.csv", expected)
 

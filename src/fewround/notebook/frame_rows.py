@@ -2,7 +2,7 @@
 
 import threading
 from collections.abc import Collection, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -41,7 +41,8 @@ class Frame:
 
     def read_column(self, name: str, start: int, row_count: int) -> Column:
         table = self._get_table(name)
-        return convert_column(table[name].slice(start, row_count), table.field(name))
+        column = convert_column(table[name].slice(start, row_count), table.field(name))
+        return replace(column, is_external=True)
 
     def list_categories(self, column_names: Collection[str]) -> dict[str, Categories]:
         """Return the labels of each pandas categorical and each ordered Arrow dictionary."""

@@ -1,5 +1,6 @@
 """Predictions from a saved fit for local rows, with the workers' encoding."""
 
+import dataclasses
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
@@ -54,8 +55,8 @@ class Scorer:
             return np.zeros(0)
         columns = {name: self._read_partition(name, text, row_count) for name, text in partitions}
         for name in set(self.column_names) & set(table.column_names):
-            columns[name] = convert_column(table[name], table.field(name))
-        _check_unzoned_times(columns, self._design)
+            column = convert_column(table[name], table.field(name))
+            columns[name] = dataclasses.replace(column, is_external=True)
         batch, errors = self._encoder.encode_batch(
             Batch("input", 0, row_count, columns, table.column_names)
         )
@@ -214,15 +215,3 @@ class ExtrapolationCounter:
                 masks[name] = (values < lower) | (values > upper) | masks.get(name, False)
         self.row_counts += {name: int(mask.sum()) for name, mask in masks.items()}
         self.row_count += int(np.logical_or.reduce(list(masks.values())).sum())
-
-
-def _check_unzoned_times(columns: dict[str, Column], design: Design) -> None:
-    """An extract of a table that `stores_utc` has UTC, but other input may have local times."""
-    for name, column_type in design.roles.column_types:
-        column = columns.get(name) if column_type.stores_utc else None
-        if column and column.kind == "timestamp" and not (column.time_zone or column.stores_utc):
-            message = (
-                f"Column {name!r} has no time zone, so it may be in UTC, as the fitted table stores"
-                f" it, or in {column_type.time_zone}. Give it its zone or an offset."
-            )
-            raise RefusalError("invalid_value", message, [name])

@@ -118,6 +118,12 @@ def _apply_type(name: str, column: Column, column_type: ColumnType | None, roles
 
 
 def _convert_related(name: str, column: Column, column_type: ColumnType) -> Column:
+    lacks_zone = column.kind == "timestamp" and not (column.time_zone or column.stores_utc)
+    if lacks_zone and column.is_external and column_type.stores_utc:
+        raise ConversionError(
+            f"Column {name!r} has no time zone, so it may be in UTC, as the fitted table stores it,"
+            f" or in {column_type.time_zone}. Give it its zone or an offset."
+        )
     try:
         return convert_to_type(column, column_type)
     except ConversionError:
