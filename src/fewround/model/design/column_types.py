@@ -163,6 +163,7 @@ def copy_column_types(roles: Roles, source: Roles, names: Container[str] | None 
         legacy_columns=source.legacy_columns,
         new_condition_nodes=source.new_condition_nodes,
         new_value_nodes=source.new_value_nodes,
+        untyped_columns=source.untyped_columns,
     )
 
 
@@ -178,7 +179,10 @@ def add_column_types(roles: Roles, types: Mapping[str, ColumnType]) -> Roles:
     for name, item in kept.items():
         if item.time_zone and types.get(name, item).stores_utc and not item.ignores_stored_utc:
             kept[name] = replace(item, stores_utc=True)
-    return replace(roles, column_types=tuple(sorted({**types, **kept}.items())))
+    untyped = tuple(name for name in roles.untyped_columns if name not in types)
+    return replace(
+        roles, untyped_columns=untyped, column_types=tuple(sorted({**types, **kept}.items()))
+    )
 
 
 def _extend_order(kept: ColumnType, other: ColumnType) -> ColumnType:

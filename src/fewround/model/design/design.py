@@ -46,6 +46,8 @@ class Roles(Struct, frozen=True, kw_only=True):
     # have the current reading although they are `legacy_columns`.
     new_condition_nodes: tuple[Expression, ...] = ()
     new_value_nodes: tuple[Expression, ...] = ()
+    # The columns whose type a fit before 0.4.0 did not save. It read partitions by their spelling.
+    untyped_columns: tuple[str, ...] = ()
 
 
 class Factor(Struct, frozen=True, kw_only=True):

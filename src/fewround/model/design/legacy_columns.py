@@ -74,14 +74,9 @@ def restrict_text_conversions(design: Design) -> tuple[tuple[str, ColumnType], .
     return tuple(types.items())
 
 
-def infer_boolean_texts(design: Design) -> dict[str, ColumnType]:
-    """Return the type text for each column whose labels are only `True` and `False`, in any case.
-
-    Release 0.3.0 saved no such type, and a dataset now gives pandas' partitions the type boolean.
-    """
-    names = set(list_columns(*_list_expressions(design))) - dict(design.roles.column_types).keys()
-    labels = {name: set(map(str.lower, _list_text_labels(design, name))) for name in names}
-    return {x: ColumnType("text") for x in names if labels[x] and labels[x] <= {"true", "false"}}
+def list_untyped_columns(design: Design) -> tuple[str, ...]:
+    names = {*list_columns(*_list_expressions(design)), *design.roles.legacy_columns}
+    return tuple(sorted(names - dict(design.roles.column_types).keys()))
 
 
 def _list_ambiguous_texts(design: Design, name: str) -> tuple[str, ...]:

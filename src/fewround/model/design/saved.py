@@ -13,8 +13,8 @@ from fewround.expressions.nodes import Expression
 from fewround.model.design.column_types import add_column_types
 from fewround.model.design.design import Design, Roles, Variable, get_coefficient_transform
 from fewround.model.design.legacy_columns import (
-    infer_boolean_texts,
     list_legacy_columns,
+    list_untyped_columns,
     restrict_text_conversions,
 )
 from fewround.model.design.selection import list_role_inputs
@@ -65,8 +65,7 @@ def load_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> tuple[Design, F
             for name, x in restrict_text_conversions(design)
         )
         roles = replace(roles, column_types=tuple(types))
-        if not roles.ignores_logical_types:
-            roles = add_column_types(roles, infer_boolean_texts(design))
+        roles = replace(roles, untyped_columns=list_untyped_columns(replace(design, roles=roles)))
         design = replace(design, roles=roles)
     return design, np.array([entry.estimate for entry in saved.coefficients])
 

@@ -44,6 +44,10 @@ def bind_column_types(
     if unchecked and not roles.ignores_logical_types:
         found = yield from run_exchange("types", ColumnTypesRequest(unchecked, uses_schema=False))
         schema |= {x: restore_zone(schema[x], decode_definitions(found[x])) for x in found}
+    if untyped := tuple(x for x in roles.untyped_columns if x in schema and schema[x].is_partition):
+        found = yield from run_exchange("types", ColumnTypesRequest(untyped, uses_schema=False))
+        spelled = {name: infer_definition(decode_definitions(x)) for name, x in found.items()}
+        schema |= {key: x for key, x in spelled.items() if x.type.kind != schema[key].type.kind}
     types = {name: _choose_model_type(item, roles) for name, item in schema.items()}
     new_nodes = (x for x in (*roles.new_condition_nodes, *roles.new_value_nodes) if x.arguments)
     unordered = set(roles.legacy_columns).difference(
