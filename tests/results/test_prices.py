@@ -114,6 +114,18 @@ def test_tables_reproduce_each_step(terms, has_evaluation):
     np.testing.assert_allclose(predictor, np.log(fit.predict(ROWS)), atol=2e-3, rtol=0)
 
 
+@pytest.mark.parametrize("has_evaluation", [False, True])
+@pytest.mark.parametrize("term", ["bonus", "log(bonus)", "bs(bonus, df=4)"])
+@pytest.mark.parametrize("condition", ["bonus > 0.3", "bonus == 0.3", "bonus >= 0.95"])
+def test_step_at_an_end_of_a_float32_column_has_a_row(term, condition, has_evaluation):
+    rows = ROWS.assign(bonus=(ROWS.age % 20).clip(lower=6) / 20)
+    narrow_rows = rows.astype({"bonus": "float32"})
+    fit = fit_terms(f"{term} + I({condition})", narrow_rows)
+    evaluation = fewround.evaluate(fit, narrow_rows) if has_evaluation else None
+    predictor = interpolate_predictor(fit.get_rating_tables(evaluation, per_value=True), rows, {})
+    np.testing.assert_allclose(predictor, np.log(fit.predict(narrow_rows)), atol=2e-3, rtol=0)
+
+
 def test_column_of_unknown_range_stays_a_variable():
     variables = {
         "clip(age, upper=25)": ROWS.age.clip(upper=25),

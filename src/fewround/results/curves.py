@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fewround.columns.operations import get_float_values
+from fewround.columns.operations import get_float_values, shorten_float32
 from fewround.expressions.interpreter import evaluate_expression
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.expressions.operands import EvaluationError
@@ -54,10 +54,16 @@ def find_column_range(design: Design, name: str) -> ColumnRange | None:
         return None
     minimum, maximum = min(x.minimum for x in ranges), max(x.maximum for x in ranges)
     digit_count = 8 - math.floor(math.log10(min(maximum - minimum, 1.0)))
-    minimum, maximum = (round(x, digit_count) + 0.0 for x in (minimum, maximum))
+    minimum, maximum = (round(_shorten_end(x), digit_count) + 0.0 for x in (minimum, maximum))
     lower = _find_outer_end(design, name, minimum, minimum - maximum)
     upper = _find_outer_end(design, name, maximum, maximum - minimum)
     return None if lower is None or upper is None else ColumnRange(lower, upper, ranges[0].typical)
+
+
+def _shorten_end(end: float) -> float:
+    """Return the decimal of a float32, since a condition such as `x > 0.3` compares that."""
+    rounded = float(np.float32(end))
+    return shorten_float32(rounded, False) if math.isclose(rounded, end, rel_tol=1e-12) else end
 
 
 def _find_outer_end(design: Design, name: str, end: float, span: float) -> float | None:
