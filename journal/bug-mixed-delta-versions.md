@@ -22,6 +22,7 @@
   store and the request are equal, but the right snapshots are B, and A with B.
 - **Generator:** Two of 6,000 histories broke an invariant. In seed 5201, the `--remove` and `--expect-rows` of a rollback
   also matched part of a lagging replica. A commit without a list that both drops and adds live files of one copy is now
-  refused while another copy has another history. Seed 4837 is in `bug-delta-change-times.md`.
+  refused while another copy has another history or is silent (seed 685 of the shards' generator).
+  Seed 4837 is in `bug-delta-change-times.md`.
 - **Cost:** One field of format 4. Copies that become separate tables need one stated result. Speed was not measured.
 - **Test:** `tests/coordinator/test_delta_histories.py` and `tests/end_to_end/test_delta_copies.py`.

@@ -7,7 +7,7 @@
 - **Fix:** Logs are compared at their last version that changes a file. A table with another id keeps its own version while
   the snapshot has its files; the rule of `bug-removed-delta-file-on-other-worker.md` covers its deletes.
 - **Open:** If that version has expired, the replica's `VACUUM` still outdates the primary. Ignoring the differing checksums
-  would also accept a restored copy with an expired log.
+  would also accept a restored copy with an expired log. At a larger `FUZZ_SCALE`, seeds 133 and 176 show this refusal.
 - **Rejected:** Replacing all comparisons of versions by the rule on files. A restored backup removes no file in its log.
 - **Cost:** One field of format 4. Speed was not measured.
 - **Test:** `test_replicas_may_write_logs_of_their_own`, `tests/end_to_end/test_delta_copies.py`.

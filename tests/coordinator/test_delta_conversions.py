@@ -278,3 +278,14 @@ def test_vacuum_of_a_replica_does_not_outdate_its_primary(dataset, tmp_path, is_
     workers.write_month(3)
     workers.copy_directory("a", "b")
     assert workers.commit_files("ab") == 2
+
+
+@pytest.mark.xfail(strict=True, reason="a plain worker's own file leaves the same disks")
+def test_copy_without_a_log_adds_no_file_of_a_replaced_table(dataset, tmp_path):
+    workers = Workers(dataset, tmp_path / "workers")
+    workers.write_month(1)
+    workers.copy_directory("a", "b")
+    shutil.rmtree(workers.data["b"].directory / "_delta_log")
+    shutil.rmtree(workers.data["a"].directory)
+    workers.write_month(1, 5)
+    assert workers.commit_files("ab") != 2

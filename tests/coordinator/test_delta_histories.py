@@ -242,7 +242,7 @@ def test_replicas_may_write_logs_of_their_own(dataset, seed, operation):
     checker.commit_after_copy()
 
 
-@pytest.mark.parametrize("seed", sorted({*range(scale_count(60)), 124, 171}))
+@pytest.mark.parametrize("seed", sorted({*range(scale_count(60)), 124, 171, 685}))
 def test_shards_may_join_and_exchange_replicas(dataset, seed):
     """Only the first change in its log identifies a shard of an empty table, so none expires."""
     checker = HistoryChecker(dataset, seed)

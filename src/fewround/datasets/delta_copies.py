@@ -50,6 +50,8 @@ class TableCopies:
                     yield from ((x, *pair) for x in self._list_extra_paths(*pair))
             elif other := self._find_competing_copy(first, workers):
                 yield from ((x, first, other) for x in self._list_extra_paths(first, other))
+            else:
+                yield from self._list_unconfirmed_additions(first)
         removed = list(self._list_new_removals())
         if removed and not self._is_divergence_stated(list({x for _, _, x in removed})):
             yield from removed
@@ -408,14 +410,29 @@ class TableCopies:
 
         --remove and --expect-rows then describe no version of `source`, but may describe that copy.
         """
-        difference, tables = self._difference, self._tables.tables
+        tables = self._tables.tables
         other = next((x for x in workers if not follows_version(tables[source], tables[x])), None)
-        if other is None or difference.files is not None:
-            return None
-        keys = self._list_live_files(source).values()
-        if difference.dropped.isdisjoint(keys) or difference.added.isdisjoint(keys):
-            return None
-        return other
+        return other if other and self._replaces_live_files(source) else None
+
+    def _list_unconfirmed_additions(self, source: str) -> Iterator[tuple[str, str, str]]:
+        """Like `_find_competing_copy`, for a silent copy, whose history is unknown."""
+        difference, version = self._difference, self._committed_versions[source]
+        silent = (
+            x
+            for x in sorted(difference.replicas.silent_workers)
+            if self._get_content_key(self._tables.committed.get(x))
+            == self._get_content_key(version)
+        )
+        if version and (other := next(silent, None)) and self._replaces_live_files(source):
+            files = self._list_live_files(source).items()
+            yield from ((path, source, other) for path, key in files if key in difference.added)
+
+    def _replaces_live_files(self, source: str) -> bool:
+        """Return whether a commit without a list both drops and adds live files of `source`."""
+        difference, keys = self._difference, self._list_live_files(source).values()
+        return difference.files is None and not (
+            difference.dropped.isdisjoint(keys) or difference.added.isdisjoint(keys)
+        )
 
     def _list_extra_paths(self, worker: str, other: str) -> list[str]:
         """Return the snapshot's files that are live on `worker`, and not in the log of `other`."""

@@ -30,7 +30,11 @@ def check_delta_tables(difference: Difference) -> Iterator[Obstacle]:
     else:
         copies = TableCopies(difference, tables, {worker for _, _, worker, _ in rollbacks})
         if files := [
-            (path, worker, f"not live on {other}")
+            (
+                path,
+                worker,
+                f"not live on {other}" if other in tables.tables else f"{other} is silent",
+            )
             for path, worker, other in copies.list_mixed_files()
         ]:
             yield create_file_obstacle("mixed_table_versions", files)
