@@ -253,6 +253,27 @@ def test_returning_worker_is_checked_for_earlier_files_that_have_changed_since(e
     assert any(isinstance(x, events.RefuseJob) for x in scenario.outputs) == bool(evidence)
 
 
+@pytest.mark.parametrize(
+    ("block_ids", "seconds", "expected"),
+    [
+        ("abcd", 1, []),
+        ("abcd", 30, [events.ResumeProgram]),
+        ("ab", 30, []),
+        ("ab", 90, [events.RefuseJob]),
+    ],
+)
+def test_job_waits_for_the_scan_of_a_contributor_that_pauses(block_ids, seconds, expected):
+    scenario = Scenario(first=block_ids, second="cd")
+    scenario.open_job("earlier")
+    scenario.hashing.add("second")
+    scenario.start_exchange()
+    for worker in ("first", "second"):
+        scenario.complete_task(worker)
+    scenario.paused.add("second")
+    scenario.advance_time(seconds)
+    assert list(map(type, scenario.outputs[:1])) == expected
+
+
 LATE_REPLY = pytest.mark.xfail(
     strict=True, reason="a late reply does not show the worker's time at submission"
 )

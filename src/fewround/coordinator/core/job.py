@@ -273,7 +273,27 @@ class JobRun:
         is_required = self.job.committed_ids is not None or self._scanned_workers is None
         if self.job.committed_ids is None and self._registry.now - self._opened_at > LATE_SECONDS:
             is_required = False
-        return is_required and self.scan.is_waiting_for(Liveness.READY)
+        return is_required and (
+            self.scan.is_waiting_for(Liveness.READY) or self._has_unchecked_contributor()
+        )
+
+    def _has_unchecked_contributor(self, includes_late: bool = True) -> bool:
+        """Return whether the exchange has rows from an unresponsive worker that owes its scan.
+
+        Once that worker is silent, only rows without another holder count.
+        """
+        if self.job.committed_ids is None or not (self.exchange and self.scan.pending):
+            return False
+        for entry in self.exchange.accepted.values():
+            if entry.worker in self.scan.pending:
+                liveness = self._registry.get_liveness(entry.worker)
+                if liveness is Liveness.LATE and includes_late:
+                    return True
+                if liveness is Liveness.SILENT:
+                    sample = entry.ranges[:: len(entry.ranges) // _SAMPLED_RANGE_COUNT + 1]
+                    if any(len(names) < 2 for _, names in self._locations.find_holders(sample)):
+                        return True
+        return False
 
     def _is_blocked_by_scans(self) -> bool:
         """A quorum's exchange is never a job's last, so a later one can wait for a suspect."""
@@ -294,7 +314,10 @@ class JobRun:
                     self._locations,
                     self.exchange.failure_messages,
                 )
-        elif self.scan.has_overdue_reply(SILENT_SECONDS) and self._is_waiting_for_scans():
+        elif (self.scan.has_overdue_reply(SILENT_SECONDS) and self._is_waiting_for_scans()) or (
+            not self.scan.is_waiting_for(Liveness.READY)
+            and self._has_unchecked_contributor(includes_late=False)
+        ):
             self.delay_reason = describe_pending_scans(self.job.snapshot, list(self.scan.pending))
         else:
             self.delay_reason = self.shared_delay_reason
