@@ -13,7 +13,7 @@ from fewround.datasets.changed_blocks import find_changed_identities
 from fewround.datasets.globs import match_globs
 from fewround.datasets.key_sets import select_entries, subtract_keys
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.datasets.settled import SettledBlocks
+from fewround.datasets.settled import SettledBlocks, list_worker_locations
 from fewround.datasets.tombstone_paths import find_rewritten
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
@@ -276,6 +276,8 @@ class Difference:
             path, current = self.replicas.get_path(name) or name, {name}
         else:  # held only as pieces, or under a name that --files leaves out
             current = set((previous or block).get_locations())
+        if previous and self.replicas.has_local_paths:
+            current.update(list_worker_locations(previous, self.replicas.silent_workers))
         # Non-empty `locations` also keeps a block that is held only as pieces out of `unchanged`.
         locations = () if paths and current == {path} else tuple(sorted(current))
         if previous is None:
@@ -413,7 +415,11 @@ def _select_listed_blocks(difference: Difference, files: Mapping[str, str | None
     # A listed hash selects its pieces under any names.
     for name, block_id in files.items() if difference.replicas.pieces else ():
         key = (block_id or "").lower()
-        if key in difference.selected and key not in difference.replicas.whole and not listed[name]:
+        is_split = key not in difference.replicas.whole or (
+            difference.replicas.has_local_paths
+            and any(name.startswith(f"{x}:") for x, _, _ in difference.replicas.pieces.get(key, ()))
+        )
+        if key in difference.selected and is_split and not listed[name]:
             listed[name].add(key)
     # A listed path selects the block committed at it, if no other file has taken its location.
     if unlisted := subtract_keys(difference.kept, set().union(*listed.values())):
@@ -506,7 +512,15 @@ def _find_entry_conflicts(difference: Difference) -> dict[str, list[HeldBlock]]:
             and not difference.is_count_stated
         )
 
-    return {
+    # Without a hash, the entry of a lagging replica would also match the correction.
+    lagging = {
+        location: [blocks[key], blocks[successor]]
+        for key in (() if difference.is_count_stated else difference.superseded)
+        if (successor := difference.find_successor(key)) and not difference.is_hash_listed(key)
+        for location in difference.list_committed_locations(key)
+        if location in files and key in difference.listed[location]
+    }
+    return lagging | {
         name: [blocks[key] for key in sorted(keys)]
         for name, keys in difference.listed.items()
         if len(keys) > 1 and any(is_unstated(name, key) for key in keys)

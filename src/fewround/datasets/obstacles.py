@@ -43,7 +43,7 @@ _MESSAGES: dict[ObstacleCode, str] = {
         "These paths have different bytes on different workers: {examples}. Finish the delivery. "
         "If each worker names its files independently, the dataset must be created with "
         "--worker-local-paths before its first snapshot, and --files must name each version as "
-        "WORKER:PATH."
+        "WORKER:PATH with its hash."
     ),
     "duplicate_files": (
         "These new files have the same bytes under different paths: {examples}. Delete all copies "

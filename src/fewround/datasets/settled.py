@@ -1,6 +1,6 @@
 """The held blocks that differ from the latest snapshot even if nothing happens to them."""
 
-from collections.abc import Iterable, Iterator, Set
+from collections.abc import Container, Iterable, Iterator, Set
 from itertools import chain, islice
 
 from msgspec.structs import replace
@@ -77,7 +77,12 @@ class SettledBlocks:
         if not (held and (committed.former_locations or silent_holders)):
             return held
         holders = tuple(sorted(silent_holders.union(held.holders)))
-        return replace(held, holders=holders, former_locations=committed.former_locations)
+        locations = held.locations and tuple(
+            sorted({*held.locations, *list_worker_locations(committed, silent_holders)})
+        )
+        return replace(
+            held, holders=holders, locations=locations, former_locations=committed.former_locations
+        )
 
     def _update_blocks(
         self, keys: list[str], latest: PackedMap[HeldBlock], committed_ids: Set[str]
@@ -123,6 +128,11 @@ class SettledBlocks:
             self.entries = self.entries.apply_changes(changes.items()).share_buckets(latest)
         if len(changes) > _BATCH_SIZE // 2:  # a large change, which `latest` may not have yet
             self.entries = self.entries.share_buckets(self._whole)
+
+
+def list_worker_locations(block: HeldBlock, workers: Container[str]) -> list[str]:
+    """Return the worker-local locations of `block` that are on `workers`."""
+    return [location for location in block.locations if location.partition(":")[0] in workers]
 
 
 def _list_first(locations: Iterator[BlockLocation]) -> list[BlockLocation]:

@@ -1,0 +1,14 @@
+# A list of worker-local replicas committed two versions of a file
+
+- **Found by:** an independent tester (a model), on histories.
+- **Showed:** the first two scripts counted a corrected file twice (4.5 and 2.8 SE). The third was a false refusal.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `local_replica_list_doubles_correction` | Any list could keep a superseded block | At its committed location, that takes its hash or a row count |
+| `silent_local_holder_doubles_correction` | A commit kept a silent holder, but not its locations | It keeps both |
+| `local_list_refuses_split_replica` | A hash selected pieces only if no worker had a whole copy | It also selects those of the entry's worker |
+
+- **Limit:** an earlier release's record lacks a silent holder's locations until a commit that the holder answers.
+- **Cost:** not measured.
+- **Test:** `tests/end_to_end/test_local_replicas.py`.
