@@ -43,5 +43,6 @@ this asks for one review.
 
 A third tester found that a column of mostly zeros counted as one with outliers (`sparse_column_unit_is_missed`), which is fixed.
 Measuring the base of any power refused `0.5 ** x` of an infinite x (`power_of_infinity_is_refused`), so only a positive constant
-exponent counts. A sparse column's outliers broke the limit for a delivery without them (`sparse_outliers_break_limit`). A unit does not
-change the variation, so the fit has outliers if its squared variation is over three times the largest that the delivery can have.
+exponent counts. A sparse column's outliers broke the limit for a delivery without them (`sparse_outliers_break_limit`). The fit has
+outliers also if rare rows at its maximum make up its total. Comparing its variation with the delivery's failed: it exempted a wrong unit
+after 1% of placeholders (`unit_after_placeholders`). The same tester found a bound that no fitted row reached (`unit_below_unreached_bound`).

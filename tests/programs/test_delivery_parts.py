@@ -175,6 +175,17 @@ def test_sparse_column_without_its_fitted_outliers_is_not_rescaled(term):
     assert not document["changes"]["new_blocks"].get("rescaled_columns")
 
 
+@pytest.mark.parametrize("unit", [0.001, 1])
+@pytest.mark.parametrize(("term", "outlier_count"), [("x", 200), ("log(maximum(x, 1000))", 0)])
+def test_fitted_placeholders_or_an_unreached_bound_hide_no_unit(term, outlier_count, unit):
+    old, new = create_policies(20_000), create_policies(5000, 1)
+    for rows, multiplier in ((old, 1), (new, unit)):
+        rows["x"] = np.random.default_rng(0).uniform(2000, 40_000, len(rows)) * multiplier
+    old.loc[: outlier_count - 1, "x"] = 999_999
+    document = run_night(fit_claims(f"age + {term}", old), {"new": new}, BOUNDS, old=old)
+    assert bool(document["changes"]["new_blocks"].get("rescaled_columns")) == (unit != 1)
+
+
 def test_huge_value_inside_a_logarithm_is_valid():
     assert fit_claims("log1p(exp(5 * age - 100))")["row_count"] == len(OLD)
 

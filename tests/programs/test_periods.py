@@ -223,6 +223,18 @@ def test_day_and_month_without_a_year_have_no_wrong_order():
     assert list(order_periods(create_factor("period", labels))) in ([], labels)
 
 
+@pytest.mark.parametrize(("date_format", "absent"), [("15%m%y", ()), ("%y%m15", (1, 2))])
+def test_dates_with_two_plausible_orders_have_none(date_format, absent):
+    months = pd.date_range("2025-07-01", periods=11, freq="MS")
+    labels = [x.strftime(date_format) for x in months if x.month not in absent]
+    assert order_periods(create_factor("date", labels)) == ()
+
+
+def test_next_month_with_a_short_leading_year_is_later():
+    factor = create_factor("date", ["261001", "261101", "261201"])
+    assert map_later_periods(factor, ["260901", "270101", "999999"]) == {"270101": 2}
+
+
 def test_terms_in_months_are_no_dates():
     assert order_periods(create_factor("month", [180, 240, 360])) == (180, 240, 360)
 

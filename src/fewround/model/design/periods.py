@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fewround.expressions.month_names import MONTHS
 from fewround.expressions.nodes import list_columns
 from fewround.model.design.design import Design, Factor, Term
-from fewround.model.design.trailing_years import infer_trailing_format, parse_digit_date
+from fewround.model.design.digit_dates import infer_date_format, parse_digit_date
 from fewround.protocol.aggregate import Label
 
 # A year, alone or with a quarter, month, week or day: 2031, 203101, '2031-01-15', '2031Q1'.
@@ -199,11 +199,11 @@ def _parse_digits(pattern: str, label: Label) -> _Key | None:
 
 @lru_cache(maxsize=16)
 def _infer_digit_format(levels: tuple[Label, ...], missing_label: Label) -> str | None:
-    """Return the pattern of `levels` if they are digits that end with the year."""
+    """Return the pattern of `levels` if they are digits that do not begin with a full year."""
     labels = [x for x in levels if x != missing_label and not _resembles_placeholder(x)]
     if _has_leading_months(labels):
         return _MONTH_AND_YEAR.pattern
-    return infer_trailing_format(labels)
+    return infer_date_format(labels)
 
 
 def _has_leading_months(labels: Sequence[Label]) -> bool:

@@ -15,7 +15,6 @@ _COUNTER_VALUES = frozenset(range(4))  # such as the first days of a year
 _CLIPS = ("minimum", "maximum")  # their result has the unit of their argument
 _UNIT_FACTOR = 100.0
 _MAXIMUM_VARIATION = 5.0  # deviation over mean; beyond it, a few rows set the root mean square
-_SAMPLING_MARGIN = 3.0  # the fitted variation comes from a sample
 _MINIMUM_UNIT_ROW_COUNT = 1000  # fewer values of a skewed column may all be small
 
 
@@ -37,15 +36,20 @@ def select_unit_columns(design: Design) -> tuple[Design, dict[int, str]]:
 
 def _remove_lower_bound(variable: Variable) -> Variable | None:
     """Return `variable` clipped at 0, if it has a positive bound that would hide small values."""
+    bounds = []
 
-    def replace_bound(expression: Expression) -> Expression:
-        if expression.operator == "constant" and expression.constants[0] == variable.minimum:
-            return create_constant(0)
-        return replace(expression, arguments=tuple(map(replace_bound, expression.arguments)))
+    def replace_bounds(expression: Expression, operator: str = "") -> Expression:
+        if (operator, expression.operator) == ("maximum", "constant"):
+            bounds.append(bound := float(expression.constants[0] or 0))
+            return create_constant(min(bound, 0))
+        arguments = (replace_bounds(x, expression.operator) for x in expression.arguments)
+        return replace(expression, arguments=tuple(arguments))
 
-    expression = replace_bound(variable.expression)
-    if not 0 < variable.minimum < variable.maximum or expression == variable.expression:
+    expression = replace_bounds(variable.expression)
+    if max(bounds, default=0) <= 0 or variable.minimum == variable.maximum:
         return None
+    if max(bounds) < variable.minimum:
+        return replace(variable, expression=expression)
     # The bound has raised no value by more than itself.
     center, scale = variable.center, variable.scale
     if center:
@@ -60,11 +64,12 @@ def find_rescaled_columns(
 ) -> tuple[list[str], dict[str, float]]:
     """Return `rescaled_columns` and `file_magnitudes`. `sums` has the variables of `columns`."""
     magnitudes, names = _compute_file_magnitudes(sums, list(columns.values())), set()
-    for position, (index, name) in enumerate(columns.items()):
+    shares = sums.nonzero_counts.sum(axis=0) / max(sums.row_count, 1)
+    for (index, name), extremes, share in zip(columns.items(), sums.ranges, shares, strict=True):
         variable = design.variables[index]
         usual = [x.file_magnitudes[name] for x in recent if name in x.file_magnitudes]
         if sums.row_count >= _MINIMUM_UNIT_ROW_COUNT and _has_other_unit(
-            variable, sums.ranges[position], _has_outliers(variable, sums, position), usual
+            variable, extremes, _has_outliers(variable, share), usual
         ):
             names.add(name)
         if name in magnitudes and _has_rescaled_file(variable, magnitudes[name], usual):
@@ -86,16 +91,16 @@ def _has_other_unit(
     return (is_small and not (has_outliers or is_accepted)) or largest >= fitted * _UNIT_FACTOR
 
 
-def _has_outliers(variable: Variable, sums: BlockTotals, position: int) -> bool:
-    """Return whether the fitted values vary more than the delivery does in any unit."""
-    if variable.minimum < 0 or variable.center <= 0:
+def _has_outliers(variable: Variable, nonzero_share: float) -> bool:
+    """Return whether a few fitted rows set the root mean square. Zeros also raise the variation."""
+    if variable.minimum < 0 or not 0 < _MAXIMUM_VARIATION * variable.center < variable.scale:
         return False
-    variation = variable.scale / variable.center
-    nonzero_share = sums.nonzero_counts[:, position].sum() / sums.row_count
-    mean = sums.magnitudes[:, position].sum() / sums.row_count
-    # The delivery's squared variation is less than its maximum over its mean.
-    exceeds_delivery = variation**2 * mean > _SAMPLING_MARGIN * abs(sums.ranges[position].maximum)
-    return bool(exceeds_delivery or variation * math.sqrt(nonzero_share) > _MAXIMUM_VARIATION)
+    # It equals the maximum only if rows with that value, such as a placeholder, make up the total.
+    weighted_mean = variable.center + variable.scale / variable.center * variable.scale
+    return (
+        math.isclose(weighted_mean, variable.maximum, rel_tol=1 / _UNIT_FACTOR)
+        or variable.scale * math.sqrt(nonzero_share) > _MAXIMUM_VARIATION * variable.center
+    )
 
 
 def _compute_file_magnitudes(sums: BlockTotals, names: Sequence[str]) -> dict[str, float]:

@@ -1,10 +1,12 @@
-"""Periods of digits that begin with a day, a week or a month, such as 311230 and 522030."""
+"""Periods of digits that do not begin with a full year, such as 311230 and 522030."""
 
 import math
 import re
 from collections.abc import Iterable
 from datetime import date, timedelta
 from itertools import pairwise
+
+import numpy as np
 
 from fewround.protocol.aggregate import Label
 
@@ -17,18 +19,22 @@ _TRAILING_FORMATS = (
     f"{_WEEK}{_FULL_YEAR}",
     rf"{_WEEK}(?P<year>1[3-9]|[2-9]\d)",  # a smaller year may be the month of 3012
 )
+_AMBIGUOUS_FORMAT = "(?!)"
 _FIRST_SHORT_YEAR = 1969  # as in POSIX
 _MAXIMUM_STEP = 184  # days
 
 _Score = tuple[float, bool, int]
 
 
-def infer_trailing_format(labels: Iterable[Label]) -> str | None:
-    """Return the format in which `labels` are most evenly spaced, or None if they ascend."""
+def infer_date_format(labels: Iterable[Label]) -> str | None:
+    """Return the format in which `labels` are most evenly spaced, or None if they ascend anyway.
+
+    The pattern matches no label if another format is about as even, and gives another order.
+    """
     texts = [str(label).removesuffix(".0") for label in labels]
     if not all(text.isdecimal() for text in texts) or max(map(len, texts), default=0) < len("WWYY"):
         return None
-    scores: dict[str | None, _Score] = {None: _score_spacing(map(int, texts), False)}
+    days: dict[str | None, list[int]] = {None: list(map(int, texts))}
     begins_with_years = all(re.match(rf"{_FULL_YEAR}\d", text) for text in texts)
     for pattern in (*_ASCENDING_FORMATS, *_TRAILING_FORMATS):
         if begins_with_years and _FULL_YEAR not in pattern:
@@ -36,10 +42,14 @@ def infer_trailing_format(labels: Iterable[Label]) -> str | None:
         dates = [day for text in texts if (day := parse_digit_date(pattern, text))]
         # 011230 and 010131 are the first days of months, not two days of 2001.
         if len(dates) == len(texts) and {day.year for day in dates} != {2001}:
-            days = (day.toordinal() for day in dates)
-            scores[pattern] = _score_spacing(days, pattern in _ASCENDING_FORMATS)
+            days[pattern] = [day.toordinal() for day in dates]
+    scores = {key: _score_spacing(x, key in _ASCENDING_FORMATS) for key, x in days.items()}
     best = min(scores, key=scores.__getitem__)
-    return best if best in _TRAILING_FORMATS else None
+    if math.isinf(ratio := scores[best][0]):
+        return best if best and best.endswith(_FULL_YEAR) else None
+    if len({tuple(np.argsort(days[x])) for x in days if scores[x][0] <= 2 * ratio}) > 1:
+        return _AMBIGUOUS_FORMAT
+    return best if best and (best in _TRAILING_FORMATS or _SHORT_YEAR in best) else None
 
 
 def _score_spacing(days: Iterable[int], is_ascending_date: bool) -> _Score:
