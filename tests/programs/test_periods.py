@@ -225,7 +225,7 @@ def test_day_and_month_without_a_year_have_no_wrong_order():
 
 @pytest.mark.parametrize(("date_format", "absent"), [("15%m%y", ()), ("%y%m15", (1, 2))])
 def test_dates_with_two_plausible_orders_have_none(date_format, absent):
-    months = pd.date_range("2025-07-01", periods=11, freq="MS")
+    months = pd.date_range("2025-07-01", periods=12, freq="MS")
     labels = [x.strftime(date_format) for x in months if x.month not in absent]
     assert order_periods(create_factor("date", labels)) == ()
 

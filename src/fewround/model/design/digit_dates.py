@@ -47,7 +47,9 @@ def infer_date_format(labels: Iterable[Label]) -> str | None:
     best = min(scores, key=scores.__getitem__)
     if math.isinf(ratio := scores[best][0]):
         return best if best and best.endswith(_FULL_YEAR) else None
-    if len({tuple(np.argsort(days[x])) for x in days if scores[x][0] <= 2 * ratio}) > 1:
+    # An ascending format is more usual, so it stays plausible if half a year of months is absent.
+    plausible = (x for x in days if scores[x][0] <= ratio * (6 if x in _ASCENDING_FORMATS else 2))
+    if len({tuple(np.argsort(days[x])) for x in plausible}) > 1:
         return _AMBIGUOUS_FORMAT
     return best if best and (best in _TRAILING_FORMATS or _SHORT_YEAR in best) else None
 
