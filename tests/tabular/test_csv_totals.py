@@ -92,3 +92,11 @@ def test_subtotals_of_four_values_are_refused(tmp_path):
     (tmp_path / "a.csv").write_text("\n".join(rows))
     with pytest.raises(RefusalError, match="totals"):
         read_table(tmp_path / "a.csv")
+
+
+def test_running_claim_count_beside_mostly_empty_amounts_is_read(tmp_path):
+    claims = np.random.default_rng(6).poisson(0.05, (20_000, 5))
+    frame = pd.DataFrame({"prior_claims": (claims.cumsum(axis=1) - claims).ravel()})
+    frame["amount"] = np.where(claims.ravel(), 900.5, np.nan)
+    frame.to_csv(tmp_path / "a.csv", index=False)
+    assert len(read_table(tmp_path / "a.csv")) == len(frame)

@@ -249,7 +249,10 @@ def _select_branch(expression: Expression, operands: list[Column]) -> Column:
     time_zone = left.time_zone or right.time_zone
     if time_zone and left.kind == right.kind:
         left, right = align_times(expression, [left, right])
-    values = _merge_values(expression, is_left, ~nulls, get_values(left), get_values(right))
+    if left.is_legacy_uint64 or right.is_legacy_uint64:
+        values = np.where(is_left, get_values(left), get_values(right))
+    else:
+        values = _merge_values(expression, is_left, ~nulls, get_values(left), get_values(right))
     return Column(kind, values, None, nulls if nulls.any() else None, time_zone=time_zone)
 
 

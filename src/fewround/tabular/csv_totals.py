@@ -245,8 +245,13 @@ def find_subtotal(
         sums, counts = (np.add.reduceat(x, np.append(0, rows + 1)) for x in (terms, terms != 0))
         maxima = np.maximum.reduceat(np.abs(terms), np.append(0, rows + 1))
         for groups in (slice(None, -1), slice(1, None)):  # those above the rows, and those below
+            is_match = np.isclose(sums[groups], values[rows], ROUNDING_TOLERANCE, 0)
+            # Among so many `rows`, few groups have two terms, so those with one must agree too.
+            has_terms = counts[groups] > 0
+            if 2 * len(rows) > len(values) and 2 * is_match[has_terms].sum() <= has_terms.sum():
+                continue
             is_tested = counts[groups] >= 2
-            is_sum = is_tested & np.isclose(sums[groups], values[rows], ROUNDING_TOLERANCE, 0)
+            is_sum = is_tested & is_match
             is_sum &= values[rows] != 0
             if is_sum.sum() > max(is_tested.sum() / 2, 1):
                 matches = (array[groups][is_sum] for array in (sums, maxima, counts))

@@ -97,6 +97,8 @@ def restore_legacy_values(column: Column) -> Column:
     if column.is_int96:
         return replace(column, time_zone=None)
     column = replace(parse_decimals(column), exact_texts=None)
+    if get_entries(column).dtype == np.uint64:
+        return replace(column, is_legacy_uint64=True)
     if column.kind == "float" and get_entries(column).dtype != np.float64:
         return apply_function("float", lambda entries: entries.astype(np.float64), [column])
     return column

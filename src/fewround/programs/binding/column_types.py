@@ -49,6 +49,11 @@ def bind_column_types(
         spelled = {name: infer_definition(decode_definitions(x)) for name, x in found.items()}
         schema |= {key: x for key, x in spelled.items() if x.type.kind != schema[key].type.kind}
     types = {name: _choose_model_type(item, roles) for name, item in schema.items()}
+    for name in types.keys() & roles.untyped_columns & set(roles.legacy_columns):
+        if (
+            types[name].time_zone and not roles.ignores_logical_types
+        ):  # 0.3.0 saved any zone it read
+            types[name] = ColumnType("timestamp", is_factor=types[name].is_factor)
     new_nodes = (x for x in (*roles.new_condition_nodes, *roles.new_value_nodes) if x.arguments)
     unordered = set(roles.legacy_columns).difference(
         *(find_ordered_columns(x, True) for x in new_nodes)
