@@ -275,13 +275,14 @@ choose_parent_from_dry_run() {
     [[ $effect == removal || $effect == reinstatement ]] || { $is_relative && [[ $effect == unchanged ]]; } || return 0
     fetch_snapshot_ids
     find_base
-    # One commit cannot both reinstate a file and remove it again.
+    # One commit cannot both reinstate a file and remove it again, and --base protects its removals.
     [[ $effect != reinstatement || ! $base || $(grep -A 1 -Fx "$latest" "$snapshot_ids") != *"$base" ]] || return 0
+    parent=$base
     if [[ ! $base ]]; then # a first night: only the last commit may be its own
-        base=$(grep -A 1 -Fx "$latest" "$snapshot_ids" | sed -n 2p)
-        $is_relative || base=${base:+none}
+        parent=$(grep -A 1 -Fx "$latest" "$snapshot_ids" | sed -n 2p)
+        $is_relative || parent=${parent:+none}
     fi
-    parent=${base:-$latest}
+    parent=${parent:-$latest}
     [[ $parent == "$latest" ]] ||
         parent_notice="After stale_parent, pass --parent $latest if that snapshot has no later night's rows."
 }
@@ -295,7 +296,7 @@ find_base() {
 
 # The default parent is the latest snapshot. A list of changes needs its own base instead, and a
 # delayed call must not undo a later commit.
-parent_notice='' base='' is_list_relative=false outcome=$temporary_directory/outcome
+parent_notice='' base='' base_option='' is_list_relative=false outcome=$temporary_directory/outcome
 if [[ ! $snapshot && ! $parent ]]; then
     # A correction follows the night's last snapshot that no restore has discarded.
     candidates=$(query_json "$pending" 'document["status"] == "complete" and document["manifest"]["snapshot"]')
@@ -318,6 +319,8 @@ if [[ ! $snapshot && ! $parent ]]; then
     elif $has_globs || { $is_relative && grep -q '[^[:space:]]' "$file_list"; }; then
         choose_parent_from_dry_run
     fi
+    find_base
+    base_option=${base:+--base=$base}
 fi
 
 # A commit without changes returns the latest snapshot, which may follow its parent.
@@ -352,7 +355,7 @@ send_commit() {
 
 is_committed=${snapshot:+true}
 if [[ ! $snapshot && ($is_retry || ${command[0]} == fit) ]]; then
-    send_commit ${parent:+--parent "$parent"}
+    send_commit ${parent:+--parent "$parent"} ${base_option:+"$base_option"}
     if ((commit_exit_code == 0)); then
         cat "$outcome" >&"$text_descriptor"
         snapshot=$(tail -n 1 "$outcome" | grep -oP '^(Committed|No change to) snapshot \K\w+')
@@ -390,7 +393,7 @@ elif [[ $snapshot ]]; then
     key=nightly-$(echo "$night $snapshot $origin" | compute_digest)
     command+=(--snapshot "$snapshot" --priority 100 --idempotency-key "$key")
 else
-    command+=(--commit "${commit_options[@]}" ${parent:+--parent "$parent"})
+    command+=(--commit "${commit_options[@]}" ${parent:+--parent "$parent"} ${base_option:+"$base_option"})
     command+=(--priority 100 --idempotency-key "$refit_key")
 fi
 

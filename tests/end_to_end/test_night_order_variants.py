@@ -147,7 +147,6 @@ def test_finished_repair_supersedes_its_temporary_file(dataset, tmp_path):
     dataset.commit_files("--incremental", dataset.write_list(f"{digest} 2.parquet"))
 
 
-@pytest.mark.xfail(strict=True, reason="A row count does not identify a window.")
 def test_later_window_of_equal_size_is_not_published(dataset):
     assert dataset.run_night(1, f"--expect-rows={ROW_COUNT}") == 0
     for night in (2, 3):
@@ -157,7 +156,6 @@ def test_later_window_of_equal_size_is_not_published(dataset):
     assert dataset.run_night(2, f"--expect-rows={ROW_COUNT}", "--remove=1.parquet") == 3
 
 
-@pytest.mark.xfail(strict=True, reason="A reinstatement may follow one other commit.")
 def test_delayed_reinstatement_keeps_a_later_removal(dataset):
     dataset.write_file("2.parquet", seed=2)
     assert dataset.run_night(1, f"--expect-rows={2 * ROW_COUNT}") == 0

@@ -196,7 +196,6 @@ def test_delayed_first_night_commits_no_unlisted_rename(cluster, tmp_path):
     assert cluster.client.get_dataset(model.dataset)["snapshot"] == expected
 
 
-@pytest.mark.xfail(strict=True, reason="A list without hashes matches both versions of a file.")
 def test_delayed_night_omits_a_later_correction_of_a_listed_file(cluster, tmp_path):
     model = SecondModel(cluster, tmp_path)
     model.deliver_file(1)
@@ -219,7 +218,9 @@ def test_delayed_reinstatement_keeps_a_later_removal(cluster, tmp_path, is_delay
     assert model.run_script(1, *options) == 2 * ROW_COUNT
     for commit_options in [removal, *[options, removal] * is_delayed]:
         cluster.run_command("dataset", "commit", model.dataset, *commit_options)
-    assert model.run_script(2, *options) == (None if is_delayed else 2 * ROW_COUNT)
+    assert model.run_script(2, *options) is None  # even one removal may have followed the night
+    latest = cluster.client.get_dataset(model.dataset)["snapshot"]
+    assert model.run_script(2, *options, f"--parent={latest}") == 2 * ROW_COUNT
 
 
 @pytest.mark.xfail(strict=True, reason="A first night has no snapshot that its request refers to.")

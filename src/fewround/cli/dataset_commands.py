@@ -120,6 +120,11 @@ def add_commit_options(parser: _ActionsContainer) -> None:
         metavar="SNAPSHOT",
         help="refuse if another snapshot is the latest; 'none' before the first commit",
     )
+    parser.add_argument(
+        "--base",
+        metavar="SNAPSHOT",
+        help="the preceding delivery's snapshot; refuse if a later one shows that this may be late",
+    )
 
 
 def parse_column_type(text: str) -> tuple[str, str]:
@@ -131,7 +136,7 @@ def parse_column_type(text: str) -> tuple[str, str]:
 
 def collect_commit_options(arguments: Namespace) -> dict[str, Any]:
     """Return the arguments of `create_commit_request` that the command line sets."""
-    keys = ("expect_rows", "files", "remove", "reinstate", "allow_repeats", "parent")
+    keys = ("expect_rows", "files", "remove", "reinstate", "allow_repeats", "parent", "base")
     options = {key: value for key in keys if (value := getattr(arguments, key)) not in (None, [])}
     if "files" in options:
         from fewround.cli.input_files import read_file_list

@@ -66,10 +66,12 @@ def create_commit_request(
     allow_repeats: str | Iterable[str] = (),
     column_types: Mapping[str, str] | None = None,
     parent: str | None = None,
+    base: str | None = None,
 ) -> Document:
     """`files` lists paths, or maps each to its hash: all of the snapshot, or with `incremental`
     only the new and replaced ones. `remove`, `reinstate` and `allow_repeats` are globs.
     `parent` defaults to the snapshot that is the latest when the call begins.
+    `base` is the preceding delivery's snapshot, for a call that may be delayed.
     `column_types` changes the types of columns, as in `{"zip": "text"}`.
     """
     if isinstance(files, str | os.PathLike):
@@ -89,6 +91,7 @@ def create_commit_request(
         "allow_repeats": list_strings(allow_repeats),
         "column_types": dict(column_types or {}),
         "parent": parent,
+        **({"base": base} if base else {}),
     }
 
 

@@ -11,6 +11,7 @@ import msgspec
 import xxhash
 from msgspec.structs import asdict, replace
 
+from fewround.datasets import base_rule
 from fewround.datasets.copies import HeldCopies, get_file_identity
 from fewround.datasets.delta_rule import compute_table_versions
 from fewround.datasets.delta_tables import DeltaTables, hide_removed_pieces
@@ -159,6 +160,7 @@ async def commit_dataset(
         or check_declaration_order(difference, change.list_changed_types().keys())
         or await _find_rollback(repository, difference)
         or await _compare_with_parent(repository, difference)
+        or await _compare_with_base(repository, difference)
         or await asyncio.to_thread(list, change.find_obstacles())
     )
     if compare_rows and not comparison.obstacles:
@@ -232,10 +234,21 @@ async def _compare_with_parent(repository: Repository, difference: Difference) -
     return await asyncio.to_thread(check_changes_since_parent, difference, parent)
 
 
+async def _compare_with_base(repository: Repository, difference: Difference) -> list[Obstacle]:
+    if not base_rule.has_stale_base(difference):
+        return []
+    base = await repository.load_snapshot(difference.dataset.name, difference.request.base or "")
+    for snapshot_id in await asyncio.to_thread(base_rule.list_candidate_ids, difference):
+        other = await repository.load_snapshot(base.dataset, snapshot_id)
+        if obstacles := await asyncio.to_thread(base_rule.check_candidate, difference, base, other):
+            return obstacles
+    return await asyncio.to_thread(base_rule.check_reinstatement, difference, base)
+
+
 def _compute_request_digest(request: CommitRequest) -> str:
     """Omit the fields that a retry may change, and unset options that 0.3.0 lacks."""
-    fields = asdict(replace(request, parent=None, dry_run=False, request_id=None))
-    for name in ("column_types", "incremental", "request_id"):
+    fields = asdict(replace(request, parent=None, base=None, dry_run=False, request_id=None))
+    for name in ("base", "column_types", "incremental", "request_id"):
         if not fields[name]:
             del fields[name]
     return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields, order="sorted"))

@@ -29,6 +29,7 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     allow_repeats: tuple[str, ...] = ()  # globs
     column_types: dict[ColumnName, str] = {}  # each as `parse_definition` takes it
     parent: Identifier | None = None  # the snapshot that must be the latest, or "none"
+    base: Identifier | None = None  # the preceding delivery's snapshot; see `datasets.base_rule`
     idempotency_key: IdempotencyKey | None = None
     request_id: RequestId | None = None  # a job's commit has the job's id
 

@@ -64,7 +64,7 @@ def _select_fields(struct: Struct) -> dict[str, object]:
             value = value.job_id
         elif isinstance(value, CommitRequest):  # a retry may have another `parent`
             value = msgspec.to_builtins(structs.replace(value, parent=None), order="sorted")
-            del value["request_id"]
+            del value["request_id"], value["base"]
         default = field.default
         if field.default_factory is not msgspec.NODEFAULT:
             default = field.default_factory()

@@ -1,0 +1,55 @@
+"""A delayed commit neither undoes a commit after its base, nor takes a later delivery."""
+
+import pytest
+
+from tests.support.stores import create_file
+
+M1, M2, M3, M4 = (create_file(f"m{x}") for x in range(1, 5))  # 100 rows each
+CORRECTED_M3 = create_file("m3", "corrected")
+
+
+@pytest.fixture
+def base(dataset):
+    return dataset.create_and_commit({"a": [M1, M2]}).snapshot
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+@pytest.mark.parametrize("options", [{"files": ["m1", "m2", "m3"]}, {"expect_rows": 300}])
+def test_later_correction_needs_hashes(dataset, base, is_committed, options):
+    dataset.commit({"a": [M1, M2, M3]}, base=base, **options)
+    dataset.commit({"a": [M1, M2, M3]}, "unchanged", base=base, **options)
+    disks = {"a": [M1, M2, CORRECTED_M3]}
+    if is_committed:
+        dataset.commit(disks)
+    assert dataset.expect_refusal("stale_parent", disks, base=base, **options).paths == ("m3",)
+    files = {file.path: file.block_id for file in disks["a"]}
+    dataset.commit(disks, "unchanged" if is_committed else "committed", base=base, files=files)
+    files = {"m3": CORRECTED_M3.block_id}
+    dataset.commit(disks, "unchanged", base=base, files=files, incremental=True, expect_rows=300)
+
+
+def test_removal_or_paths_identify_a_window_of_equal_size(dataset, base):
+    dataset.commit({"a": [M2, M3]}, remove=("m1",))
+    dataset.commit(disks := {"a": [M3, M4]}, remove=("m2",))
+    dataset.expect_refusal("stale_parent", disks, base=base, expect_rows=200, remove=("m1",))
+    dataset.commit(disks, "unchanged", base=base, expect_rows=200, remove=("m2",))
+    dataset.commit(disks, "unchanged", base=base, files=["m3", "m4"])
+
+
+def test_rename_and_other_row_count_are_unambiguous(dataset, base):
+    dataset.commit({"a": [M1, M2, M3]})
+    files = [M1, M2, create_file("archive/m3", "m3")]
+    dataset.commit({"a": files}, base=base, expect_rows=300)
+    dataset.commit({"a": [*files, M4]}, base=base, expect_rows=400)
+
+
+def test_only_a_removal_up_to_the_base_is_reinstated(dataset, base):
+    later_base = dataset.commit({"a": [M1, M2]}, remove=("m1",), expect_rows=100).snapshot
+    dataset.commit(disks := {"a": [M1, M2, M3]}, expect_rows=200)
+    dataset.expect_refusal("stale_parent", disks, base=base, reinstate=("*",), expect_rows=300)
+    dataset.commit(disks, base=later_base, reinstate=("*",), expect_rows=300)
+
+
+def test_retry_may_have_another_base(dataset, base):
+    dataset.commit({"a": [M1, M2, M3]}, idempotency_key="night")
+    dataset.commit({"a": [M1, M2, M3]}, "unchanged", idempotency_key="night", base=base)
