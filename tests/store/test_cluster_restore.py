@@ -90,12 +90,31 @@ def test_cold_start_waits_for_a_majority_of_the_workers(cluster):
     wait_until(lambda: read_status_error(cluster) is None)
 
 
-def test_restart_needs_only_one_worker_that_kept_running(cluster):
+def test_restart_on_sqlite_waits_for_a_majority_of_the_workers(cluster):
     cluster.kill("w1")
     cluster.restart("coordinator-1")
+    wait_until(lambda: read_status_error(cluster) != "unreachable")
+    wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
+    assert read_status_error(cluster) == "starting"
+    cluster.client.confirm_store()
+    assert read_status_error(cluster) is None
+
+
+def restart_coordinators(cluster):
+    """Leave one coordinator, whose process has followed no leader."""
+    for index in (3, 2, 1):
+        cluster.kill(f"coordinator-{index}")
+    cluster.restart("coordinator-1")
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+def test_restart_needs_only_one_worker_that_kept_running(cluster):
+    cluster.kill("w1")
+    restart_coordinators(cluster)
     wait_until(lambda: read_status_error(cluster) is None)
 
 
+@pytest.mark.parametrize("cluster", [3], indirect=True)
 def test_pause_under_a_leader_that_kept_running_does_not_block_a_restart(cluster):
     cluster.pause("w0")
     time.sleep(3)
@@ -103,7 +122,7 @@ def test_pause_under_a_leader_that_kept_running_does_not_block_a_restart(cluster
     cluster.run_command(*FIT[:-1])
     cluster.kill("w1")
     time.sleep(3)
-    cluster.restart("coordinator-1")
+    restart_coordinators(cluster)
     wait_until(lambda: read_status_error(cluster) is None)
 
 
@@ -181,7 +200,6 @@ def set_coordinator_port(cluster, port):
     cluster.client = Client(cluster.configuration_path)
 
 
-@pytest.mark.xfail(strict=False, reason="For 30 s, a partition resembles a coordinator's restart.")
 def test_old_image_is_not_confirmed_by_a_worker_that_was_cut_off(cluster, tmp_path):
     cluster.run_command(*FIT[:-1])
     original_port = cluster.local.layout.coordinator_ports["coordinator-1"]

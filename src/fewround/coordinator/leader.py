@@ -80,6 +80,7 @@ class Leader:
         revision_file: RevisionFile,
         caches: DatasetCaches,
         live_terms: Mapping[str, StoreRevision] | None = None,
+        has_standbys: bool = False,
     ) -> None:
         self.repository = repository
         plans = caches.take_plans(repository)
@@ -107,6 +108,7 @@ class Leader:
         self._has_later_revision = False  # either the store is old or this leadership has ended
         self._access = Access.NONE
         self._live_terms = live_terms or {}
+        self._has_standbys = has_standbys
         self._is_failover = False  # one of `live_terms` has served, and this store continues it
         self._recent_followers: set[str] = set()  # the workers that reported `has_recent_leader`
         self._is_ended = False
@@ -307,7 +309,8 @@ class Leader:
     def _has_quorum(self) -> bool:
         """Return whether most of the members that had files at a commit are admitted.
 
-        Exactly half suffice if one of them has just followed a leader of this store.
+        With standbys, exactly half suffice if one of them has just followed a leader of this store:
+        a rolling restart can elect a process before it has any `live_terms`.
         """
         holders = {
             worker
@@ -316,7 +319,7 @@ class Leader:
             if dataset.latest_snapshot and dataset.get_commit_time(worker) > 0
         }
         admitted = holders & self._admitted.keys()
-        if admitted & self._recent_followers:
+        if self._has_standbys and admitted & self._recent_followers:
             return 2 * len(admitted) >= len(holders)
         return not holders or 2 * len(admitted) > len(holders)
 

@@ -179,6 +179,7 @@ class Coordinator:
             self._revision_file,
             self._caches,
             self._live_terms,
+            has_standbys=bool(self.configuration.etcd_endpoints),
         )
         logger.info("leadership_started", epoch=repository.epoch)
         try:
