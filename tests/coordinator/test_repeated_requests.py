@@ -162,6 +162,22 @@ async def test_repeated_requests_leave_the_reserve_of_a_full_store(tmp_path):
 
 
 @run_in_event_loop
+async def test_unsaved_request_id_never_restarts_a_cancelled_job(tmp_path):
+    submission = replace(REFIT, request_id=REQUEST_ID)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        job_id = (await leader.jobs.submit_job(REFIT)).job_id
+        leader.repository._save_request_record = AsyncMock(side_effect=StoreFullError("Full."))
+        assert (await leader.jobs.submit_job(submission)).job_id == job_id
+        cancelled = await leader.jobs.cancel_job(job_id)
+        assert await leader.jobs.submit_job(submission) == cancelled
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        with pytest.raises(ApiError, match="delayed duplicate"):
+            await leader.jobs.submit_job(submission)
+        await leader.jobs.delete_job(job_id)
+        assert (await leader.jobs.submit_job(submission)).job_id != job_id
+
+
+@run_in_event_loop
 async def test_duplicate_submission_does_not_restart_a_cancelled_job(tmp_path):
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         submission = replace(REFIT, request_id=REQUEST_ID)

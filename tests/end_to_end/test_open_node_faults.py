@@ -89,7 +89,6 @@ def test_wide_fit_survives_a_worker_kill_in_each_of_three_exchanges(tmp_path):
     assert status["status"] == "complete", status["error"]
 
 
-@pytest.mark.xfail(strict=False, reason="Only 32 repeated requests may use the store's reserve")
 def test_repeated_key_returns_its_job_from_a_full_store(tmp_path):
     write_rows(tmp_path / "data/w0/claims/1.parquet", 1)
     with (

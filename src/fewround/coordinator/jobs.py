@@ -178,6 +178,13 @@ class JobService:
                 if status.request_id and earlier.status != "complete":
                     await self._repository.save_request_id(earlier.job_id, status.request_id)
                 return self.get_status(earlier.job_id)
+            earlier = self._find_keyed_job(status)
+            if earlier and self._repository.has_lost_request_ids(earlier.job_id):
+                raise ApiError(
+                    "conflict",
+                    f"This may be a delayed duplicate of a request that got job {earlier.job_id} "
+                    "while the store was full. Delete that job, or use a new idempotency key.",
+                )
             fits = await catalog.load_fits(self._repository, submission)
             submission = embed_fits(submission, fits)
             status = replace(status, fits_digest=compute_fits_digest(fits))

@@ -68,6 +68,7 @@ from fewround.store.verification import attach_snapshots
 
 _CACHED_ASSIGNMENT_BYTES = 2**20
 _MAXIMUM_RESERVE_WRITE_COUNT = 32  # for requests; deletions and elections need the remainder
+_UNSAVED_REQUEST_ID = "*"  # stands for the ids that a full store could not save
 _CACHED_SNAPSHOT_COUNT = 8
 _CACHED_BLOCK_COUNT = 2**21  # of snapshots that were replayed, and so may share no memory
 # This many changed blocks replace a fifth of the buckets that two block tables share.
@@ -119,6 +120,7 @@ class Repository:
         self.attempts = AttemptRecord()
         self.refusals = RefusalLog({})
         self._request_ids: dict[str, set[str]] = {}  # by job id, besides that of its status
+        self._marked_job_ids: set[str] = set()  # given `_UNSAVED_REQUEST_ID` in this leadership
         self._reserve_write_count = 0  # consecutive ones of `_save_request_record`
         self._write_lock = asyncio.Lock()
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -476,8 +478,20 @@ class Repository:
         """It may use the reserve, so that a repeated key returns its job from a full store too."""
         if (job := self._jobs.get(job_id)) and not self.has_request_id(job, request_id):
             key = format_request_key(job_id, request_id)
-            await self._save_request_record(key, request_id, request_id)
+            try:
+                await self._save_request_record(key, request_id, request_id)
+            except StoreFullError:
+                if job.status in FINAL_STATES:  # only the number of unfinished jobs is bounded
+                    raise
+                if job_id not in self._marked_job_ids:
+                    key = format_request_key(job_id, _UNSAVED_REQUEST_ID)
+                    await self._store.write({key: _UNSAVED_REQUEST_ID}, {}, use_reserve=True)
+                    self._marked_job_ids.add(job_id)
             self._request_ids.setdefault(job_id, set()).add(request_id)
+
+    def has_lost_request_ids(self, job_id: str) -> bool:
+        """Return whether an earlier leadership kept a `request_id` of the job only in memory."""
+        return _UNSAVED_REQUEST_ID in self._request_ids.get(job_id, ())
 
     @_serialize_write
     async def save_attempts(self, attempts: AttemptRecord) -> None:
@@ -540,6 +554,7 @@ class Repository:
         await self._store.write({}, {}, prefixes)
         del self._jobs[job_id]
         self._request_ids.pop(job_id, None)
+        self._marked_job_ids.discard(job_id)
 
     def _is_final(self, job_id: str) -> bool:
         return job_id in self._jobs and self._jobs[job_id].status in FINAL_STATES
