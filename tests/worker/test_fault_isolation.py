@@ -121,14 +121,9 @@ async def test_completed_exchange_clears_ends_without_memory_growth(
     assert end_count == expected_count
 
 
-ORDINARY_GROWTH = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Growth from 32 MiB attributes any kill to the job."
-)
-
-
 @pytest.mark.parametrize(
     ("growth_mebibytes", "expected_count"),
-    [(16, 6), pytest.param(40, 6, marks=ORDINARY_GROWTH), (1024, 3)],
+    [(16, 6), (40, 6), (190, 6), (1024, 3)],
 )
 @run_in_event_loop
 async def test_kills_do_not_fail_a_progressing_job_within_its_memory_budget(

@@ -15,7 +15,8 @@ import psutil
 from fewround.protocol.messages import Task
 from fewround.worker.engine import ATTEMPT_COUNT
 
-_MEMORY_GROWTH_BYTES = 32 * 2**20  # of one process, since the start of a task
+# Of one process, since the start of a task: the documented allowance of a core.
+_MEMORY_GROWTH_BYTES = 200 * 2**20
 _SAMPLE_INTERVAL_SECONDS = 0.02
 _MEMORY_KEY_SUFFIX = "/memory"
 
