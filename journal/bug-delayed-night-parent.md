@@ -12,7 +12,7 @@
 - **Cost.** A dry run for each night with `--remove` (not measured). A night that only removes files that may be on a
   disk needs `--parent` if it is the first or follows a manual commit. A delayed first night beside an unlisted rename
   is refused.
-- **Test.** `end_to_end/test_second_model_night.py`. Its `xfail` test is open: a list without hashes is the same request
+- **Test.** `end_to_end/test_second_model_night.py`. A list without hashes is the same request
   whether a correction belongs to this night or to the next.
 - **Also fixed.** A delayed `--reinstate` undid a later removal. A night that only reinstates now needs `--parent` if it
   is the first, or follows two other commits.
@@ -20,4 +20,4 @@
 - **Two missed cases.** A delayed night removed a later file whose correction was uncommitted
   (`late_night_removes_corrected_file`), or undid one commit by both removing and reinstating files
   (`late_reinstate_undoes_backlog`). Both now count as removals, so a timely night of either kind needs `--parent` after
-  another commit. A night that only reinstates can still undo the one commit that follows its base.
+  another commit. [The base](bug-delayed-night-base.md) protects the one commit that follows it.

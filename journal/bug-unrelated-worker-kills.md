@@ -10,3 +10,5 @@
 - **Cost:** A sample of each process's memory every 20 ms during a task; speed not measured. Unrelated kills during
   three tasks that grow by that much, as with a cold column cache, still fail a job without another holder.
 - **Test:** `tests/worker/test_fault_isolation.py` and `tests/worker/test_pool.py`.
+- **Later fix** (`unrelated_kills_fail_wide_job`): The limit is now a core's documented allowance of 200 MiB. A task that
+  fills the column cache by more than that is still charged.
