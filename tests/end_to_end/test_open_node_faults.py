@@ -52,7 +52,6 @@ def run_node(role, configuration_path):
             process.kill()
 
 
-@pytest.mark.xfail(strict=False, reason="Progress clears no end during ordinary memory growth")
 def test_wide_fit_survives_a_worker_kill_in_each_of_three_exchanges(tmp_path):
     for index in range(2):
         write_rows(tmp_path / f"data/w0/claims/{index}.parquet", index, 10**6)

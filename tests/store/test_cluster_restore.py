@@ -179,7 +179,9 @@ def test_old_image_is_not_confirmed_by_a_running_worker_that_missed_a_write(clus
     directory = cluster.get_node("coordinator-1").state_directory
     shutil.copytree(directory, tmp_path / "image")
     cluster.restart("coordinator-1")
-    wait_until(lambda: read_status_error(cluster) is None)
+    wait_until(lambda: read_status_error(cluster) != "unreachable")
+    wait_until(lambda: any(x["state"] == "ready" for x in cluster.client.get_status()["workers"]))
+    cluster.client.confirm_store()  # w1 is no majority
     cluster.client.create_dataset("later", 1)
     for name in ("coordinator-1", "w1"):
         cluster.kill(name)
