@@ -310,6 +310,7 @@ if [[ ! $snapshot && ! $parent ]]; then
         parent_notice="--incremental requires that ${earlier_nights[0]} has the latest snapshot,"
         parent_notice+=" since another may lack its rows or have a later night's rows."
         parent_notice+=" If it has not, run that night first, or pass --expect-rows or a whole list."
+        ! $has_globs || parent_notice+=" With --remove or --reinstate, also pass the latest snapshot as --parent."
         [[ $parent ]] || refuse_commit 3
     elif [[ ${later_nights[*]} || ($is_retry && ${earlier_nights[*]} && ${commit_options[*]} =~ --(remove|reinstate)=) ]]; then
         find_base

@@ -8,8 +8,6 @@ otherwise, no fix was tried. The tests are in `tests/end_to_end/`.
 | Commits and nights, `test_night_order_variants.py` | `counted_list_leaves_fits_refused` | `list_redelivered_files` takes any later copy for a later delivery |
 | | `timely_first_night_is_refused` | `choose_parent_from_dry_run` has no base on a first night |
 | | `retried_repair_refuses_list` | `_has_finished_copy` caps a committed file's arrival at the commit's time |
-| Requests under faults, `test_open_node_faults.py` | `unrelated_kills_fail_wide_job` | `_sample_memory` charges any growth of 32 MiB to every running job |
-| | `repeated_key_fails_in_full_store` | `_save_request_record` raises once its share of the reserve is used |
 | Refits and reviews, `test_refit_and_premium_variants.py` | `zero_placeholder_disorders_weeks`, `day_first_dates_refuse_next_day` | 0 may be a week, and 19012031 may begin with a year |
 | The same, `test_open_sparse_columns.py` | `sparse_outliers_break_limit` | Outliers in over 4% of a sparse column's nonzero values set its typical magnitude |
 

@@ -162,6 +162,26 @@ async def test_repeated_requests_leave_the_reserve_of_a_full_store(tmp_path):
 
 
 @run_in_event_loop
+async def test_retransmitted_commit_reports_its_changes(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader, worker="ab")
+        request = CommitRequest(idempotency_key="monday", request_id=REQUEST_ID)
+        expected = await run_commit(leader, "claims", request, None)
+        assert expected.status == "committed"
+        assert await run_commit(leader, "claims", request, None) == expected
+
+
+@run_in_event_loop
+async def test_refusal_of_a_restored_job_is_recorded_for_alerts(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        with patch.object(leader.repository, "is_restored_since", return_value=True):
+            job_id = (await leader.jobs.submit_job(REFIT)).job_id
+            leader.jobs.active[job_id].may_resume.set()
+            assert "was restored" in (await leader.jobs.wait_for_job(job_id, 60)).reason.message
+        assert leader.repository.get_failure_time("claims", "refused_commit")
+
+
+@run_in_event_loop
 async def test_unsaved_request_id_never_restarts_a_cancelled_job(tmp_path):
     submission = replace(REFIT, request_id=REQUEST_ID)
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):

@@ -45,6 +45,7 @@ class Leader(Protocol):
     commit_locks: defaultdict[str, asyncio.Lock]
     under_replicated_counts: dict[str, int]
     refused_commits: LruCache[tuple[str, str], CommitOutcome]  # by dataset and `request_id`
+    accepted_commits: LruCache[tuple[str, str], CommitOutcome]  # those that made a snapshot
 
     def check_serving(self) -> None: ...
 
@@ -72,6 +73,8 @@ async def run_commit(
         # The leadership may have ended during the wait for `commit_locks`.
         await leader.repository.confirm_leadership()
         request_key = (name, request.request_id) if request.request_id else None
+        if request_key and (accepted := leader.accepted_commits.get_value(request_key)):
+            return accepted  # a retransmission gets the changes that its first copy made
         if request_key and (
             refusal := leader.refused_commits.get_value(request_key)  # with its lists of files
             or leader.repository.refusals.find_outcome(*request_key)
@@ -92,6 +95,8 @@ async def run_commit(
             if not request.dry_run:
                 await leader.repository.save_refusal(request_key[1], outcome)
             leader.refused_commits.put_value(request_key, outcome)
+        elif request_key and outcome.status == "committed" and not is_job:
+            leader.accepted_commits.put_value(request_key, outcome)
     if outcome.under_replicated_count is not None:
         leader.under_replicated_counts[name] = outcome.under_replicated_count
     elif outcome.status == "unchanged":  # a repeated request

@@ -447,6 +447,7 @@ class JobService:
                 "The store was restored after this job's submission, so its commit may have run "
                 "already, on other files. Submit it again when the delivery is complete."
             )
+            await metrics.record_failure(self._repository, status.dataset, "refused_commit")
             raise RefusalError("commit_refused", message)
         commit = partial(
             self._run_commit, status.dataset, request, status.submitter, early.start_job

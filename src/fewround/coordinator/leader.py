@@ -51,6 +51,7 @@ _TICK_SECONDS = 0.025
 _MAXIMUM_TICK_SECONDS = 0.1
 _BROADCAST_BATCH_SIZE = 32
 _REFUSED_COMMIT_COUNT = 16
+_ACCEPTED_COMMIT_COUNT = 4
 _PREPARATION_DELAY_SECONDS = 0.01  # the commit's response is sent first
 RECONNECT_GRACE_SECONDS = 2 * MAXIMUM_RECONNECT_SECONDS
 
@@ -97,6 +98,7 @@ class Leader:
         self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self.under_replicated_counts: dict[str, int] = {}  # by dataset, at its last count
         self.refused_commits = LruCache[tuple[str, str], CommitOutcome](_REFUSED_COMMIT_COUNT)
+        self.accepted_commits = LruCache[tuple[str, str], CommitOutcome](_ACCEPTED_COMMIT_COUNT)
         self.members = MemberRecorder(repository)
         self.admission_count = 0
         self._name = name
