@@ -93,6 +93,18 @@ def test_a_worker_that_missed_a_correction_of_the_same_size_and_time(cluster):
     assert_is_replicated(cluster)
 
 
+def test_remedy_for_a_damaged_copy_keeps_the_intact_one(cluster, tmp_path):
+    path = cluster.data_root / "w0" / "claims" / "#a.parquet"
+    expected = path.read_bytes()
+    path.write_bytes(expected.replace(b"parquet-cpp", b"parquet-CPP"))
+    process = cluster.run_command("dataset", "missing", "claims", "w0", exit_code=1)
+    assert "may be damaged: move it away" in process.stderr
+    path.rename(tmp_path / "damaged")
+    run_documented_steps(cluster, "w0", path.parent)
+    assert path.read_bytes() == expected
+    assert_is_replicated(cluster)
+
+
 def test_a_block_is_restored_from_its_pieces(cluster):
     directory = cluster.data_root / "w1" / "claims"
     cluster.run_command("block", "split", directory / "#a.parquet", "--dataset-dir", directory)

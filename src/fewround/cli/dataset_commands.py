@@ -211,8 +211,9 @@ def run_dataset_missing(arguments: Namespace) -> int:
         print_notice("\n".join(format_section("No worker has a copy of", lost)))
     if blocked := [file["path"] for file in document["blocked"]]:
         title = (
-            f"Not listed, because {arguments.worker} has a newer or another committed file there. "
-            "Deliver that file to its other holders and commit it, or move it away"
+            f"Not listed, because {arguments.worker} has another file there. If the producer has "
+            "that file, deliver it from there to all holders and commit it. Otherwise it may be "
+            "damaged: move it away"
         )
         print_notice("\n".join(format_section(title, blocked)))
     return EXIT_FAILURE if lost or blocked else 0
