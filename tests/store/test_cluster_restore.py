@@ -126,11 +126,12 @@ def test_pause_under_a_leader_that_kept_running_does_not_block_a_restart(cluster
     wait_until(lambda: read_status_error(cluster) is None)
 
 
+@pytest.mark.parametrize("cluster", [3], indirect=True)
 def test_worker_that_was_paused_for_long_does_not_confirm_the_store(cluster):
     cluster.kill("w1")
     cluster.pause("w0")
     time.sleep(_RECENT_CONTACT_SECONDS)
-    cluster.restart("coordinator-1")
+    restart_coordinators(cluster)
     cluster.resume("w0")
     wait_until(lambda: read_status_error(cluster) != "unreachable")
     wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
