@@ -138,3 +138,10 @@ def test_single_row_with_an_interval_or_a_period_is_scored(labels):
     frame = YEARS.assign(band=labels)
     fit = fewround.fit(frame, "y ~ band")
     assert [fit.predict(row)[0] for _, row in frame.iterrows()] == list(fit.predict(frame))
+
+
+@pytest.mark.xfail(strict=True, raises=fewround.RefusalError, reason="an extract has this schema")
+def test_ordered_column_that_arrow_has_cast_compares_as_text():
+    table = pa.table(YEARS.assign(zone=pd.Categorical(list("ABC"), ordered=True)))
+    table = table.drop_columns("zone").append_column("zone", table["zone"].cast(pa.string()))
+    assert fewround.fit(table, "y ~ 1", where="zone >= 'B'").nobs == 2

@@ -157,6 +157,15 @@ def test_file_of_a_fitted_product_with_small_values_passes():
     assert list_broken_names(document) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The previous fit's error is omitted")
+def test_delivery_to_a_month_that_had_one_claim_passes():
+    first_rows = create_policies(8, 2).assign(month="2031-02", claims=[1] + [0] * 7)
+    old = pd.concat([OLD.assign(month="2031-01"), first_rows], ignore_index=True)
+    new = create_policies(5000, 1).assign(month="2031-02")
+    document = run_night(fit_claims("month", old), {"new": new}, BOUNDS, old=old)
+    assert "delivery_ratio" not in list_broken_names(document)
+
+
 def test_fitted_outlier_makes_no_delivery_small():
     old = OLD.assign(density=np.r_[1e10, OLD.density[1:]])
     document = run_night(fit_claims(frame=old), {"new": create_policies(1500, 1)}, BOUNDS, old=old)

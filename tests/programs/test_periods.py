@@ -235,6 +235,11 @@ def test_next_month_with_a_short_leading_year_is_later():
     assert map_later_periods(factor, ["260901", "270101", "999999"]) == {"270101": 2}
 
 
+@pytest.mark.xfail(strict=True, reason="2701 may also be a code beyond a running number.")
+def test_january_with_a_short_leading_year_is_later():
+    assert map_later_periods(create_factor("month", [2610, 2611, 2612]), [2701]) == {2701: 2}
+
+
 def test_terms_in_months_are_no_dates():
     assert order_periods(create_factor("month", [180, 240, 360])) == (180, 240, 360)
 
