@@ -10,8 +10,8 @@
   `claim_digests` for frames. Conditions count conjunct by conjunct, so an absent column voids only its own. A hashed timestamp
   counts as the severity's date if every evaluated one is a midnight.
 - **Rejected:** A hash of every claim. Results would grow with the rows, and fixed settlement amounts match by chance.
-- **Cost:** On new rows, a severity model of another dataset, or of a frame with fewer or edited amounts, needs a `where` or `holdout`
-  that excludes them. A holdout that hashes the frequency's date and the severity's timestamp is still refused: the severity's
+- **Cost:** On new rows, a severity model of a dataset or frame with only some training claims needs a `where` or `holdout`
+  that excludes them. [Other correct models were refused too](bug-training-claims-refused-as-leak.md). A holdout that hashes the frequency's date and the severity's timestamp is still refused: the severity's
   result is the same whether or not its times were midnights. A log-link fit of a frame reads every numeric column once:
   0.29 s against 0.12 s for two of 50 columns of a million rows.
 - **No fix from the records:** The severity is fitted to files A and B. B is removed, and the frequency is fitted. C arrives with

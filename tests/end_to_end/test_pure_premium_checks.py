@@ -139,3 +139,72 @@ def test_earlier_severity_of_a_rolling_window_is_no_leak(tmp_path_factory):
         client.commit_dataset("policies")
         options = {"snapshot": "latest", "where": "delivery == 3"}
         assert client.evaluate(frequency, severity=severity, **options)["row_count"] == 2000
+
+
+def write_datasets(root, **frames):
+    for name, frame in frames.items():
+        (directory := root / "worker" / name).mkdir(parents=True)
+        frame.to_parquet(directory / "part.parquet", index=False)
+
+
+def test_dataset_of_the_training_claims_is_no_leak(tmp_path):
+    rows = pd.read_parquet(write_delivery(tmp_path, 0))
+    training, test = rows[:1500], rows[1500:]
+    claims, single = training.query("claims > 0"), rows.loc[training.index.repeat(training.claims)]
+    write_datasets(tmp_path / "data", training=training, test=test, claims=claims, single=single)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        client, expected = cluster.client, pytest.approx(test.total.sum())
+        severities = [
+            client.fit("claims", "total ~ 1", family="gamma", exposure="claims"),
+            client.fit("claims", "I(total / claims) ~ 1", family="gamma", weights="claims"),
+            client.fit("single", "I(total / claims) ~ 1", family="gamma"),
+            fewround.fit(claims, "total ~ 1", family="gamma", exposure="claims"),
+        ]
+        for response, role in [("claims", "exposure"), ("I(claims / exposure)", "weights")]:
+            frequency = client.fit("training", f"{response} ~ 1", **{role: "exposure"})
+            for fit in severities:
+                assert (
+                    client.evaluate(frequency, severity=fit, dataset="test")["actual"] == expected
+                )
+                assert fewround.evaluate(frequency, test, severity=fit)["actual"] == expected
+
+
+@pytest.mark.parametrize(
+    "dataset",
+    ["test", pytest.param("claims", marks=pytest.mark.xfail(strict=True, reason="Equal totals"))],
+)
+def test_evaluated_claims_of_an_equal_total_are_a_leak(tmp_path, dataset):
+    training = pd.read_parquet(write_delivery(tmp_path, 0))
+    test = training.assign(policy=training.policy + 2000, total=2 * training.total)
+    write_datasets(tmp_path / "data", training=training, test=test, claims=test.query("claims > 0"))
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        frequency = cluster.client.fit("training", "claims ~ 1")
+        severity = cluster.client.fit(dataset, "total ~ 1", exposure="claims", **SEVERITY_OPTIONS)
+        with pytest.raises(RefusalError, match="to one snapshot"):
+            cluster.client.evaluate(frequency, severity=severity, dataset="test")
+
+
+def test_earlier_severity_is_no_leak_on_a_frame(tmp_path):
+    write_delivery(root := tmp_path / "data", 0)
+    with run_cluster(root, tmp_path / "state") as cluster:
+        client = cluster.client
+        severity = client.fit("policies", "total ~ 1", exposure="claims", **SEVERITY_OPTIONS)
+        frequency = client.fit("policies", "claims ~ 1", exposure="exposure")
+        rows = pd.read_parquet(write_delivery(root, 1))
+        client.commit_dataset("policies")
+        evaluation = fewround.evaluate(client.refit(frequency), rows, severity=severity)
+        assert evaluation["actual"] == pytest.approx(rows.total.sum())
+        with pytest.raises(RefusalError, match="do not exclude their claims"):
+            fewround.evaluate(frequency, rows, severity=client.refit(severity))
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="The claim totals differ.")
+def test_dataset_of_some_training_claims_is_no_leak(tmp_path):
+    rows = pd.read_parquet(write_delivery(tmp_path, 0))
+    claims = rows[:1500].query("paid_claims > 0")
+    write_datasets(tmp_path / "data", training=rows[:1500], test=rows[1500:], claims=claims)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        frequency = cluster.client.fit("training", "claims ~ 1")
+        severity = cluster.client.fit("claims", "total ~ 1", exposure="claims", family="gamma")
+        evaluation = cluster.client.evaluate(frequency, severity=severity, dataset="test")
+        assert evaluation["row_count"] == 500

@@ -161,3 +161,86 @@ def test_hashed_holdout_of_dates_equals_that_of_their_midnights_only():
     assert evaluate_holdout(0)["actual"] == pytest.approx(severity.result.holdout.actual)
     with pytest.raises(RefusalError, match="'start' with different types"):
         evaluate_holdout(9)
+
+
+PAID_ROWS = ROWS.assign(amount=ROWS.amount * (ROWS.claims > 0) * (ROWS.policy % 9 > 0))
+NO_EVIDENCE = pytest.mark.xfail(
+    strict=True, raises=RefusalError, reason="No digest shows that the claims are training claims."
+)
+CLAIM_SELECTIONS = {
+    "paid": lambda rows: rows.query("amount > 0"),
+    "capped": lambda rows: rows.query("claims > 0").assign(amount=lambda x: x.amount.clip(1, 900)),
+    "paid_capped": lambda rows: rows.assign(amount=rows.amount.clip(0, 900)).query("amount > 0"),
+    "row_per_claim": lambda rows: rows.loc[rows.index.repeat(rows.claims)].eval("amount = age"),
+}
+
+
+def evaluate_claim_frame(training, claim_rows, test):
+    frequency = fewround.fit(training, "claims ~ tier")
+    claim_rows, test = (x.eval("mean_cost = amount / claims") for x in (claim_rows, test))
+    severity = fewround.fit(claim_rows, "mean_cost ~ 1", family="gamma", weights="claims")
+    check_actual(frequency, severity, test)
+
+
+@pytest.mark.parametrize("select", CLAIM_SELECTIONS.values(), ids=CLAIM_SELECTIONS)
+def test_other_columns_identify_claims_with_edited_amounts(select):
+    training, test = PAID_ROWS[:4000], PAID_ROWS[4000:]
+    evaluate_claim_frame(training, select(training), test)
+    first, *_, last = PAID_ROWS.query("claims == 1 and amount > 0").index
+    for rows in (training, training.drop(first)):
+        with pytest.raises(RefusalError, match="to one frame"):
+            evaluate_claim_frame(training, select(pd.concat([rows, test.loc[[last]]])), test)
+
+
+def test_constant_column_does_not_identify_stratified_claims():
+    rows = ROWS[["claims", "tier"]].assign(amount=ROWS.amount * ROWS.claims, exposure=1)
+    training, other = (rows.groupby("claims").sample(frac=0.8, random_state=x) for x in (0, 1))
+    with pytest.raises(RefusalError, match="to one frame"):
+        evaluate_claim_frame(training, other.query("claims > 0"), rows.drop(training.index))
+
+
+@NO_EVIDENCE
+@pytest.mark.parametrize(
+    ("absent_columns", "where"), [([], "0 < amount < 3000"), (["amount"], "amount > 0")]
+)
+def test_frame_of_some_training_claims_is_no_leak(absent_columns, where):
+    rows = PAID_ROWS[:4000]
+    evaluate_claim_frame(rows.drop(columns=absent_columns), rows.query(where), PAID_ROWS[4000:])
+
+
+@NO_EVIDENCE
+def test_fits_of_two_frames_without_claim_digests_are_no_leak(monkeypatch):
+    """Release 0.4.0 saved none."""
+    monkeypatch.setattr("fewround.notebook.execution.compute_claim_digests", lambda *_: None)
+    severity = fit_severity(ROWS[:4000].query("claims > 0"))
+    check_actual(fewround.fit(ROWS[:4000], "claims ~ tier"), severity, ROWS[4000:])
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="The times may not be midnights.")
+def test_hashed_holdout_of_dates_accepts_a_severity_of_their_midnights():
+    starts = pd.Series(np.resize(pd.date_range("2030", periods=700), len(ROWS)))
+    holdout, rows = "hash(start) % 5 == 0", ROWS.assign(start=starts.dt.date)
+    severity = fit_severity(CLAIM_ROWS.assign(start=starts), holdout=holdout)
+    frequency = fewround.fit(rows, "claims ~ tier", holdout=holdout)
+    actual = fewround.evaluate(frequency, rows, severity=severity)["actual"]
+    assert actual == pytest.approx(severity.result.holdout.actual)
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="The weights have two readings.")
+@pytest.mark.parametrize("is_rounded", [True, False])
+def test_stored_rate_is_accepted_if_rounded_twice_or_rarely_paid(is_rounded):
+    years = 0.1 + ROWS.exposure
+    rate = ROWS.claims / years
+    columns = (rate.round(2), years.round(2)) if is_rounded else (12 * rate, years)
+    rows = ROWS.assign(rate=columns[0], years=columns[1], amount=ROWS.amount * ROWS.claims)
+    frequency = fewround.fit(rows, "rate ~ 1", weights="years")
+    check_actual(frequency, fit_severity(rows, where="claims > 0"), rows)
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="`claims` may be a weighted count.")
+def test_indicator_accepts_a_stored_mean_cost_with_its_count():
+    rows = ROWS.assign(
+        has_claim=ROWS.claims.clip(0, 1), cost=ROWS.amount, amount=ROWS.amount * ROWS.claims
+    )
+    severity = fewround.fit(rows, "cost ~ 1", family="gamma", weights="claims", where="claims > 0")
+    check_actual(fewround.fit(rows, "has_claim ~ 1"), severity, rows)

@@ -18,7 +18,7 @@ from fewround.protocol.block_table import sort_blocks
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.job_kinds import JOB_KINDS, list_fit_references
 from fewround.protocol.results import FitResult, ManifestForm
-from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
+from fewround.protocol.saved_fits import SavedFit, extract_saved_fit, has_equal_claim_total
 from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
@@ -90,7 +90,12 @@ async def find_severity_blocks(
         return frozenset()
     new_blocks = await list_new_blocks(repository, frequency, snapshot)
     dataset = repository.datasets.get(severity.dataset)
+    has_same_claims = severity.dataset != snapshot.dataset and has_equal_claim_total(
+        frequency, severity
+    )
     if new_blocks is None or dataset is None or severity.snapshot not in dataset.snapshots:
+        if has_same_claims:
+            return frozenset()
         blocks = snapshot.blocks if new_blocks is None else new_blocks  # a fit's are unknown
         return await asyncio.to_thread(lambda: frozenset(x.id for x in blocks if x.row_count))
     # Only a commit that removed the severity fit's own blocks shows that their rows have left.
@@ -104,7 +109,9 @@ async def find_severity_blocks(
 
     def select_blocks() -> frozenset[str]:
         lost = [x for x in _subtract_blocks(fitted, known) if not snapshot.has_block(x.id)]
-        rewrites = lost and (_find_rewrites(lost, new_blocks, known) if is_earlier else new_blocks)
+        rewrites: list[Block] = []
+        if lost and not has_same_claims:
+            rewrites = _find_rewrites(lost, new_blocks, known) if is_earlier else new_blocks
         shared = [block for block in new_blocks if fitted.has_block(block.id)]
         return frozenset(block.id for block in shared + rewrites)
 

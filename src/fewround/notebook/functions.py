@@ -28,7 +28,7 @@ from fewround.protocol.results import (
     convert_to_document,
     encode_json,
 )
-from fewround.results.shared_claims import has_same_claims
+from fewround.results.shared_claims import has_no_other_claims, has_same_claims
 
 _DATASET = "frame"
 _CLUSTER_OPTIONS = frozenset(
@@ -107,7 +107,7 @@ def _find_severity_blocks(
     frequency: FitResult, severity: FitResult, frame: Frame
 ) -> frozenset[str]:
     """Return the block of `frame`, unless it or `severity` has the same claims as `frequency`."""
-    if not frame.row_count or has_same_claims(frequency, severity, severity.manifest):
+    if not frame.row_count or has_no_other_claims(frequency, severity):
         return frozenset()
     is_fitted = has_same_claims(frequency, severity, compute_frame_manifest(frequency, frame))
     return frozenset(() if is_fitted else [FRAME_BLOCK_ID])

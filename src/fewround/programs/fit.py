@@ -189,6 +189,7 @@ def describe_fit(
         manifest=create_manifest(
             FitManifest,
             excluded_row_count=bound.excluded_row_count,
+            claim_total=round(float(bound.totals.claim_total), 0) or None,
             pilot=pilot,
             diagnostics=_describe_diagnostics(convergence, options.tolerance),
         ),

@@ -124,8 +124,8 @@ class Manifest(Record, kw_only=True):
     column_digests: dict[str, str] = {}  # of a data frame: the content of each column that was read
     claim_sample: ClaimSample | None = None  # not written, but earlier checksums cover it
     # Of a data frame's fit with the log link: the positive values of each numeric column, in all
-    # rows and in those with a positive response.
-    claim_digests: dict[str, tuple[str, str]] | None = None
+    # rows, in those with a positive response, and in the selections of `notebook.claim_digests`.
+    claim_digests: dict[str, Annotated[tuple[str, ...], Meta(min_length=2)]] | None = None
 
     @property
     def is_compact(self) -> bool:
@@ -203,6 +203,7 @@ class FitManifest(Manifest, kw_only=True):
     refit: RefitEntry | None = None
     next_basis: SavedBasis | None = None  # where idle workers compute the next refit's sums
     expected_jump: ExpectedJump | None = None
+    claim_total: float | None = None  # of the fitted rows, rounded to an integer; see `RowTotals`
 
 
 class Result(Record, kw_only=True, tag_field="kind"):

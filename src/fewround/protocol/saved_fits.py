@@ -4,7 +4,15 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct, structs
 
-from fewround.protocol.results import Delivery, ExpectedJump, FitResult, Label, Record, SavedBasis
+from fewround.protocol.results import (
+    Delivery,
+    ExpectedJump,
+    FitManifest,
+    FitResult,
+    Label,
+    Record,
+    SavedBasis,
+)
 from fewround.protocol.schema import DatasetName
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
@@ -34,6 +42,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     dispersion: float = 1.0
     pearson_dispersion: float | None = None
     operand_ranges: list[dict[str, Any]] = []  # see `FitResult`
+    claim_total: float | None = None  # see `FitManifest`
 
 
 def extract_saved_fit(fit: FitResult) -> SavedFit:
@@ -55,7 +64,16 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         dispersion=fit.dispersion,
         pearson_dispersion=fit.pearson_dispersion,
         operand_ranges=fit.operand_ranges,
+        claim_total=manifest.claim_total,
     )
+
+
+def has_equal_claim_total(
+    frequency: SavedFit | FitManifest, severity: SavedFit | FitManifest
+) -> bool:
+    """Return whether fits of two datasets count equally many claims, which blocks cannot show."""
+    totals = frequency.claim_total, severity.claim_total
+    return frequency.dataset != severity.dataset and all(totals) and totals[0] == totals[1]
 
 
 def _list_approved_levels(fit: FitResult) -> dict[str, list[Label]]:

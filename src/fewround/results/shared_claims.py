@@ -3,12 +3,23 @@
 from fewround.expressions.nodes import list_columns
 from fewround.model.design.saved import load_model
 from fewround.protocol.results import FRAME_BLOCK_ID, FitResult, Manifest
+from fewround.protocol.saved_fits import has_equal_claim_total
+
+
+def has_no_other_claims(frequency: FitResult, severity: FitResult) -> bool:
+    """Return whether the frame or snapshot of `frequency` has all claims of `severity`."""
+    own, other = frequency.manifest, severity.manifest
+    block_ids = {block.id for block in own.blocks} - {FRAME_BLOCK_ID}
+    if not other.is_compact and block_ids.issuperset(block.id for block in other.blocks):
+        return True
+    return has_equal_claim_total(own, other) or has_same_claims(frequency, severity, other)
 
 
 def has_same_claims(frequency: FitResult, severity: FitResult, other: Manifest) -> bool:
     """Return whether the frame or snapshot of `other` has the same claims as that of `frequency`.
 
-    Two frames do if the claim counts are equal row by row, or if the positive amounts are the same.
+    Two frames do if the claim counts are equal row by row, if the positive amounts are the same,
+    or if one selection of the claim rows has the values of `other` in all columns but the amounts.
     """
     own = frequency.manifest
     if (own.dataset, own.snapshot) != (other.dataset, other.snapshot):
@@ -25,11 +36,17 @@ def has_same_claims(frequency: FitResult, severity: FitResult, other: Manifest) 
     if has_equal_size and pairs and all(first == second for first, second in pairs):
         return True
     names = own.claim_digests.keys() & other.claim_digests.keys()
-    if (amount_names := _list_outcome_columns(severity)) <= names:
-        names = amount_names
-    return bool(names) and all(
-        set(own.claim_digests[name]) & set(other.claim_digests[name]) for name in names
-    )
+    amount_names = _list_outcome_columns(severity)
+    candidates = [amount_names if amount_names <= names else names]
+    # A column that is positive only in claim rows may be an amount, which may have been capped.
+    if attribute_names := {x for x in names if len(set(own.claim_digests[x][:2])) > 1}:
+        candidates.append(attribute_names | (names & _list_outcome_columns(frequency)))
+    for candidate in map(list, candidates):
+        for digests in zip(*(own.claim_digests[name] for name in candidate), strict=False):
+            items = zip(candidate, digests, strict=True)
+            if all(digest in other.claim_digests[name][:2] for name, digest in items):
+                return True
+    return False
 
 
 def _list_outcome_columns(fit: FitResult) -> set[str]:

@@ -19,6 +19,7 @@ from fewround.columns.operations import (
     get_entries,
     get_range,
     get_used_entries,
+    get_values,
     index_column,
     is_entirely_null,
 )
@@ -76,6 +77,8 @@ class RowTotals:
     row_count: int = 0
     weight_total: float = 0.0  # of the prior weights
     saturated_log_likelihood: float = 0.0  # 0 for a family with a dispersion parameter
+    # The weighted responses of a family of counts; for gamma, the exposures or else the weights.
+    claim_total: float = 0.0
 
     def add_batch(self, batch: EncodedBatch, family: Family) -> None:
         # A recomputation imports this module, and must not import the kernels.
@@ -83,9 +86,17 @@ class RowTotals:
         from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
 
         self.row_count += count_informative_rows(batch)
-        self.weight_total += sum_informative_weights(batch)
+        self.weight_total += (weight_total := sum_informative_weights(batch))
         if not family.has_dispersion_parameter:
             self.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1.0, [batch])
+            counts = get_values(batch.response)
+            if batch.weights is not None:
+                counts = np.multiply(counts, get_values(batch.weights), dtype=np.float64)
+            self.claim_total += float(counts.sum(dtype=np.float64))
+        elif family.name == "gamma" and batch.exposure is not None:
+            self.claim_total += float(get_values(batch.exposure).sum(dtype=np.float64))
+        elif family.name == "gamma":
+            self.claim_total += weight_total
 
 
 @dataclass(slots=True)
