@@ -294,9 +294,24 @@ find_base() {
     done
 }
 
+# Print the snapshots and commit keys that precede this attempt, the nearest first. The store may have
+# lost a snapshot in a restore, and only its key identifies the commit of an interrupted call.
+list_bases() {
+    tac "$records.attempts" | cut -d ' ' -f 2,3
+    echo "$base"
+    for name in "${earlier_nights[@]:0:100}"; do
+        if [[ -s $output_directory/.$name.attempts ]]; then
+            tac "$output_directory/.$name.attempts" | cut -d ' ' -f 2,3
+        else
+            read_night_snapshot "$name"
+        fi
+    done
+    echo none
+}
+
 # The default parent is the latest snapshot. A list of changes needs its own base instead, and a
 # delayed call must not undo a later commit.
-parent_notice='' base='' base_option='' is_list_relative=false outcome=$temporary_directory/outcome
+parent_notice='' base='' base_options=() is_list_relative=false outcome=$temporary_directory/outcome
 if [[ ! $snapshot && ! $parent ]]; then
     # A correction follows the night's last snapshot that no restore has discarded.
     candidates=$(query_json "$pending" 'document["status"] == "complete" and document["manifest"]["snapshot"]')
@@ -320,8 +335,10 @@ if [[ ! $snapshot && ! $parent ]]; then
     elif $has_globs || { $is_relative && grep -q '[^[:space:]]' "$file_list"; }; then
         choose_parent_from_dry_run
     fi
-    find_base
-    base_option=${base:+--base=$base}
+    bases=$(list_bases)
+    for name in $bases; do
+        base_options+=("--base=$name")
+    done
 fi
 
 # A commit without changes returns the latest snapshot, which may follow its parent.
@@ -356,7 +373,7 @@ send_commit() {
 
 is_committed=${snapshot:+true}
 if [[ ! $snapshot && ($is_retry || ${command[0]} == fit) ]]; then
-    send_commit ${parent:+--parent "$parent"} ${base_option:+"$base_option"}
+    send_commit ${parent:+--parent "$parent"} "${base_options[@]}"
     if ((commit_exit_code == 0)); then
         cat "$outcome" >&"$text_descriptor"
         snapshot=$(tail -n 1 "$outcome" | grep -oP '^(Committed|No change to) snapshot \K\w+')
@@ -394,7 +411,7 @@ elif [[ $snapshot ]]; then
     key=nightly-$(echo "$night $snapshot $origin" | compute_digest)
     command+=(--snapshot "$snapshot" --priority 100 --idempotency-key "$key")
 else
-    command+=(--commit "${commit_options[@]}" ${parent:+--parent "$parent"} ${base_option:+"$base_option"})
+    command+=(--commit "${commit_options[@]}" ${parent:+--parent "$parent"} "${base_options[@]}")
     command+=(--priority 100 --idempotency-key "$refit_key")
 fi
 

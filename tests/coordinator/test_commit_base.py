@@ -53,3 +53,21 @@ def test_only_a_removal_up_to_the_base_is_reinstated(dataset, base):
 def test_retry_may_have_another_base(dataset, base):
     dataset.commit({"a": [M1, M2, M3]}, idempotency_key="night")
     dataset.commit({"a": [M1, M2, M3]}, "unchanged", idempotency_key="night", base=base)
+
+
+def test_first_base_that_the_store_has_counts(dataset, base):
+    dataset.commit({"a": [M1, M2, M3]}, idempotency_key="night")
+    disks = {"a": [M1, M2, CORRECTED_M3]}
+    for names in ("none", "discarded", ("discarded", base, "night")):
+        dataset.expect_refusal("stale_parent", disks, base=names, expect_rows=300)
+    dataset.commit(disks, base=("discarded", "night", base), expect_rows=300)
+
+
+def test_unchanged_deliveries_are_counted_for_each_model(dataset, base):
+    names = {"a": (base,), "b": (base,)}
+    for key in ("a1", "b1", "a2", "b2", "b3"):
+        dataset.commit({"a": [M1, M2]}, "unchanged", base=names[key[0]], idempotency_key=key)
+        names[key[0]] = (key, base)
+    disks = {"a": [M1, create_file("m2", "corrected")]}
+    dataset.expect_refusal("stale_parent", disks, base=names["a"], expect_rows=200)
+    dataset.commit(disks, base=names["b"], expect_rows=200)

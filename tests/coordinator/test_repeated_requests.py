@@ -51,6 +51,17 @@ async def wait_until(condition):
             await asyncio.sleep(0.005)
 
 
+def patch_full_store(store):
+    write_values = store.write
+
+    async def write_to_reserve(*arguments, use_reserve=False):
+        if not use_reserve:
+            raise StoreFullError("The disk is full.")
+        await write_values(*arguments, use_reserve=True)
+
+    return patch.object(store, "write", write_to_reserve)
+
+
 def connect_worker(leader, name):
     connection = Connection()
     connection.name = name
@@ -124,16 +135,9 @@ async def test_refusals_survive_a_restart(tmp_path, monkeypatch):
 @run_in_event_loop
 async def test_refusal_in_a_full_store_survives_a_restart(tmp_path):
     request, store = CommitRequest(expect_rows=200, request_id=REQUEST_ID), SqliteStore(tmp_path)
-    write_values = store.write
-
-    async def write_to_reserve(*arguments, use_reserve=False):
-        if not use_reserve:
-            raise StoreFullError("The disk is full.")
-        await write_values(*arguments, use_reserve=True)
-
     async with run_leader(store) as (leader, _):
         set_files(leader, worker="a")
-        with patch.object(store, "write", write_to_reserve):
+        with patch_full_store(store):
             assert (await run_commit(leader, "claims", request, None)).status == "refused"
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         set_files(leader, worker="ab")
@@ -143,17 +147,10 @@ async def test_refusal_in_a_full_store_survives_a_restart(tmp_path):
 @run_in_event_loop
 async def test_repeated_requests_leave_the_reserve_of_a_full_store(tmp_path):
     store = SqliteStore(tmp_path)
-    write_values = store.write
-
-    async def write_to_reserve(*arguments, use_reserve=False):
-        if not use_reserve:
-            raise StoreFullError("The disk is full.")
-        await write_values(*arguments, use_reserve=True)
-
     async with run_leader(store) as (leader, _):
         job_id = (await leader.jobs.submit_job(REFIT)).job_id
         await leader.jobs.cancel_job(job_id)
-        with patch.object(store, "write", write_to_reserve):
+        with patch_full_store(store):
             for index in range(32):
                 await leader.repository.save_request_id(job_id, f"request-{index}")
             with pytest.raises(StoreFullError):
@@ -169,6 +166,45 @@ async def test_retransmitted_commit_reports_its_changes(tmp_path):
         expected = await run_commit(leader, "claims", request, None)
         assert expected.status == "committed"
         assert await run_commit(leader, "claims", request, None) == expected
+
+
+@pytest.mark.parametrize("key", [None, "monday"])
+@run_in_event_loop
+async def test_new_leader_reports_the_changes_of_a_retransmitted_commit(tmp_path, monkeypatch, key):
+    request = CommitRequest(
+        remove=("c",), reinstate=("e",), idempotency_key=key, request_id=REQUEST_ID
+    )
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        for paths in ("abce", "abc"):
+            set_files(leader, worker=paths)
+            await run_commit(leader, "claims", CommitRequest(remove=("e",)), None)
+        files = create_file("b", "corrected"), *map(create_file, "de"), create_file("moved", "a")
+        leader.driver.scan_dataset.return_value = {"worker": Inventory(files)}
+        expected = await run_commit(leader, "claims", request, None)
+        assert len({change.kind for change in expected.changes}) == 5
+    monkeypatch.setattr("tests.coordinator.test_jobs.commit_files", AsyncMock())
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader, worker="z")
+        assert await run_commit(leader, "claims", request, None) == replace(
+            expected, under_replicated_count=None
+        )
+
+
+@pytest.mark.xfail(strict=True, raises=StoreFullError, reason="The reserve saves only 32 requests.")
+@pytest.mark.parametrize("is_job", [False, True])
+@run_in_event_loop
+async def test_full_store_reports_every_refusal(tmp_path, is_job):
+    async with run_leader(store := SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader, worker="a")
+        await run_job(leader)
+        with patch_full_store(store):
+            for request_id in (f"{index:032}" for index in range(40)):
+                if is_job:
+                    outcome = await run_job(leader, replace(REFIT, request_id=request_id))
+                else:
+                    request = CommitRequest(expect_rows=200, request_id=request_id)
+                    outcome = await run_commit(leader, "claims", request, None)
+                assert outcome.status == "refused"
 
 
 @run_in_event_loop

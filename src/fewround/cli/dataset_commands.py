@@ -122,6 +122,7 @@ def add_commit_options(parser: _ActionsContainer) -> None:
     )
     parser.add_argument(
         "--base",
+        action="append",
         metavar="SNAPSHOT",
         help="the preceding delivery's snapshot; refuse if a later one shows that this may be late",
     )

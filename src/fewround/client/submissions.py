@@ -66,7 +66,7 @@ def create_commit_request(
     allow_repeats: str | Iterable[str] = (),
     column_types: Mapping[str, str] | None = None,
     parent: str | None = None,
-    base: str | None = None,
+    base: str | Iterable[str] | None = None,
 ) -> Document:
     """`files` lists paths, or maps each to its hash: all of the snapshot, or with `incremental`
     only the new and replaced ones. `remove`, `reinstate` and `allow_repeats` are globs.
@@ -91,7 +91,7 @@ def create_commit_request(
         "allow_repeats": list_strings(allow_repeats),
         "column_types": dict(column_types or {}),
         "parent": parent,
-        **({"base": base} if base else {}),
+        **({"base": list_strings(base)} if base else {}),
     }
 
 

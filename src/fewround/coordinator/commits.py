@@ -14,6 +14,7 @@ from fewround.coordinator.datasets import (
     ReplicaCache,
     RowComparison,
     commit_dataset,
+    load_committed_outcome,
     record_members,
 )
 from fewround.coordinator.driver import Driver
@@ -73,7 +74,10 @@ async def run_commit(
         # The leadership may have ended during the wait for `commit_locks`.
         await leader.repository.confirm_leadership()
         request_key = (name, request.request_id) if request.request_id else None
-        if request_key and (accepted := leader.accepted_commits.get_value(request_key)):
+        if request_key and (
+            accepted := leader.accepted_commits.get_value(request_key)  # with its scan's findings
+            or await load_committed_outcome(leader.repository, *request_key)
+        ):
             return accepted  # a retransmission gets the changes that its first copy made
         if request_key and (
             refusal := leader.refused_commits.get_value(request_key)  # with its lists of files

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import pairwise
 
 import msgspec
 import xxhash
@@ -21,6 +22,7 @@ from fewround.datasets.outcome import (
     compute_change_times,
     create_outcome,
     list_next_members,
+    reconstruct_outcome,
 )
 from fewround.datasets.parent_rule import check_changes_since_parent, needs_parent_comparison
 from fewround.datasets.partition_spellings import check_partition_spellings
@@ -189,6 +191,8 @@ async def commit_dataset(
         path_keys=path_keys,
         request_id=request.request_id,
         table_versions=await asyncio.to_thread(compute_table_versions, difference),
+        is_compaction=await asyncio.to_thread(base_rule.is_compaction, difference),
+        unchanged_count=_count_unchanged_deliveries(repository, dataset, request),
     )
     comparison.record_commit()
     await record_members(repository, name, inventories)
@@ -235,14 +239,46 @@ async def _compare_with_parent(repository: Repository, difference: Difference) -
 
 
 async def _compare_with_base(repository: Repository, difference: Difference) -> list[Obstacle]:
-    if not base_rule.has_stale_base(difference):
+    """A base that the store lacks precedes all snapshots, like "none"."""
+    if not difference.request.base:
         return []
-    base = await repository.load_snapshot(difference.dataset.name, difference.request.base or "")
-    for snapshot_id in await asyncio.to_thread(base_rule.list_candidate_ids, difference):
-        other = await repository.load_snapshot(base.dataset, snapshot_id)
+    name, base_id = difference.dataset.name, None
+    if record := base_rule.find_base(difference.dataset, difference.request):
+        base_id = record.summary.id
+    base = await repository.load_snapshot(name, base_id) if base_id else Snapshot(name, "none", ())
+    commits = repository.list_unchanged_commits(base_id)
+    ids = await asyncio.to_thread(base_rule.list_candidate_ids, difference, record, commits)
+    for snapshot_id in ids:
+        other = await repository.load_snapshot(name, snapshot_id)
         if obstacles := await asyncio.to_thread(base_rule.check_candidate, difference, base, other):
             return obstacles
     return await asyncio.to_thread(base_rule.check_reinstatement, difference, base)
+
+
+def _count_unchanged_deliveries(
+    repository: Repository, dataset: DatasetRecord, request: CommitRequest
+) -> int:
+    base = base_rule.find_base(dataset, request)
+    if not base or base.summary.id != dataset.latest_snapshot:
+        return 0
+    commits = repository.list_unchanged_commits(base.summary.id)
+    return base_rule.count_unchanged_deliveries(request, base, commits)
+
+
+async def load_committed_outcome(
+    repository: Repository, name: str, request_id: str
+) -> CommitOutcome | None:
+    """Return what the store records of the commit with `request_id`, if it made a snapshot."""
+    dataset = repository.datasets[name]
+    for previous_id, snapshot_id in pairwise(["", *dataset.snapshots]):
+        if (record := dataset.snapshots[snapshot_id]).request_id == request_id:
+            previous = Snapshot(name, "", ())
+            if previous_id:
+                previous = await repository.load_snapshot(name, previous_id)
+            snapshot = await repository.load_snapshot(name, snapshot_id)
+            new_ids = await repository.load_new_ids(name, record.sequence)
+            return await asyncio.to_thread(reconstruct_outcome, previous, snapshot, new_ids)
+    return None
 
 
 def _compute_request_digest(request: CommitRequest) -> str:

@@ -1,18 +1,36 @@
 """The rules for a request that may be delayed: other commits have followed its `base`."""
 
+from collections.abc import Iterable, Sequence
+
+from fewround.datasets.delta_rule import is_removed_by_later_version
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.outcome import create_outcome
 from fewround.datasets.removals import omit_unproven_removals
+from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import Snapshot
-from fewround.store.records import HeldBlock
+from fewround.store.records import DatasetRecord, HeldBlock, KeyedCommit, SnapshotRecord
 
 
-def has_stale_base(difference: Difference) -> bool:
-    """A base that a restore has discarded has no position among the snapshots."""
-    dataset, base = difference.dataset, difference.request.base
-    return base in dataset.snapshots and base != dataset.latest_snapshot
+def find_base(dataset: DatasetRecord, request: CommitRequest) -> SnapshotRecord | None:
+    """Return the snapshot of the first entry of `request.base` that is its id or its commit's key.
+
+    A restore may have discarded an entry, and an interrupted call may not have committed.
+    """
+    records = {x.idempotency_key: x for x in dataset.snapshots.values()} | dataset.snapshots
+    return next((records[name] for name in _list_base_names(request) if name in records), None)
+
+
+def count_unchanged_deliveries(
+    request: CommitRequest, base: SnapshotRecord, commits: Iterable[KeyedCommit]
+) -> int:
+    """Return the `unchanged_count` that `request` has if it keeps `base`, or 0 if it is unknown.
+
+    `commits` have returned `base` without making it.
+    """
+    counts = {base.idempotency_key: 0} | {x.idempotency_key: x.unchanged_count for x in commits}
+    return max((counts[x] + 1 for x in _list_base_names(request) if x in counts), default=0)
 
 
 def check_reinstatement(difference: Difference, base: Snapshot) -> list[Obstacle]:
@@ -26,20 +44,32 @@ def check_reinstatement(difference: Difference, base: Snapshot) -> list[Obstacle
     return [_create_obstacle(difference, cause, min(paths))]
 
 
-def list_candidate_ids(difference: Difference) -> list[str]:
-    """Return the snapshots after the base whose counts agree with the stated result."""
+def list_candidate_ids(
+    difference: Difference, base: SnapshotRecord | None, commits: Sequence[KeyedCommit]
+) -> list[str]:
+    """Return the snapshots of deliveries after `base` whose counts agree with the stated result.
+
+    `base` is one of them if any of its `commits` shows that the next delivery changed nothing.
+    """
     request, dataset = difference.request, difference.dataset
     is_whole_list = request.files is not None and not request.incremental
     if difference.has_all_hashes if is_whole_list else request.expect_rows is None:
         return []
+    first_sequence = 0
+    if base:
+        unchanged_count = count_unchanged_deliveries(request, base, commits)
+        is_candidate = any(0 < unchanged_count <= x.unchanged_count for x in commits)
+        first_sequence = base.sequence if is_candidate else base.sequence + 1
+    records = [record for record in dataset.snapshots.values() if record.sequence >= first_sequence]
+    has_equal_rows = bool(records) and is_compaction(difference)
+    while records and has_equal_rows:
+        has_equal_rows = records.pop().is_compaction
     is_block_count_stated = is_whole_list and not dataset.worker_local_paths
     return [
-        snapshot_id
-        for snapshot_id, record in dataset.snapshots.items()
-        if record.sequence > dataset.snapshots[request.base or ""].sequence
-        and request.expect_rows in (None, record.summary.row_count)
+        record.summary.id
+        for record in records
+        if request.expect_rows in (None, record.summary.row_count)
         and (not is_block_count_stated or record.summary.block_count == len(difference.blocks))
-        and not (snapshot_id == dataset.latest_snapshot and _is_compaction(difference))
     ]
 
 
@@ -62,7 +92,11 @@ def check_candidate(difference: Difference, base: Snapshot, candidate: Snapshot)
         required_names |= list_entries(new)
         matched_names |= (old_names := list_entries(old))
         if old and not old_names:
-            is_removed = key in base.table.entries and match_globs(request.remove, [old.path])
+            # A rotation moves a block that stays to the path that `request.remove` matches.
+            original = base.table.entries.get(key)
+            is_removed = original and all(
+                match_globs(request.remove, [x.path]) for x in (original, old)
+            )
             if is_whole_list or (is_removed and not new):
                 return []
         if not (old and new) and (block := new or old) and block.row_count:
@@ -70,18 +104,24 @@ def check_candidate(difference: Difference, base: Snapshot, candidate: Snapshot)
     if not (changed_path and required_names <= matched_names):
         return []
     cause = (
-        f"Snapshot {candidate.id} follows {base.id} and already has the stated result, but differs "
-        f"in {changed_path}. Only --files with all paths and hashes distinguishes the two"
+        f"Snapshot {candidate.id} already has the stated result, but differs in {changed_path}. "
+        "Only --files with all paths and hashes distinguishes the two"
     )
     return [_create_obstacle(difference, cause, changed_path)]
 
 
-def _is_compaction(difference: Difference) -> bool:
+def is_compaction(difference: Difference) -> bool:
     """Return whether the logs of Delta tables show that the result has the latest rows."""
     if not difference.dataset.table_versions or difference.row_count != difference.latest.row_count:
         return False
+    if not all(is_removed_by_later_version(difference, key) for key in difference.dropped):
+        return False
     changes = omit_unproven_removals(create_outcome(difference, []), difference).changes
     return all(change.kind == "added" for change in changes)
+
+
+def _list_base_names(request: CommitRequest) -> Sequence[str]:
+    return [request.base] if isinstance(request.base, str) else request.base or ()
 
 
 def _create_obstacle(difference: Difference, cause: str, path: str) -> Obstacle:

@@ -2,7 +2,8 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Set
+from functools import partial
 from itertools import chain
 from operator import attrgetter
 
@@ -14,12 +15,13 @@ from fewround.datasets.replicas import locate_blocks
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.datasets.skipped_files import list_redelivered_files
 from fewround.datasets.truncation import TruncatedList, truncate_locations
-from fewround.protocol.block_table import get_identity
+from fewround.protocol.block_table import Block, get_identity
 from fewround.protocol.commit import (
     Change,
     CommitOutcome,
     Obstacle,
 )
+from fewround.protocol.datasets import Snapshot
 
 
 def create_outcome(
@@ -74,6 +76,38 @@ def create_outcome(
     return outcome
 
 
+def reconstruct_outcome(previous: Snapshot, snapshot: Snapshot, new_ids: Set[str]) -> CommitOutcome:
+    """Return the outcome of the commit that made `snapshot`, without what only its scan showed.
+
+    `new_ids` has the identities that no earlier snapshot had.
+    """
+    compare_entries = partial(snapshot.table.entries.compare_entries, previous.table.entries)
+    dropped = {key: old for key, old, new in compare_entries() if old and not new}
+    keys_by_path = {block.path: key for key, block in dropped.items()}
+
+    def iterate_changes() -> Iterator[Change]:
+        for key, old, new in compare_entries():
+            if new and not old:
+                old = dropped.pop(keys_by_path.get(new.path, ""), None)
+                yield _create_addition(new, old, is_reinstated=key not in new_ids)
+            elif new and old and new.path != old.path:
+                yield Change("renamed", new.path, new.id, new.row_count, old.path)
+        yield from (Change("removed", x.path, x.id, x.row_count) for x in dropped.values())
+
+    changes, omitted_counts = _truncate_changes(iterate_changes())
+    return CommitOutcome(
+        status="committed",
+        dataset=snapshot.dataset,
+        snapshot=snapshot.id,
+        previous_snapshot=previous.id or None,
+        block_count=snapshot.block_count,
+        row_count=snapshot.table.row_count,
+        previous_row_count=previous.table.row_count,
+        changes=sorted(changes, key=attrgetter("path", "id")),
+        omitted_counts=dict(omitted_counts),
+    )
+
+
 def list_next_members(difference: Difference) -> set[str]:
     members, blocks = set(difference.dataset.members), difference.blocks
     return members | {
@@ -122,6 +156,18 @@ def _truncate_changes(changes: Iterable[Change]) -> tuple[list[Change], Counter[
     return listed, counts - Counter(change.kind for change in listed)
 
 
+def _create_addition(block: Block, predecessor: Block | None, *, is_reinstated: bool) -> Change:
+    change = Change("added", block.path, block.id, block.row_count)
+    if predecessor:
+        change = replace(
+            change,
+            kind="replaced",
+            previous_id=predecessor.id,
+            previous_row_count=predecessor.row_count,
+        )
+    return replace(change, kind="reinstated") if is_reinstated else change
+
+
 def _list_changes(difference: Difference) -> Iterator[Change]:
     predecessors = difference.predecessors
     for key in difference.dropped:
@@ -130,12 +176,7 @@ def _list_changes(difference: Difference) -> Iterator[Change]:
             yield Change("removed", block.path, block.id, block.row_count)
     for key, block in difference.blocks.entries.select_items(difference.selected):
         if key not in difference.previous:
-            change = Change("added", block.path, block.id, block.row_count)
-            if key in predecessors:
-                old = difference.previous[predecessors[key]]
-                change = replace(
-                    change, kind="replaced", previous_id=old.id, previous_row_count=old.row_count
-                )
-            yield replace(change, kind="reinstated") if key in difference.reinstated else change
+            old = difference.previous[predecessors[key]] if key in predecessors else None
+            yield _create_addition(block, old, is_reinstated=key in difference.reinstated)
         elif (previous_path := difference.previous[key].path) != block.path:
             yield Change("renamed", block.path, block.id, block.row_count, previous_path)

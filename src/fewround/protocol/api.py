@@ -29,7 +29,8 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     allow_repeats: tuple[str, ...] = ()  # globs
     column_types: dict[ColumnName, str] = {}  # each as `parse_definition` takes it
     parent: Identifier | None = None  # the snapshot that must be the latest, or "none"
-    base: Identifier | None = None  # the preceding delivery's snapshot; see `datasets.base_rule`
+    # Snapshots or commit keys of preceding deliveries, the nearest first; see `datasets.base_rule`.
+    base: Identifier | tuple[Identifier, ...] | None = None
     idempotency_key: IdempotencyKey | None = None
     request_id: RequestId | None = None  # a job's commit has the job's id
 

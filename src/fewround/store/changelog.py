@@ -52,6 +52,8 @@ def create_entry(
     schema: Schema | None = None,
     submitter: str | None = None,
     path_keys: Set[str] = frozenset(),
+    is_compaction: bool = False,
+    request_id: str | None = None,
 ) -> LogEntry:
     """Return the entry that turns `previous` into `blocks`. `schema` is given if it changes."""
     previous, blocks = pack_blocks(previous), pack_blocks(blocks)
@@ -91,6 +93,7 @@ def create_entry(
     snapshot = SnapshotRecord(
         summary, dataset.checkpoint_sequence, sequence, idempotency_key, request_digest, schema
     )
+    snapshot = replace(snapshot, is_compaction=is_compaction, request_id=request_id)
     snapshots = dataset.snapshots | {snapshot_id: snapshot}
     dataset = replace(dataset, latest_snapshot=snapshot_id, snapshots=snapshots)
     return LogEntry(dataset, changes, new_identities, snapshot)

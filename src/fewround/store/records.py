@@ -102,6 +102,8 @@ class SnapshotRecord(Struct, frozen=True, array_like=True):
     idempotency_key: str | None = None  # of the commit that made it
     request_digest: str = ""  # detects a key that is reused for another request
     schema: Schema | None = None  # only if it differs from that of the previous snapshot
+    is_compaction: bool = False  # Delta logs show that it has the rows of the previous snapshot
+    request_id: str | None = None  # see `CommitRequest`
 
 
 class KeyedCommit(Struct, frozen=True, array_like=True):
@@ -111,6 +113,7 @@ class KeyedCommit(Struct, frozen=True, array_like=True):
     request_digest: str
     snapshot_id: str
     request_id: str | None = None  # see `CommitRequest`
+    unchanged_count: int = 0  # consecutive deliveries, up to this one, that have kept their base
 
 
 class RefusedCommit(Struct, frozen=True, array_like=True):

@@ -307,6 +307,10 @@ class Repository:
                 return KeyedCommit(idempotency_key, record.request_digest, record.summary.id)
         return self._commits.get(format_commit_key(name, idempotency_key))
 
+    def list_unchanged_commits(self, snapshot_id: str | None) -> list[KeyedCommit]:
+        """Return the commits with a key that have returned `snapshot_id` without making it."""
+        return [commit for commit in self._commits.values() if commit.snapshot_id == snapshot_id]
+
     @_serialize_write
     async def delete_commit_key(self, name: str, idempotency_key: str) -> None:
         """Free the key for another commit. A concurrent commit would conflict."""
@@ -364,6 +368,11 @@ class Repository:
         """Return every identity and path key committed so far, as an immutable object."""
         return await self._load_identity_set(name)
 
+    async def load_new_ids(self, name: str, sequence: int) -> Set[str]:
+        """Return the ids that the log entry `sequence` has added to the committed ids."""
+        [content] = await self._read_log(IDENTITY_PREFIX, name, sequence, sequence)
+        return await asyncio.to_thread(IdentitySet(b"").merge_new, content)
+
     @_serialize_write
     async def commit_snapshot(
         self,
@@ -379,6 +388,8 @@ class Repository:
         path_keys: Set[str] = frozenset(),
         request_id: str | None = None,
         table_versions: Mapping[str, TableVersion] | None = None,
+        is_compaction: bool = False,
+        unchanged_count: int = 0,
     ) -> DatasetRecord:
         """Advance the dataset from `expected`, or raise `ConflictError` if it has changed.
 
@@ -406,7 +417,11 @@ class Repository:
         commits = {}  # saved unless a new snapshot records the key
         if idempotency_key and expected.latest_snapshot:
             commit = KeyedCommit(
-                idempotency_key, request_digest, expected.latest_snapshot, request_id
+                idempotency_key,
+                request_digest,
+                expected.latest_snapshot,
+                request_id,
+                unchanged_count,
             )
             commits[format_commit_key(name, idempotency_key)] = commit
         is_unchanged = dataset == expected and blocks.entries == previous.entries
@@ -430,6 +445,8 @@ class Repository:
             schema,
             submitter,
             path_keys,
+            is_compaction,
+            request_id,
         )
         commits = commits if entry.snapshot is None else {}
         committed_ids = await asyncio.to_thread(committed_ids.merge_new, entry.new_identities)

@@ -1,0 +1,16 @@
+# The base of a night missed later deliveries, and refused timely nights
+
+- **Found by.** An independent tester (a model), on [the base of a night](bug-delayed-night-base.md). The first row was known.
+
+| Script | Cause | Fix |
+|---|---|---|
+| None | A first night had no base, so it published a later correction | Its base precedes every snapshot |
+| `restore_disables_base` | A base that the store lacked was ignored | `base` lists the last 100 nights, and the first that the store has counts |
+| `killed_night_refuses_later_nights`, `killed_night_refuses_its_correction` | The script had not recorded its own snapshot | `base` also has the commits' keys |
+| `unchanged_night_publishes_later_correction` | An unchanged night left no snapshot | A key's record counts the unchanged deliveries since its snapshot, which shows that another model is ahead |
+| `rotated_window_publishes_later_night` | `--remove` was matched with a file's later path | It must also match the path in the base |
+| `committed_compaction_refuses_night` | Only an uncommitted compaction was recognized | A snapshot records that it is one |
+
+- **Cost.** A timely night without hashes needs `--parent` if it is the first and any snapshot has its stated result with
+  other rows, or if it skipped another model's unchanged night and its base has that result. Three new fields with defaults.
+- **Tests.** `end_to_end/test_night_bases.py` and `coordinator/test_commit_base.py`.
