@@ -512,12 +512,18 @@ def _find_entry_conflicts(difference: Difference) -> dict[str, list[HeldBlock]]:
             and not difference.is_count_stated
         )
 
+    def list_replica_locations(key: str) -> list[str]:
+        """Include the copies of workers that the last commit did not record as holders."""
+        holders = difference.previous[key].holders
+        others = (x for x in difference.get_locations(key) if x.partition(":")[0] not in holders)
+        return [*difference.list_committed_locations(key), *others]
+
     # Without a hash, the entry of a lagging replica would also match the correction.
     lagging = {
         location: [blocks[key], blocks[successor]]
         for key in (() if difference.is_count_stated else difference.superseded)
         if (successor := difference.find_successor(key)) and not difference.is_hash_listed(key)
-        for location in difference.list_committed_locations(key)
+        for location in list_replica_locations(key)
         if location in files and key in difference.listed[location]
     }
     return lagging | {
