@@ -11,6 +11,6 @@
   in UTC.
 - **Tried:** Refusing every zone for a fit of text also refused the frame that the text came from. Another zone therefore
   gives its local time, as an offset in text does.
-- **Remains:** A fit of 0.4.0 with a declared zone keeps its reading, and so do its refits. A frame has no footer.
+- **Remains:** See `bug-int96-in-declared-zones.md`.
 - **Cost:** Row hashes are computed again. Derived files read such a column with the slower decoder; not measured.
 - **Test:** `tests/end_to_end/test_spark_timestamps.py`.

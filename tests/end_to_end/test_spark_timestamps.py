@@ -9,6 +9,9 @@ import pyarrow.parquet as pq
 import pytest
 
 import fewround
+from fewround.client.errors import CommitRefusedError
+from fewround.model.design.saved import load_model
+from fewround.model.design.type_conflicts import find_conflicting_columns
 from tests.support.cluster import run_cluster, run_command
 
 ZONE, FORMULA = "Europe/Berlin", "claims ~ C(year(start))"
@@ -133,12 +136,94 @@ def test_partitioned_spark_file_keeps_its_instants(tmp_path):
         assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
 
 
-def test_legacy_fit_with_a_declared_zone_keeps_its_prices(tmp_path):
+def convert_to_earlier_fit(fit, release="0.4.0"):
+    """Return `fit` with a declared zone, and without the fields that `release` did not save."""
+    document = json.loads(json.dumps(fit.document)) | {"format_version": 3}
+    roles = document["design"]["roles"]
+    del document["checksum"], roles["untyped_columns"]
+    if release == "0.4.0":
+        del roles["legacy_columns"]
+    column_type = dict(roles["column_types"])["start"]
+    column_type.pop("int96_writers", None)
+    column_type["is_declared"] = True
+    return fewround.Fit(document)
+
+
+def write_pandas_file(path, frame, uses_int96=True):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    frame.to_parquet(path, use_deprecated_int96_timestamps=uses_int96, index=False)
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "development"])
+@pytest.mark.parametrize("write_file", [write_spark_file, write_pandas_file])
+def test_legacy_fit_with_a_declared_zone_keeps_its_prices(tmp_path, release, write_file):
     frame = create_policies()
     fit = fewround.fit(frame, FORMULA)
-    document = json.loads(json.dumps(fit.document)) | {"format_version": 3}
-    del document["checksum"], document["design"]["roles"]["legacy_columns"]
-    dict(document["design"]["roles"]["column_types"])["start"]["is_declared"] = True
-    write_spark_file(tmp_path / "in.parquet", frame)
-    expected = fit.predict({"start": frame["start"].dt.tz_convert(None)})
-    check_file_predictions(fewround.Fit(document), tmp_path / "in.parquet", expected)
+    write_file(tmp_path / "in.parquet", frame)
+    is_shifted = release == "0.4.0" or write_file is write_spark_file
+    expected = fit.predict({"start": frame["start"].dt.tz_convert(None if is_shifted else ZONE)})
+    check_file_predictions(convert_to_earlier_fit(fit, release), tmp_path / "in.parquet", expected)
+
+
+@pytest.mark.parametrize("name", ["part-0.parquet", "part-1.parquet"])
+def test_pandas_copy_of_spark_file_needs_a_zone(tmp_path, name):
+    frame, path = create_policies(), tmp_path / "data/worker/claims/part-0.parquet"
+    write_spark_file(path, frame)
+    copy = pd.read_parquet(path).assign(id=frame["id"] + len(frame))
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = fit_with_declared_zone(cluster)
+        with pytest.raises(fewround.RefusalError, match="no time zone"):
+            fit.predict(copy)
+        copy.to_parquet(path.with_name(name))
+        with pytest.raises(CommitRefusedError, match=f"without a zone.*{name}"):
+            cluster.client.commit_dataset("claims")
+        copy["start"] = copy["start"].dt.tz_localize("UTC")
+        np.testing.assert_allclose(fit.predict(copy), fit.predict(frame))
+        copy.to_parquet(path.with_name(name))
+        cluster.client.commit_dataset("claims")
+        assert compute_drift(cluster.client.refit(fit), frame) < 0.02
+
+
+def test_local_times_of_spark_and_pandas_need_a_plain_timestamp(tmp_path):
+    frame, directory = create_policies(), tmp_path / "data/worker/claims"
+    frame["start"] = frame["start"].dt.tz_localize(None)
+    write_spark_file(directory / "0.parquet", frame[:2000])
+    write_pandas_file(directory / "1.parquet", frame[2000:], uses_int96=False)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        with pytest.raises(CommitRefusedError, match="start=timestamp"):
+            fit_with_declared_zone(cluster)
+        cluster.client.commit_dataset("claims", column_types={"start": "timestamp"})
+        assert compute_drift(cluster.client.fit("claims", FORMULA), frame) < 0.02
+
+
+@pytest.mark.parametrize("starts_with_int96", [False, True])
+@pytest.mark.parametrize("write_file", [write_spark_file, write_pandas_file])
+def test_legacy_refit_shifts_all_files_or_none(tmp_path, starts_with_int96, write_file):
+    frame, directory = create_policies(), tmp_path / "data/worker/claims"
+    write_file(directory / "0.parquet", frame[:2000], starts_with_int96)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = fit_with_declared_zone(cluster)
+        legacy = convert_to_earlier_fit(fit)
+        roles = (load_model(x.document)[0].roles for x in (fit, legacy))
+        assert find_conflicting_columns(*roles) == ({"start"} if starts_with_int96 else set())
+        write_file(directory / "1.parquet", frame[2000:])
+        cluster.client.commit_dataset("claims")
+        if starts_with_int96:
+            shifted = frame.assign(start=frame["start"].dt.tz_convert(None))
+            assert compute_drift(cluster.client.refit(legacy), shifted) < 0.02
+        else:
+            with pytest.raises(fewround.RefusalError, match="as UTC in others"):
+                cluster.client.refit(legacy)
+        assert compute_drift(cluster.client.fit("claims", FORMULA), frame) < 0.02
+
+
+def test_fit_of_local_times_is_not_refitted_with_utc_files(tmp_path):
+    frame, directory = create_policies(), tmp_path / "data/worker/claims"
+    local, utc = frame["start"].dt.tz_localize(None), frame["start"].dt.tz_convert("UTC")
+    write_pandas_file(directory / "0.parquet", frame.assign(start=local)[:2000], uses_int96=False)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = cluster.client.fit("claims", FORMULA)
+        frame.assign(start=utc)[2000:].to_parquet(directory / "1.parquet")
+        assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
+        with pytest.raises(fewround.RefusalError, match="as UTC in others"):
+            cluster.client.refit(fit)

@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
+from msgspec.structs import replace
 
 from fewround.cli.main import main
 from fewround.columns.construction import convert_column
@@ -80,7 +81,9 @@ def test_categoricals_and_zones_are_kept(tmp_path, derive_file, flavor):
     frame = FRAME.copy()
     frame.attrs["score"] = np.nan if flavor else 1.0
     frame.to_parquet(path := tmp_path / "a.parquet", flavor=flavor)
-    assert read_definitions(derive_file(path), SCHEMA) == SCHEMA
+    definitions = read_definitions(derive_file(path), SCHEMA)
+    assert {name: replace(x, int96_writer=None) for name, x in definitions.items()} == SCHEMA
+    assert read_definitions(path, ["start"])["start"].int96_writer == ("arrow" if flavor else None)
 
 
 def test_ordered_numbers_are_a_factor_without_pandas_metadata(tmp_path, derive_file):

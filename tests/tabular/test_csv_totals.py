@@ -100,3 +100,11 @@ def test_running_claim_count_beside_mostly_empty_amounts_is_read(tmp_path):
     frame["amount"] = np.where(claims.ravel(), 900.5, np.nan)
     frame.to_csv(tmp_path / "a.csv", index=False)
     assert len(read_table(tmp_path / "a.csv")) == len(frame)
+
+
+def test_policy_years_with_split_renewals_are_not_totals(tmp_path):
+    first = pd.DataFrame({"policy": np.arange(200), "year": 2023, "exposure": 1.0})
+    second = first.assign(year=2024, previous_premium=first["policy"] * 1.5)
+    parts = [second[:20].assign(exposure=exposure) for exposure in (0.25, 0.75)]
+    pd.concat([first, second[20:], *parts]).to_csv(tmp_path / "a.csv", index=False)
+    assert len(read_table(tmp_path / "a.csv")) == 420

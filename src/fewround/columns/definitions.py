@@ -12,14 +12,16 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from fewround.columns.logical_types import (
+    INT96_KEY,
     ISO_TIME,
+    UTC_KEY,
     get_column_kind,
     get_time_zone,
     get_unknown_extension,
 )
 from fewround.columns.operations import convert_to_labels
 from fewround.protocol.rows import UTC_ZONE, ColumnKind
-from fewround.protocol.schema import ColumnDefinition, ColumnType, LogicalKind
+from fewround.protocol.schema import ColumnDefinition, ColumnType, Int96Writer, LogicalKind
 
 LOGICAL_KINDS: dict[ColumnKind, LogicalKind] = {
     "integer": "number",
@@ -40,6 +42,7 @@ PARTITION_NULLS = frozenset({"", "NULL", "null", "None", "nan", "-nan", "NaN", "
 # may have any order, as the months of a fiscal year do.
 SORTABLE_LABEL = re.compile(r"(19|20)\d\d(\d{4}|[-/ ]?([QH]\d|[WM]?\d\d))?")
 _KIND_PRECEDENCE: tuple[LogicalKind, ...] = ("timestamp", "date", "number", "boolean", "text")
+_INT96_WRITERS: dict[bytes, Int96Writer] = {INT96_KEY: "arrow", UTC_KEY: "spark"}
 
 
 def describe_field(field: pa.Field) -> ColumnDefinition | None:
@@ -47,7 +50,14 @@ def describe_field(field: pa.Field) -> ColumnDefinition | None:
     kind = LOGICAL_KINDS.get(get_column_kind(field.type))
     if kind is None or get_unknown_extension(field) or field.name.startswith(PANDAS_INDEX_PREFIX):
         return None
-    return ColumnDefinition(ColumnType(kind, get_time_zone(field.type)))
+    keys = (field.metadata or {}) if kind == "timestamp" else {}
+    writer = next((x for key, x in _INT96_WRITERS.items() if key in keys), None)
+    return ColumnDefinition(ColumnType(kind, get_time_zone(field.type)), int96_writer=writer)
+
+
+def add_int96_writers(column_type: ColumnType, files: Iterable[ColumnDefinition]) -> ColumnType:
+    writers = {x.int96_writer for x in files if x.int96_writer and not x.has_only_nulls}
+    return replace(column_type, int96_writers=tuple(sorted({*writers, *column_type.int96_writers})))
 
 
 def describe_partition(text: str, written_kind: LogicalKind | None = None) -> ColumnDefinition:

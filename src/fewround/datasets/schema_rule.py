@@ -2,10 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import chain
 
 from msgspec.structs import replace
 
 from fewround.columns.definitions import (
+    add_int96_writers,
     contradicts_order,
     extend_definition,
     has_ambiguous_fractions,
@@ -85,6 +87,7 @@ class SchemaChange:
         for name in self.schema.keys() & {name for x in inventories for name in x.utc_columns}:
             if (item := self.schema[name]).type.time_zone not in (None, UTC_ZONE):
                 self.schema[name] = replace(item, type=replace(item.type, stores_utc=True))
+        self._ambiguous_blocks = dict(self._record_int96_writers())
 
     @property
     def is_changed(self) -> bool:
@@ -104,6 +107,8 @@ class SchemaChange:
         for name in sorted(self._declared.keys() - known_names):
             hint = suggest_match(name, known_names)
             yield create_obstacle("unknown_column", columns=[name], column=name, hint=hint)
+        for name, keys in self._ambiguous_blocks.items():
+            yield self._create_zone_obstacle(name, keys)
         for name, definitions in sorted(self._delivered.items()):
             if name not in self._declared and (conflicts := self._find_conflicts(name)):
                 schemas = {content for item in conflicts for content in definitions[item]}
@@ -170,6 +175,35 @@ class SchemaChange:
                 has_values = not all(item.has_only_nulls for item in earlier[name])
                 files = earlier[name] if has_values else self._delivered[name]
                 self.schema[name] = restore_zone(self.schema[name], files)
+
+    def _record_int96_writers(self) -> Iterator[tuple[str, list[str]]]:
+        """Yield each column of Spark's INT96 with the blocks whose times may be local or UTC."""
+        difference, held = self._difference, self._difference.replicas.blocks
+        changed_names = sorted(self._declared.keys() | self._delivered.keys())
+        if not (names := [x for x in changed_names if self.schema[x].type.declares_local_zone]):
+            return
+        keys_by_schema = defaultdict(list)
+        for key in chain(difference.latest, difference.added):
+            if key in held and key not in difference.dropped:
+                keys_by_schema[self._find_file_schema(key, held[key])].append(key)
+        schemas = [(decode_schema(x), keys) for x, keys in keys_by_schema.items() if x]
+        for name in names:
+            files = [(schema[name], keys) for schema, keys in schemas if name in schema]
+            column_type = add_int96_writers(self.schema[name].type, (x for x, _ in files))
+            self.schema[name] = replace(self.schema[name], type=column_type)
+            unzoned = [key for x, keys in files if x.has_unzoned_timestamps for key in keys]
+            if unzoned and "spark" in column_type.int96_writers and not column_type.stores_utc:
+                yield name, unzoned
+
+    def _create_zone_obstacle(self, name: str, keys: Sequence[str]) -> Obstacle:
+        obstacle, time_zone = self._create_obstacle(name, keys), self.schema[name].type.time_zone
+        message = (
+            f"Column {name!r} has had Spark's INT96, which is UTC. These files have timestamps"
+            f" without a zone, which may be in UTC or in {time_zone}:"
+            f" {abbreviate_names(obstacle.paths)}. Deliver them again with their zone. If all files"
+            f" hold local times, add --column-type {name}=timestamp."
+        )
+        return replace(obstacle, message=message)
 
     def _receives_first_values(self, name: str, kept: ColumnDefinition) -> bool:
         types = [item.type for item in self._delivered.get(name, ()) if not item.has_only_nulls]

@@ -1,6 +1,7 @@
 """Evaluation of an expression on the columns of one batch."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 
 import numpy as np
 
@@ -79,7 +80,7 @@ def _evaluate_node(expression: Expression, columns: Mapping[str, Column], row_co
     if definition.handles_nulls:
         # The type of an entirely null column is arbitrary, and a boolean suits every operator.
         operands = [
-            _create_nulls(row_count)
+            replace(_create_nulls(row_count), time_zone=operand.time_zone)
             if is_entirely_null(operand)
             else mark_nan_as_null(_broadcast_column(operand, row_count))
             for operand in operands

@@ -246,9 +246,14 @@ def _select_branch(expression: Expression, operands: list[Column]) -> Column:
         values = np.where(is_left, left.values, right_indices)
         order = get_common_order(expression, [left, right])
         return Column(kind, values, dictionary, nulls if nulls.any() else None, order=order)
-    time_zone = left.time_zone or right.time_zone
-    if time_zone and left.kind == right.kind:
-        left, right = align_times(expression, [left, right])
+    # An entirely null branch has its zone too, so that a row's value does not depend on its batch.
+    time_zone = (left.time_zone or right.time_zone) if kinds.issubset(TIME_KINDS) else None
+    if time_zone and kinds:
+        kind = "timestamp"
+        left, right = (
+            x if is_entirely_null(x) else convert_to_timestamps(expression, x, time_zone)
+            for x in (left, right)
+        )
     if left.is_legacy_uint64 or right.is_legacy_uint64:
         values = np.where(is_left, get_values(left), get_values(right))
     else:

@@ -8,7 +8,11 @@ import msgspec
 import xxhash
 
 import fewround
-from fewround.passes.binding.column_types import ColumnTypesRequest, FileOrdersRequest
+from fewround.passes.binding.column_types import (
+    ColumnTypesRequest,
+    FileDefinitionsRequest,
+    FileOrdersRequest,
+)
 from fewround.passes.binding.levels import LevelsRequest, MomentsRequest
 from fewround.passes.binding.quantiles import DistinctValuesRequest, WindowCountsRequest
 from fewround.passes.binding.stored_levels import StoredLevelsRequest
@@ -45,6 +49,7 @@ AnyRequest = (
     ClusterHashesRequest
     | ClusterRegistersRequest
     | ColumnTypesRequest
+    | FileDefinitionsRequest
     | FileOrdersRequest
     | DenseSumsRequest
     | DeliveryRequest

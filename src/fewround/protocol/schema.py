@@ -14,6 +14,8 @@ RowCount = Annotated[int, Meta(ge=0, le=2**53)]
 # A column is "mixed" if its files disagree, which only commits before release 0.4.0 allowed.
 LogicalKind = Literal["number", "boolean", "text", "date", "timestamp", "mixed"]
 _DECLARABLE_KINDS = ("number", "boolean", "text", "date", "timestamp")
+# The writers whose footer shows that INT96 holds UTC instants. Only Arrow's names a zone.
+Int96Writer = Literal["arrow", "spark"]
 
 
 class ColumnType(Struct, frozen=True, omit_defaults=True):
@@ -29,7 +31,15 @@ class ColumnType(Struct, frozen=True, omit_defaults=True):
     stores_utc: bool = False  # a stored timestamp without a zone is UTC, not a local time
     # Only in a model of 0.4.0 or earlier: texts to which no stored value of another kind converts.
     ambiguous_texts: tuple[str, ...] = ()
-    ignores_stored_utc: bool = False  # such a model read Spark's INT96 as local times in its zone
+    # Only if `declares_local_zone`: the writers of the dataset's INT96. Beside Spark's, any other
+    # timestamp without a zone is ambiguous, because pandas copies those instants without one.
+    int96_writers: tuple[Int96Writer, ...] = ()
+    # Only in an earlier model: the writers whose INT96 it reads as local times in `time_zone`.
+    ignored_int96_writers: tuple[Int96Writer, ...] = ()
+
+    @property
+    def declares_local_zone(self) -> bool:
+        return self.is_declared and self.time_zone not in (None, "UTC")
 
     def has_same_values(self, other: "ColumnType") -> bool:
         return (self.kind, self.time_zone) == (other.kind, other.time_zone)
@@ -51,6 +61,13 @@ class ColumnDefinition(Struct, frozen=True, omit_defaults=True):
     has_unstored_order: bool = False  # a file marks the text as ordered, but lacks its categories
     # The files are known to name no zone for these timestamps. Release 0.4.0 ignored that of INT96.
     is_zone_checked: bool = False
+    int96_writer: Int96Writer | None = None  # only of one file
+
+    @property
+    def has_unzoned_timestamps(self) -> bool:
+        """Whether a file stores timestamps that neither their type nor its footer gives a zone."""
+        is_exempt = self.int96_writer or self.is_partition or self.has_only_nulls
+        return self.type.has_same_values(ColumnType("timestamp")) and not is_exempt
 
     @property
     def may_lack_zone(self) -> bool:

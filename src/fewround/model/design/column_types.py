@@ -118,12 +118,19 @@ def _apply_type(name: str, column: Column, column_type: ColumnType | None, roles
 
 
 def _convert_related(name: str, column: Column, column_type: ColumnType) -> Column:
+    if is_entirely_null(column):  # `fillna` and `where` read their other operand in this zone
+        return dataclasses.replace(column, time_zone=column_type.time_zone)
     lacks_zone = column.kind == "timestamp" and not (column.time_zone or column.stores_utc)
-    if lacks_zone and column.is_external and column_type.stores_utc:
+    has_spark_files = "spark" in column_type.int96_writers
+    if lacks_zone and (column.is_external if column_type.stores_utc else has_spark_files):
         raise ConversionError(
-            f"Column {name!r} has no time zone, so it may be in UTC, as the fitted table stores it,"
+            f"Column {name!r} has no time zone, so it may be in UTC, as the dataset's INT96 is,"
             f" or in {column_type.time_zone}. Give it its zone or an offset."
         )
+    if column.is_int96 and "arrow" in column_type.ignored_int96_writers:
+        column = dataclasses.replace(column, time_zone=None)
+    if "spark" in column_type.ignored_int96_writers:
+        column = dataclasses.replace(column, stores_utc=False)
     try:
         return convert_to_type(column, column_type)
     except ConversionError:
@@ -174,11 +181,15 @@ def list_column_types(roles: Roles, expression: Expression) -> list[ColumnType]:
 
 
 def add_column_types(roles: Roles, types: Mapping[str, ColumnType]) -> Roles:
-    """A column that has a type in `roles` keeps it. It may gain only labels and `stores_utc`."""
+    """A column that has a type in `roles` keeps it. It may gain only labels and facts on INT96."""
     kept = {name: _extend_order(item, types.get(name, item)) for name, item in roles.column_types}
     for name, item in kept.items():
-        if item.time_zone and types.get(name, item).stores_utc and not item.ignores_stored_utc:
-            kept[name] = replace(item, stores_utc=True)
+        if item.time_zone and (other := types.get(name)) and not item.ignored_int96_writers:
+            kept[name] = replace(
+                item,
+                stores_utc=item.stores_utc or other.stores_utc,
+                int96_writers=tuple(sorted({*item.int96_writers, *other.int96_writers})),
+            )
     untyped = tuple(name for name in roles.untyped_columns if name not in types)
     return replace(
         roles, untyped_columns=untyped, column_types=tuple(sorted({**types, **kept}.items()))
@@ -254,9 +265,7 @@ def _convert_to_date(column: Column, _: ColumnType) -> Column:
 
 def _convert_to_timestamp(column: Column, column_type: ColumnType) -> Column:
     """A timestamp without a zone may be a local time or UTC, unless those are the same."""
-    stores_utc = column_type.stores_utc or (
-        column.stores_utc and not column_type.ignores_stored_utc
-    )
+    stores_utc = column_type.stores_utc or column.stores_utc
     if stores_utc and column.kind == "timestamp" and column.time_zone is None:
         column = dataclasses.replace(column, time_zone=UTC_ZONE)
     zones = {column.time_zone, column_type.time_zone}

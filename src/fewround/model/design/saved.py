@@ -20,9 +20,8 @@ from fewround.model.design.legacy_columns import (
 from fewround.model.design.selection import list_role_inputs
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
-from fewround.protocol.rows import UTC_ZONE
 from fewround.protocol.saved_fits import SavedCoefficient, SavedFit
-from fewround.protocol.schema import ColumnType
+from fewround.protocol.schema import ColumnType, Int96Writer
 
 _MAXIMUM_EXPONENT = 100  # far above that of any formula
 
@@ -55,19 +54,20 @@ def load_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> tuple[Design, F
         raise _refuse_document("an expression of its design is incomplete")
     if "legacy_columns" not in document.get("roles", {}):
         roles = replace(design.roles, legacy_columns=list_legacy_columns(design))
-        types = (
-            (
-                name,
-                replace(
-                    x, ignores_stored_utc=x.is_declared and x.time_zone not in (None, UTC_ZONE)
-                ),
-            )
-            for name, x in restrict_text_conversions(design)
-        )
-        roles = replace(roles, column_types=tuple(types))
+        roles = replace(roles, column_types=restrict_text_conversions(design))
         roles = replace(roles, untyped_columns=list_untyped_columns(replace(design, roles=roles)))
-        design = replace(design, roles=roles)
+        design = replace(design, roles=_ignore_int96_writers(roles, ("arrow", "spark")))
+    elif "untyped_columns" not in document["roles"]:  # saved before Spark's footer was read
+        design = replace(design, roles=_ignore_int96_writers(design.roles, ("spark",)))
     return design, np.array([entry.estimate for entry in saved.coefficients])
+
+
+def _ignore_int96_writers(roles: Roles, writers: tuple[Int96Writer, ...]) -> Roles:
+    types = dict(roles.column_types)
+    for name, item in types.items():
+        if item.declares_local_zone and not item.stores_utc:
+            types[name] = replace(item, ignored_int96_writers=writers)
+    return replace(roles, column_types=tuple(types.items()))
 
 
 def add_operand_ranges(design: Design, fit: FitResult | SavedFit) -> Design:

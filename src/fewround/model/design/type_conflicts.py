@@ -23,11 +23,12 @@ def find_conflicting_columns(first: Roles, second: Roles) -> set[str]:
             for order in orders
             if order is not None
         }
-        has_other_zone = (
-            len({(x.time_zone or UTC_ZONE, x.stores_utc, x.ignores_stored_utc) for x in (old, new)})
-            > 1
-        )
-        if old.kind == new.kind and (has_other_zone or len(sequences) > 1):
+        writers = frozenset(old.int96_writers + new.int96_writers)
+        readings = {
+            (x.time_zone or UTC_ZONE, x.stores_utc, writers.intersection(x.ignored_int96_writers))
+            for x in (old, new)
+        }
+        if old.kind == new.kind and (len(readings) > 1 or len(sequences) > 1):
             names.add(name)
     return names
 

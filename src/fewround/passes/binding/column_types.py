@@ -51,8 +51,8 @@ class ColumnTypesRequest(ColumnRequest[EncodedDefinitions], frozen=True):
         }
 
 
-class FileOrdersRequest(ColumnRequest[EncodedDefinitions], frozen=True):
-    """The definitions of `names` in the files that mark them as ordered. It decodes no column."""
+class FileDefinitionsRequest(ColumnRequest[EncodedDefinitions], frozen=True):
+    """The definitions of `names` in the files. It decodes no column."""
 
     names: tuple[str, ...]
 
@@ -69,9 +69,18 @@ class FileOrdersRequest(ColumnRequest[EncodedDefinitions], frozen=True):
     def add_batch(self, result: EncodedDefinitions, batch: Batch) -> None:
         schema = decode_schema(batch.file_schema) if batch.file_schema else {}
         for name in schema.keys() & self.names:
-            item = schema[name]
-            if item.has_unstored_order or (item.categories and not item.is_unordered):
-                result.setdefault(name, set()).add(_encode_definition(item))
+            if self.includes_definition(schema[name]):
+                result.setdefault(name, set()).add(_encode_definition(schema[name]))
+
+    def includes_definition(self, item: ColumnDefinition) -> bool:
+        return not item.has_only_nulls
+
+
+class FileOrdersRequest(FileDefinitionsRequest, frozen=True):
+    """The definitions of `names` in the files that mark them as ordered."""
+
+    def includes_definition(self, item: ColumnDefinition) -> bool:
+        return item.has_unstored_order or bool(item.categories and not item.is_unordered)
 
 
 def decode_definitions(definitions: set[Label]) -> list[ColumnDefinition]:

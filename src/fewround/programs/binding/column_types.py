@@ -4,7 +4,12 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from fewround.columns.definitions import contradicts_order, infer_definition, restore_zone
+from fewround.columns.definitions import (
+    add_int96_writers,
+    contradicts_order,
+    infer_definition,
+    restore_zone,
+)
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
@@ -16,10 +21,12 @@ from fewround.model.design.selection import list_role_inputs
 from fewround.model.formula.parser import ParsedModel, parse_model, parse_where
 from fewround.passes.binding.column_types import (
     ColumnTypesRequest,
+    FileDefinitionsRequest,
     FileOrdersRequest,
     decode_definitions,
 )
 from fewround.protocol.exchange import Steps, run_exchange
+from fewround.protocol.rows import UTC_ZONE
 from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema
 from fewround.protocol.specification import ModelSpecification
 
@@ -54,6 +61,14 @@ def bind_column_types(
             types[name].time_zone and not roles.ignores_logical_types
         ):  # 0.3.0 saved any zone it read
             types[name] = ColumnType("timestamp", is_factor=types[name].is_factor)
+    if zoned := tuple(name for name, item in schema.items() if item.type.declares_local_zone):
+        found = yield from run_exchange("types", FileDefinitionsRequest(zoned))
+        kept = dict(roles.column_types)
+        for name, texts in found.items():
+            target = kept if name in kept else types
+            files = decode_definitions(texts)
+            target[name] = _bind_declared_zone(name, target[name], schema[name].type, files)
+        roles = replace(roles, column_types=tuple(kept.items()))
     new_nodes = (x for x in (*roles.new_condition_nodes, *roles.new_value_nodes) if x.arguments)
     unordered = set(roles.legacy_columns).difference(
         *(find_ordered_columns(x, True) for x in new_nodes)
@@ -65,6 +80,33 @@ def bind_column_types(
         elif name in types and types[name].kind != "text":
             _check_ascending_order(name, schema[name])
     return add_column_types(roles, types), schema
+
+
+def _bind_declared_zone(
+    name: str, model_type: ColumnType, declared: ColumnType, files: list[ColumnDefinition]
+) -> ColumnType:
+    """Return `model_type` with the INT96 writers, or refuse if it shifts only some of `files`."""
+    ignored = model_type.ignored_int96_writers
+
+    def is_shifted(file: ColumnDefinition) -> bool:
+        """Return whether the model takes the UTC clock of `file` for the local time."""
+        is_unmarked_utc = declared.stores_utc and file.has_unzoned_timestamps
+        if ignored:
+            return is_unmarked_utc or file.int96_writer in ignored
+        return is_unmarked_utc or bool(file.int96_writer) or file.type.time_zone == UTC_ZONE
+
+    is_unzoned = model_type.has_same_values(ColumnType("timestamp"))
+    shifts = set(map(is_shifted, files)) if ignored or is_unzoned else set()
+    if len(shifts) > 1:
+        message = (
+            f"The saved model would read column {name!r} as local times in some files and as UTC in"
+            f" others, although the dataset declares {declared.time_zone}. Fit a new model, without"
+            " --design-from."
+        )
+        raise RefusalError("invalid_model", message, [name])
+    if any(shifts) or model_type.time_zone in (None, UTC_ZONE):
+        return model_type
+    return add_int96_writers(replace(model_type, ignored_int96_writers=()), files)
 
 
 def copy_frozen_types(

@@ -1,0 +1,17 @@
+# INT96 in a declared zone was read by file, not by column
+
+- **Found by:** an independent tester (a model), on the fixes to reading input: `pandas_copy_of_spark_counts_twice`,
+  `pandas_extract_of_spark_shifts_prices`, `upgrade_changes_int96_prices`, `legacy_refit_shifts_new_spark_files`,
+  `legacy_refit_ignores_declared_zone`, `legacy_severity_refuses_pure_premium`.
+- **Symptom:** pandas' copy of a Spark file had other times, so its rows counted twice and got other prices. Saved fits
+  changed prices, refits shifted only the new files, and a pure premium was refused although no file had INT96.
+- **Cause:** Only a file's footer showed that its INT96 is UTC. Neither the dataset nor the fit recorded it.
+- **Fix:** A commit and a fit record `int96_writers`. Beside Spark's, any other timestamp without a zone is refused.
+  An earlier fit has `ignored_int96_writers`, which conflicts only with a writer that occurs. Its refit drops them if
+  no file has one. A refit that would take UTC for local time in only some files is refused.
+- **No fix possible:** A 0.4.0 fit whose files are all replaced by INT96 before its first refit reads them as 0.4.0
+  did. Its first files were either INT96 of local times, for which that is right, or instants of another type. The
+  stored schema and the fit are the same in both histories.
+- **Cost:** Footers are read again after the upgrade. With a declared zone, a fit has one more exchange, which decodes
+  no column, and a commit visits the schema of every file; not measured.
+- **Test:** `tests/end_to_end/test_spark_timestamps.py`.
