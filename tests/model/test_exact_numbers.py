@@ -129,6 +129,15 @@ def test_raw_powers_of_a_year_interact_without_main_effects():
     assert len(fewround.fit(columns, "y ~ C(a):poly(year, 2, raw=True)").params) == 7
 
 
+def test_main_effect_fits_the_raw_powers_of_a_year_by_level():
+    indices = np.arange(600)
+    columns = {"a": indices % 3, "year": 2015 + indices % 10}
+    columns["y"] = np.exp(columns["a"] * columns["year"] * (columns["year"] - 2020) / 1e4)
+    fit = fewround.fit(columns, "y ~ poly(year, 2, raw=True) + C(a):poly(year, 2, raw=True)")
+    assert len(fit.params) == 7
+    assert list(fit.predict(columns)) == pytest.approx(columns["y"], rel=0.01)
+
+
 def test_bands_of_float32_have_the_rows_of_their_labels():
     values = np.random.default_rng(0).integers(0, 100, 5000) / 100
     description = fewround.describe({"x": values.astype(np.float32)}, by=["x"])
