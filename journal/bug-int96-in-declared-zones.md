@@ -8,7 +8,8 @@
 - **Cause:** Only a file's footer showed that its INT96 is UTC. Neither the dataset nor the fit recorded it.
 - **Fix:** A commit and a fit record `int96_writers`. Beside Spark's, any other timestamp without a zone is refused.
   An earlier fit has `ignored_int96_writers`, which conflicts only with a writer that occurs. Its refit drops them if
-  no file has one. A refit that would take UTC for local time in only some files is refused.
+  no file has one. A refit that would take UTC for local time in only some files is refused. A 0.3.0 fit takes the
+  dataset's zone, unless the column is INT96, categorical or hashed by its condition.
 - **No fix possible:** A 0.4.0 fit whose files are all replaced by INT96 before its first refit reads them as 0.4.0
   did. Its first files were either INT96 of local times, for which that is right, or instants of another type. The
   stored schema and the fit are the same in both histories.

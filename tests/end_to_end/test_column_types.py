@@ -460,3 +460,12 @@ def test_clusters_of_float32_and_float64_files_are_merged_or_refused(dataset, va
     else:
         with pytest.raises(fewround.RefusalError, match="as float32"):
             count_clusters("c", values)
+
+
+def test_float32_cluster_whose_shortest_decimal_differs_is_refused(dataset):
+    values = np.array([0.5, 1, 48.1234567])
+    dataset.write_column("a", values.astype(np.float32))
+    dataset.write_column("b", values)
+    dataset.commit()
+    with pytest.raises(fewround.RefusalError, match="as float32"):
+        dataset.client.fit(dataset.name, "claims ~ 1", cluster="x")

@@ -227,3 +227,34 @@ def test_fit_of_local_times_is_not_refitted_with_utc_files(tmp_path):
         assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
         with pytest.raises(fewround.RefusalError, match="as UTC in others"):
             cluster.client.refit(fit)
+
+
+@pytest.mark.parametrize("holdout", [None, "hash(start) % 2 == 0"])
+def test_untyped_fit_of_dates_takes_a_declared_zone_unless_hashed(tmp_path, holdout):
+    frame, directory = create_policies(), tmp_path / "data/worker/claims"
+    write_pandas_file(directory / "0.parquet", frame.assign(start=frame["start"].dt.date)[:2000])
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = convert_to_earlier_fit(cluster.client.fit("claims", FORMULA, holdout=holdout))
+        document = json.loads(json.dumps(fit.document))
+        document["design"]["roles"]["column_types"] = []  # as release 0.3.0 saved it
+        instants = frame.assign(start=frame["start"].dt.tz_convert("UTC"))
+        instants[2000:].to_parquet(directory / "1.parquet")
+        fit_with_declared_zone(cluster)
+        if holdout:
+            with pytest.raises(fewround.RefusalError, match="as UTC in others"):
+                cluster.client.refit(fewround.Fit(document))
+        else:
+            assert compute_drift(cluster.client.refit(fewround.Fit(document)), frame) < 0.02
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The fit does not show that it read no INT96."
+)
+def test_legacy_refit_keeps_instants_if_spark_replaces_every_file(tmp_path):
+    frame, path = create_policies(), tmp_path / "data/worker/claims/0.parquet"
+    write_spark_file(path, frame, uses_int96=False)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = convert_to_earlier_fit(fit_with_declared_zone(cluster))
+        write_spark_file(path, frame)
+        cluster.client.commit_dataset("claims")
+        assert compute_drift(cluster.client.refit(fit), frame) < 0.02

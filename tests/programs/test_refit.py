@@ -1,12 +1,15 @@
 """The refit's program without a cluster: its answer, its levels and its report of changes."""
 
+import unicodedata
+
 import msgspec
 import numpy as np
 import pandas as pd
 import pytest
 
 from fewround import Fit, RefusalError
-from fewround.programs.refit.changes import Bounds
+from fewround.model.design.saved import load_model
+from fewround.programs.refit.changes import Bounds, _list_level_changes
 from fewround.programs.refit.refit import refit_model
 from fewround.protocol.datasets import Block
 from fewround.protocol.results import FitResult
@@ -233,3 +236,12 @@ def test_large_new_period_without_claims_is_refused():
     with pytest.raises(RefusalError, match="2031") as raised:
         refit_locally(fit_claims(old, "C(year)"), old, new)
     assert raised.value.reason.code == "separation"
+
+
+def test_unicode_form_is_no_change_of_a_level():
+    frame = create_policies().replace({"area": {"B": "Rh\u00f4ne"}})
+    document = fit_claims(frame, "C(area)")
+    text = unicodedata.normalize("NFD", msgspec.json.encode(document).decode())
+    earlier, design = (load_model(x)[0] for x in (msgspec.json.decode(text), document))
+    assert earlier.factors != design.factors
+    assert list(_list_level_changes(earlier, design)) == []

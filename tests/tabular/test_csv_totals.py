@@ -108,3 +108,12 @@ def test_policy_years_with_split_renewals_are_not_totals(tmp_path):
     parts = [second[:20].assign(exposure=exposure) for exposure in (0.25, 0.75)]
     pd.concat([first, second[20:], *parts]).to_csv(tmp_path / "a.csv", index=False)
     assert len(read_table(tmp_path / "a.csv")) == 420
+
+
+def test_adjacent_parts_of_equal_policy_years_are_not_subtotals(tmp_path):
+    shares = np.random.default_rng(1).uniform(0.1, 0.9, 50).round(2)
+    first = pd.DataFrame({"policy": np.arange(50), "year": 2023, "exposure": 1.0})
+    parts = [first.assign(year=2024, exposure=x, premium=300) for x in (shares, 1 - shares)]
+    table = pd.concat([first, *(x[:40] for x in parts)]).sort_values(["policy", "year"])
+    table.to_csv(tmp_path / "a.csv", index=False)
+    assert len(read_table(tmp_path / "a.csv")) == 130

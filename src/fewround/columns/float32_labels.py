@@ -78,3 +78,19 @@ def has_wide_values(column: Column) -> bool:
     values = get_used_entries(column)
     with np.errstate(over="ignore"):
         return bool((values.astype(np.float32) != values).any())
+
+
+def has_float32_values(column: Column) -> bool:
+    return get_entries(column).dtype == np.float32 and len(get_used_entries(column)) > 0
+
+
+def has_long_fractions(column: Column) -> bool:
+    """Return whether `shorten_column` would not restore some float64 fraction from its float32."""
+    if get_entries(column).dtype != np.float64:
+        return False
+    values = get_used_entries(column)
+    values = values[np.floor(values) < values]
+    return any(
+        shorten_float32(float(np.float32(value)), False) != value
+        for value in np.unique(values[values.astype(np.float32) != values]).tolist()
+    )

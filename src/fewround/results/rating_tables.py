@@ -179,7 +179,8 @@ def _tabulate_axes(model: FittedModel, names: tuple[str, ...], terms: list[Term]
         levels = tuple(None if value is NULL else value for value in key)
         if math.isfinite(effect.estimate):
             cells.append(Cell(levels, effect, "; ".join(["reference"] * is_reference + texts)))
-    return RatingTable(":".join(names) or "Intercept", names, None, cells)
+    name = "Q('Intercept')" if names == ("Intercept",) else ":".join(names) or "Intercept"
+    return RatingTable(name, names, None, cells)
 
 
 def _choose_unit(estimates: FloatArray) -> float:

@@ -11,7 +11,7 @@ from fewround.columns.text import compose_accents
 from fewround.results.csv_output import remove_escapes
 from fewround.results.input_labels import InputLabels
 from fewround.tabular.csv_cells import Cells, CsvFile, has_only_matches
-from fewround.tabular.csv_types import MISSING, mark_null_labels
+from fewround.tabular.csv_types import BOOLEAN, MISSING, mark_null_labels
 
 
 def match_labels(file: CsvFile, cells: Cells, known: InputLabels, is_declared: bool) -> pa.Array:
@@ -33,7 +33,7 @@ def match_labels(file: CsvFile, cells: Cells, known: InputLabels, is_declared: b
         if others:
             cell = cells.describe_first(pa.array(np.arange(len(entries)) == index))
             names = ("a null" if label is None else f"the label {label!r}" for label in readings)
-            hint = "Score a Parquet file."
+            hint = "Spell the label as the fit does, or score a Parquet file."
             if None in readings and any(readings):
                 hint = f"Leave a missing value empty, or pass --text {cells.name!r}."
             raise ValueError(f"{cell} may be {' or '.join(names)}. {hint}")
@@ -57,7 +57,10 @@ class _LabelMatcher:
         self._is_declared = is_declared
         self._has_quoted_labels = has_quoted_labels
         self._by_trimmed: dict[str, list[str]] = defaultdict(list)
+        self._booleans: dict[str, list[str]] = defaultdict(list)
         for label in sorted(known.labels):
+            if re.fullmatch(BOOLEAN, label):
+                self._booleans[label.lower()].append(label)
             self._by_trimmed[_trim_label(label)].append(label)
 
     def list_readings(
@@ -73,6 +76,9 @@ class _LabelMatcher:
             return [None]
         if labels := {*self._find_labels(text), *self._find_labels(unescaped)}:
             return [*sorted(labels)]
+        if not self._is_declared and (booleans := self._booleans.get(trimmed.lower())):
+            # Writers spell booleans in different cases. The fitted rows may have this one too.
+            return [*booleans, *([] if self._known.is_complete else [trimmed])]
         is_label = self._is_declared or (is_quoted and self._has_quoted_labels)
         if is_label or not re.fullmatch(MISSING, trimmed):
             return [trimmed]

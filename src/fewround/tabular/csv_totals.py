@@ -265,7 +265,7 @@ def find_subtotal(
 def count_independent_terms(
     sums: NDArray[np.float64], maxima: NDArray[np.float64], counts: NDArray[np.intp]
 ) -> int:
-    """Count the terms of groups. A sequence that all repeat, as months 1, 2, 3, counts once."""
-    is_repeated = all((array == array[0]).all() for array in (sums, maxima, counts))
-    has_equal_terms = np.isclose(abs(sums[0]), counts[0] * maxima[0])
-    return int(counts[0] if is_repeated and not has_equal_terms else counts.sum())
+    """Count the terms of groups. Unequal parts of one constant, as of a year, count once."""
+    is_repeated = np.allclose(sums, sums[0], ROUNDING_TOLERANCE, 0)
+    has_equal_terms = np.allclose(abs(sums), counts * maxima)
+    return int(counts.max() if is_repeated and not has_equal_terms else counts.sum())

@@ -211,6 +211,10 @@ def _find_untyped_times(design: Design) -> set[str]:
     return names & untyped
 
 
+def find_hashed_selection_columns(roles: Roles) -> set[str]:
+    return set(_find_hashed_columns(roles.where.expression) if roles.where else ())
+
+
 def _find_hashed_columns(expression: Expression) -> Iterator[str]:
     """`policy_id % 10` selects a holdout as `hash` does."""
     if expression.operator in ("hash", "remainder"):

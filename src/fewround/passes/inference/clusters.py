@@ -6,7 +6,13 @@ from contextlib import contextmanager
 import numpy as np
 from msgspec.structs import replace
 
-from fewround.columns.float32_labels import has_rounded_values, has_wide_values, shorten_column
+from fewround.columns.float32_labels import (
+    has_float32_values,
+    has_long_fractions,
+    has_rounded_values,
+    has_wide_values,
+    shorten_column,
+)
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column
@@ -24,6 +30,8 @@ HASH_BITS = 63
 REGISTER_BITS = 14  # a count from 16,384 registers has a relative deviation of 0.8%
 RANK_LIMIT = 64
 ROUNDED_FLAG, WIDE_FLAG = -1, -2  # some batch `has_rounded_values`, or `has_wide_values`
+FLOAT32_FLAG, LONG_FRACTION_FLAG = -3, -4  # `has_float32_values`, or `has_long_fractions`
+CONFLICTING_FLAGS = ({ROUNDED_FLAG, WIDE_FLAG}, {FLOAT32_FLAG, LONG_FRACTION_FLAG})
 
 
 class ClusterRequest(ColumnRequest[Result], frozen=True):
@@ -75,7 +83,7 @@ def _hash_column(column: Column | None, salt: int) -> Hashes:
 class ClusterRegistersRequest(ClusterRequest[set[Label]], frozen=True):
     """The HyperLogLog registers that are not empty, each as `index * RANK_LIMIT + rank`.
 
-    The result may also have `ROUNDED_FLAG` and `WIDE_FLAG`.
+    The result may also have any of `CONFLICTING_FLAGS`.
     """
 
     def create_result(self) -> set[Label]:
@@ -108,6 +116,8 @@ class ClusterRegistersRequest(ClusterRequest[set[Label]], frozen=True):
             for flag, predicate in (
                 (ROUNDED_FLAG, has_rounded_values),
                 (WIDE_FLAG, has_wide_values),
+                (FLOAT32_FLAG, has_float32_values),
+                (LONG_FRACTION_FLAG, has_long_fractions),
             ):
                 if column and flag not in result and predicate(column):
                     result.add(flag)

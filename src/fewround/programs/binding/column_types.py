@@ -16,7 +16,11 @@ from fewround.expressions.nodes import Expression
 from fewround.expressions.orders import find_ordered_columns, find_period_separator
 from fewround.model.design.column_types import PERIOD_LABEL, add_column_types, copy_column_types
 from fewround.model.design.design import Design, Roles
-from fewround.model.design.legacy_columns import list_legacy_columns, list_reading_nodes
+from fewround.model.design.legacy_columns import (
+    find_hashed_selection_columns,
+    list_legacy_columns,
+    list_reading_nodes,
+)
 from fewround.model.design.selection import list_role_inputs
 from fewround.model.formula.parser import ParsedModel, parse_model, parse_where
 from fewround.passes.binding.column_types import (
@@ -27,7 +31,7 @@ from fewround.passes.binding.column_types import (
 )
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.rows import UTC_ZONE
-from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema
+from fewround.protocol.schema import ColumnDefinition, ColumnType, ColumnTypes, Schema
 from fewround.protocol.specification import ModelSpecification
 
 
@@ -56,11 +60,8 @@ def bind_column_types(
         spelled = {name: infer_definition(decode_definitions(x)) for name, x in found.items()}
         schema |= {key: x for key, x in spelled.items() if x.type.kind != schema[key].type.kind}
     types = {name: _choose_model_type(item, roles) for name, item in schema.items()}
-    for name in types.keys() & roles.untyped_columns & set(roles.legacy_columns):
-        if (
-            types[name].time_zone and not roles.ignores_logical_types
-        ):  # 0.3.0 saved any zone it read
-            types[name] = ColumnType("timestamp", is_factor=types[name].is_factor)
+    for name in (yield from _list_unzoned_columns(roles, types)):
+        types[name] = ColumnType("timestamp", is_factor=types[name].is_factor)
     if zoned := tuple(name for name, item in schema.items() if item.type.declares_local_zone):
         found = yield from run_exchange("types", FileDefinitionsRequest(zoned))
         kept = dict(roles.column_types)
@@ -80,6 +81,21 @@ def bind_column_types(
         elif name in types and types[name].kind != "text":
             _check_ascending_order(name, schema[name])
     return add_column_types(roles, types), schema
+
+
+def _list_unzoned_columns(roles: Roles, types: ColumnTypes) -> Steps[list[str]]:
+    """Return the columns of a 0.3.0 fit whose saved values the zone in `types` would change.
+
+    That release saved every zone that it read, but read none of INT96 or of a categorical.
+    """
+    untyped = set(roles.untyped_columns).intersection(roles.legacy_columns)
+    names = tuple(name for name, item in types.items() if name in untyped and item.time_zone)
+    if not names or roles.ignores_logical_types:
+        return []
+    found = yield from run_exchange("types", FileDefinitionsRequest(names))
+    typed = {x for x in found if not any(y.int96_writer for y in decode_definitions(found[x]))}
+    typed -= find_hashed_selection_columns(roles)
+    return [name for name in names if name not in typed or types[name].is_factor]
 
 
 def _bind_declared_zone(

@@ -17,10 +17,9 @@ from fewround.model.sketch import (
 )
 from fewround.passes.inference.cluster_sketch import Sketch, SketchRequest, TaskCountRequest
 from fewround.passes.inference.clusters import (
+    CONFLICTING_FLAGS,
     RANK_LIMIT,
     REGISTER_BITS,
-    ROUNDED_FLAG,
-    WIDE_FLAG,
     ClusterHashesRequest,
     ClusterRegistersRequest,
 )
@@ -94,14 +93,14 @@ def _count_clusters(design: Design, is_dense: bool) -> Steps[tuple[int, tuple[in
     """
     size = 2**REGISTER_BITS
     entries = yield from run_exchange("clusters", ClusterRegistersRequest(design, is_dense))
-    if entries >= (flags := {ROUNDED_FLAG, WIDE_FLAG}):
+    if any(map(entries.issuperset, CONFLICTING_FLAGS)):
         name = str(design.specification.cluster)
         message = (
             f"Some files store the cluster column {name!r} as float32, which has too few digits to"
             " match the values of the other files. Store the original values in one type."
         )
         raise RefusalError("invalid_value", message, [name])
-    entries = entries - flags
+    entries = entries.difference(*CONFLICTING_FLAGS)
     ranks = np.zeros(size, np.int64)
     np.maximum.at(ranks, *np.divmod(np.array(list(entries), np.int64), RANK_LIMIT))
     count = size**2 / (2 * math.log(2) * np.sum(0.5**ranks))

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from fewround.columns.text import match_unicode_forms
 from fewround.model.design.column_types import add_column_types
 from fewround.model.design.design import Design, Variable, get_coefficient_transform
 from fewround.model.design.saved import convert_to_working, load_model
@@ -238,7 +239,8 @@ def _list_level_changes(earlier: Design, design: Design) -> Iterator[LevelChange
     factors = {factor.name: factor for factor in earlier.factors}
     for new in design.factors:
         old = find_matching_factor(earlier, new) or factors.get(new.name, new)
-        old = replace(old, levels=tuple(match_label_types(new, old.levels)))
+        labels = match_unicode_forms(old.levels, new.levels)
+        old = replace(old, levels=tuple(match_label_types(new, labels)))
         old_levels, new_levels = set(old.levels), {*new.levels, None}  # see `add_default_levels`
         yield from (LevelChange(new.name, x, "added") for x in new.levels if x not in old_levels)
         yield from (LevelChange(new.name, x, "removed") for x in old.levels if x not in new_levels)
