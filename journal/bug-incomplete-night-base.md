@@ -9,6 +9,8 @@
 | `killed_night_refuses_later_nights`, `killed_night_refuses_its_correction` | The script had not recorded its own snapshot | `base` also has the commits' keys |
 | `unchanged_night_publishes_later_correction` | An unchanged night left no snapshot | A key's record counts the unchanged deliveries since its snapshot, which shows that another model is ahead |
 | `rotated_window_publishes_later_night` | `--remove` was matched with a file's later path | It must also match the path in the base |
+| `delta_removal_counts_as_compaction` | A live file that `--remove` dropped counted as compacted | A later version of the table must have removed each file |
+| `bare_local_path_publishes_later_file` | Only differing blocks could match a path without a worker | All blocks of the snapshot can |
 | `committed_compaction_refuses_night` | Only an uncommitted compaction was recognized | A snapshot records that it is one |
 
 - **Cost.** A timely night without hashes needs `--parent` if it is the first and any snapshot has its stated result with

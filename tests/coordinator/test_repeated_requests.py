@@ -1,12 +1,14 @@
 """Requests that are repeated, delayed or cancelled, with a real store and no network."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
-from fewround.coordinator import retention
+from fewround.coordinator import http_api, retention
 from fewround.coordinator.commits import run_commit
 from fewround.coordinator.core.worker_registry import BRIEF_SILENCE_SECONDS, WorkerRegistry
 from fewround.coordinator.datasets import RowComparison
@@ -346,6 +348,21 @@ async def test_scan_of_a_job_saves_a_member_unless_it_was_just_retired(tmp_path)
             answer_scan(leader, connection, await connection.scans.get(), path)
         await wait_until(lambda: len(leader.repository.datasets["claims"].members) > 2)
         assert leader.repository.datasets["claims"].members == ("new", "replica", "worker")
+
+
+@run_in_event_loop
+async def test_worker_that_returns_during_a_commit_is_not_retired(tmp_path):
+    names = {"name": "claims", "worker": "worker"}
+    request = make_mocked_request("DELETE", "/?if_silent=true", match_info=names)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader)
+        with patch.object(http_api, "get_submitter", lambda _: SimpleNamespace(name=None)):
+            async with (lock := leader.commit_locks["claims"]):
+                retirement = asyncio.create_task(http_api._retire_worker(request, leader))
+                await wait_until(lambda: lock._waiters)
+                set_files(leader, worker="ab")
+            with pytest.raises(ApiError, match="has returned"):
+                await retirement
 
 
 @run_in_event_loop

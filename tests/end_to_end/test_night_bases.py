@@ -18,17 +18,18 @@ ROW_COUNT = 3000
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     root = tmp_path_factory.mktemp("night-bases")
-    write_table(create_table(100), root / "data/w0/other/0.parquet")
+    for index in range(2):
+        write_table(create_table(100, index), root / f"data/w{index}/other/{index}.parquet")
     with run_cluster(root / "data", root / "state") as running:
         yield running
 
 
 class Dataset:
-    def __init__(self, cluster, directory):
+    def __init__(self, cluster, directory, *options):
         self.cluster, self.directory, self.name = cluster, directory, directory.name
         self.root = cluster.data_root / "w0" / self.name
         (directory / "model.toml").write_text('formula = "claims ~ age"\n')
-        cluster.run_command("dataset", "create", self.name, "--workers=1")
+        cluster.run_command("dataset", "create", self.name, "--workers=1", *options)
 
     def write_file(self, path, seed, row_count=ROW_COUNT):
         write_table(create_table(row_count, seed), self.root / path)
@@ -163,3 +164,25 @@ def test_printed_remedy_publishes_an_incremental_window(cluster, dataset, capfd,
     latest = cluster.client.get_dataset(dataset.name)["snapshot"]
     assert dataset.run_night(3, *options, "--remove=1.parquet", f"--parent={latest}") == 0
     assert cluster.client.get_dataset(dataset.name)["snapshot"] != latest
+
+
+def test_delayed_night_omits_a_later_delta_export(dataset):
+    options = f"--expect-rows={ROW_COUNT}", "--remove=*"
+    deltalake.write_deltalake(dataset.root, create_table(ROW_COUNT, 1))
+    assert dataset.run_night(1, *options) == 0
+    deltalake.write_deltalake(dataset.root, create_table(ROW_COUNT, 2), mode="append")
+    dataset.commit_files(*options)
+    deltalake.write_deltalake(dataset.root, create_table(ROW_COUNT, 3), mode="append")
+    assert dataset.run_night(2, *options) == 3
+
+
+def test_delayed_night_omits_a_later_worker_local_file(cluster, tmp_path):
+    dataset = Dataset(cluster, tmp_path, "--worker-local-paths")
+    dataset.write_file("1.parquet", seed=1)
+    assert dataset.run_night(1, f"--expect-rows={ROW_COUNT}") == 0
+    dataset.write_file("2.parquet", seed=2)
+    (path := tmp_path / "list.txt").write_text("1.parquet\n2.parquet\n")
+    dataset.commit_files(f"--files={path}")
+    write_table(create_table(ROW_COUNT, 3), cluster.data_root / "w1" / dataset.name / "2.parquet")
+    dataset.commit_files(f"--expect-rows={3 * ROW_COUNT}")
+    assert dataset.run_night(2, f"--files={path}") == 3

@@ -6,6 +6,7 @@ import socket
 import time
 import urllib.error
 import urllib.request
+from unittest.mock import Mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -14,8 +15,17 @@ import pytest
 from fewround import Client
 from fewround.cli.main import main
 from fewround.cluster.local import stop_cluster
+from fewround.coordinator.leader import Leader
+from fewround.coordinator.standby import DatasetCaches
+from fewround.protocol.api import DatasetCreation
+from fewround.protocol.messages import Registration
+from fewround.store.records import HeldBlock
+from fewround.store.sqlite import SqliteStore
 from fewround.worker.session import _RECENT_CONTACT_SECONDS
+from tests.coordinator.test_jobs import Connection
 from tests.support.cluster import run_cluster, run_command, wait_until
+from tests.support.commits import X
+from tests.support.stores import open_repository, run_in_event_loop
 
 FIT = ("fit", "claims", "--formula", "claims ~ age", "--output")
 
@@ -225,3 +235,42 @@ def test_old_image_is_not_confirmed_by_a_worker_that_was_cut_off(cluster, tmp_pa
     wait_until(lambda: read_status_error(cluster) != "unreachable")
     wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
     assert read_status_error(cluster) == "starting"
+
+
+@pytest.mark.parametrize(
+    "has_standbys",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="On etcd, half of the workers suffice."),
+        ),
+    ],
+)
+@run_in_event_loop
+async def test_half_of_the_workers_do_not_confirm_an_old_image(tmp_path, has_standbys):
+    async with open_repository(SqliteStore(tmp_path / "store")) as repository:
+        await repository.create_dataset(DatasetCreation(name="claims", worker_count=2))
+        blocks = {X.block_id: HeldBlock(X.block_id, X.path, X.row_count, ("other", "worker"))}
+        times = {"other": 1.0, "worker": 1.0}
+        await repository.commit_snapshot(
+            repository.datasets["claims"], blocks, times, change_times=times
+        )
+        registration = Registration(repository.store_revision, (), has_recent_leader=True)
+    shutil.copytree(tmp_path / "store", tmp_path / "image")
+    async with open_repository(SqliteStore(tmp_path / "store")) as repository:
+        await repository.create_dataset(DatasetCreation(name="later", worker_count=1))
+    async with open_repository(SqliteStore(tmp_path / "image")) as repository:
+        connections = {"worker": Connection()}  # it was cut off from the later write
+        caches = DatasetCaches(tmp_path, connections)
+        leader = Leader(
+            "leader",
+            repository,
+            connections,
+            0.0,
+            Mock(latest=None),
+            caches,
+            has_standbys=has_standbys,
+        )
+        leader.handle_message(connections["worker"], registration, 0)
+        assert not leader._has_quorum()

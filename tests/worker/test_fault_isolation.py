@@ -145,6 +145,17 @@ async def test_kills_do_not_fail_a_progressing_job_within_its_memory_budget(
     assert end_count == expected_count
 
 
+@run_in_event_loop
+async def test_kill_between_exchanges_keeps_the_record_of_progress(tmp_path):
+    for index in range(3):
+        task = replace(TASK, token=Token(1, "job", index, ""))
+        await interrupt_tasks(tmp_path / "file", "run_job_task", [task])
+        attempts = TaskAttempts(tmp_path / "file")
+        reply = await attempts.run_job_task(task, AsyncMock(return_value=REPLY))
+        attempts._writer.shutdown()
+        assert reply is REPLY
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="Only a later exchange clears an end."
 )

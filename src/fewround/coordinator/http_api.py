@@ -133,13 +133,14 @@ async def _get_missing_files(request: web.Request, leader: Leader) -> web.Respon
 async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
     name = _get_dataset_name(request, leader)
     worker = request.match_info["worker"]
-    if _read_query(request).if_silent:
-        inventory = (await leader.driver.scan_dataset(name)).get(worker)
-        if inventory and not inventory.stall_reason:
-            message = f"Worker {worker!r} has returned since this request began."
-            raise ApiError("conflict", f"{message} To retire it anyway, repeat the command.")
+    if_silent = _read_query(request).if_silent
     try:
         async with leader.commit_locks[name]:
+            # The scan follows the wait for `commit_locks`, during which `worker` may return.
+            inventory = (await leader.driver.scan_dataset(name)).get(worker) if if_silent else None
+            if inventory and not inventory.stall_reason:
+                message = f"Worker {worker!r} has returned since this request began."
+                raise ApiError("conflict", f"{message} To retire it anyway, repeat the command.")
             leader.members.record_retirement(name, worker)
             submitter = get_submitter(request).name
             with audit_write("worker_retired", submitter=submitter, dataset=name, worker=worker):

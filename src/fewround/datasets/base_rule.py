@@ -101,6 +101,10 @@ def check_candidate(difference: Difference, base: Snapshot, candidate: Snapshot)
                 return []
         if not (old and new) and (block := new or old) and block.row_count:
             changed_path = max(changed_path, block.path)
+    if changed_path and difference.dataset.worker_local_paths and required_names - matched_names:
+        # A path without a worker may also name a block that both snapshots have.
+        for _, block in candidate.table.entries.create_view(HeldBlock).iterate_items():
+            matched_names |= list_entries(block)
     if not (changed_path and required_names <= matched_names):
         return []
     cause = (

@@ -69,8 +69,7 @@ class TaskAttempts:
         await asyncio.wait([asyncio.wrap_future(self._write)], timeout=_WRITE_TIMEOUT_SECONDS)
 
     def _save_counts(self) -> None:
-        charged_keys = self._jobs.list_charged_keys().union(self._running_idle_keys)
-        counts = dict(self._end_counts + Counter(charged_keys))
+        counts = dict(self._jobs.compute_saved_counts() + Counter(set(self._running_idle_keys)))
         self._write.cancel()  # so at most one write waits for a hung disk
         self._write = self._writer.submit(
             save_cached_value, self._path, PROTOCOL_VERSION, counts, is_synced=False

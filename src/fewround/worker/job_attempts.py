@@ -19,6 +19,7 @@ from fewround.worker.engine import ATTEMPT_COUNT
 _MEMORY_GROWTH_BYTES = 200 * 2**20
 _SAMPLE_INTERVAL_SECONDS = 0.02
 _MEMORY_KEY_SUFFIX = "/memory"
+_NEXT_EXCHANGE_KEY_SUFFIX = "/next-exchange"  # its value is the index that clears the job's ends
 
 
 @dataclass(eq=False, slots=True)
@@ -42,14 +43,13 @@ class JobAttempts:
         self._list_process_ids = list_process_ids
         self._on_change = on_change
         self._attempts: list[_Attempt] = []  # waiting or running
-        self._answered_exchanges: dict[str, int] = {}  # by id of a job in `end_counts`
 
     @asynccontextmanager
     async def admit_attempt(self, task: Task) -> AsyncIterator[bool]:
         """Wait until `task` may start, and yield whether its job has an attempt left."""
         job_id, index = task.token.job_id, task.token.exchange_index
-        if self._answered_exchanges.get(job_id, index) < index:
-            del self._answered_exchanges[job_id], self._end_counts[job_id]
+        if 0 < self._end_counts[job_id + _NEXT_EXCHANGE_KEY_SUFFIX] <= index:
+            del self._end_counts[job_id + _NEXT_EXCHANGE_KEY_SUFFIX], self._end_counts[job_id]
         self._attempts.append(attempt := _Attempt(job_id, task.rank[0]))
         try:
             while conflicts := self._list_conflicts(attempt):
@@ -64,11 +64,18 @@ class JobAttempts:
             self._on_change()
 
     def record_success(self, task: Task) -> None:
-        if task.token.job_id in self._end_counts:
-            self._answered_exchanges[task.token.job_id] = task.token.exchange_index
+        if (job_id := task.token.job_id) in self._end_counts:
+            self._end_counts[job_id + _NEXT_EXCHANGE_KEY_SUFFIX] = task.token.exchange_index + 1
 
     def record_process_end(self) -> None:
         self._end_counts.update(self.list_charged_keys())
+
+    def compute_saved_counts(self) -> Counter[str]:
+        """Return `end_counts` after an end now. A running job has not completed its exchange."""
+        counts = self._end_counts + Counter(self.list_charged_keys())
+        for attempt in self._attempts:
+            del counts[attempt.job_id + _NEXT_EXCHANGE_KEY_SUFFIX]
+        return counts
 
     def list_charged_keys(self) -> set[str]:
         """Return the keys of `end_counts` that an end of the process would now increment."""
