@@ -71,3 +71,14 @@ def test_unchanged_deliveries_are_counted_for_each_model(dataset, base):
     disks = {"a": [M1, create_file("m2", "corrected")]}
     dataset.expect_refusal("stale_parent", disks, base=names["a"], expect_rows=200)
     dataset.commit(disks, base=names["b"], expect_rows=200)
+
+
+def test_delayed_list_postpones_only_an_unlisted_rename(dataset, base):
+    dataset.commit({"a": [M1, M2, M3]})
+    disks = {"a": [create_file("moved", "m1"), M2, M3]}
+    dataset.commit(disks, "unchanged", parent=base, incremental=True, files=["m3"])
+    dataset.expect_blocks(M1, M2, M3)
+    dataset.expect_refusal(
+        "stale_parent", disks, parent=base, incremental=True, files=["m3", "moved"]
+    )
+    assert [change.kind for change in dataset.commit(disks).changes] == ["renamed"]

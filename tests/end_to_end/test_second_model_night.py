@@ -13,6 +13,9 @@ from tests.support.cluster import create_environment, run_cluster
 NIGHTLY_SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.sh"
 ROW_COUNT = 3000
 INCREMENTAL_OPTIONS = ("--incremental", "--files=/dev/stdin")
+EQUAL_REWRITE = pytest.mark.xfail(
+    strict=True, reason="The request also matches a later rewrite of equal size."
+)
 
 
 @pytest.fixture(scope="module")
@@ -156,7 +159,7 @@ def test_first_night_that_only_removes_gets_no_later_rows(cluster, tmp_path, has
     assert model.run_script(3, *INCREMENTAL_OPTIONS, "--remove=1.parquet") == expected
 
 
-@pytest.mark.xfail(strict=True, reason="The request also matches a later rewrite of equal size.")
+@EQUAL_REWRITE
 def test_rewrite_within_the_removed_glob_is_shared(cluster, tmp_path):
     model = SecondModel(cluster, tmp_path)
     model.deliver_file(1)
@@ -223,8 +226,7 @@ def test_delayed_reinstatement_keeps_a_later_removal(cluster, tmp_path, is_delay
     assert model.run_script(2, *options, f"--parent={latest}") == 2 * ROW_COUNT
 
 
-@pytest.mark.xfail(strict=True, reason="A first night has no snapshot that its request refers to.")
-@pytest.mark.parametrize("change", ["rewrite", "next_rename"])
+@pytest.mark.parametrize("change", [pytest.param("rewrite", marks=EQUAL_REWRITE), "next_rename"])
 def test_first_night_takes_the_commit_of_its_delivery(cluster, tmp_path, change):
     model = SecondModel(cluster, tmp_path)
     model.deliver_file(1)

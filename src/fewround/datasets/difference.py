@@ -263,11 +263,21 @@ class Difference:
             if key in self.selected and (block := self._create_block(key)) != entries.get(key):
                 yield key, block
 
+    def _postpones_rename(self, key: str) -> bool:
+        """A delayed incremental list leaves a rename that it does not name to a later commit."""
+        if not (self.request.incremental and self.has_stale_parent):
+            return False
+        names = self.replicas.list_names(key) | {self.previous[key].path}
+        is_listed = not (self.request.files or {}).keys().isdisjoint(names)
+        return not (is_listed or match_globs(self.request.remove, names))
+
     def _create_block(self, key: str) -> HeldBlock:
         """Return the entry of a selected identity in the next snapshot."""
         block, previous = self.replicas.blocks[key], self.previous.get(key)
         paths = self.list_selected_paths(block) if key in self.replicas.whole else []
         path = (previous or block).path
+        if previous and paths and path not in paths and self._postpones_rename(key):
+            return previous
         if paths:
             path, current = path if path in paths else paths[0], set(block.get_locations())
         elif key in self.displaced_pieces:

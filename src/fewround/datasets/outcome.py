@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.difference import Difference
 from fewround.datasets.replicas import locate_blocks
-from fewround.datasets.schema_rule import SchemaChange
+from fewround.datasets.schema_rule import SchemaChange, compare_column_types
 from fewround.datasets.skipped_files import list_redelivered_files
 from fewround.datasets.truncation import TruncatedList, truncate_locations
 from fewround.protocol.block_table import Block, get_identity
@@ -104,6 +104,7 @@ def reconstruct_outcome(previous: Snapshot, snapshot: Snapshot, new_ids: Set[str
         row_count=snapshot.table.row_count,
         previous_row_count=previous.table.row_count,
         changes=sorted(changes, key=attrgetter("path", "id")),
+        column_types=compare_column_types(previous.schema or {}, snapshot.schema or {}),
         omitted_counts=dict(omitted_counts),
     )
 

@@ -34,6 +34,16 @@ from fewround.store.records import HeldBlock
 _FileDefinitions = dict[str, dict[ColumnDefinition, list[bytes]]]
 
 
+def compare_column_types(previous: Schema, schema: Schema) -> dict[str, str]:
+    """Return the types of the columns of `schema` that are new or have another type or order."""
+    stored = {name: (x.type, x.categories) for name, x in previous.items()}
+    return {
+        name: format_definition(definition)
+        for name, definition in schema.items()
+        if (definition.type, definition.categories) != stored.get(name)
+    }
+
+
 class SchemaChange:
     """The schema of the next snapshot. It takes time only for the new files.
 
@@ -94,12 +104,7 @@ class SchemaChange:
         return self.schema != (self._stored or {})
 
     def list_changed_types(self) -> dict[str, str]:
-        stored = {name: (x.type, x.categories) for name, x in (self._stored or {}).items()}
-        return {
-            name: format_definition(definition)
-            for name, definition in self.schema.items()
-            if (definition.type, definition.categories) != stored.get(name)
-        }
+        return compare_column_types(self._stored or {}, self.schema)
 
     def find_obstacles(self) -> Iterator[Obstacle]:
         """Yield what the files' types show. Only the row hashes show whether values convert."""
