@@ -274,6 +274,21 @@ def test_job_waits_for_the_scan_of_a_contributor_that_pauses(block_ids, seconds,
     assert list(map(type, scenario.outputs[:1])) == expected
 
 
+@pytest.mark.parametrize("has_scanned_replica", [False, True])
+def test_job_waits_for_the_scan_of_a_contributor_that_disconnects(has_scanned_replica):
+    scenario = Scenario(first="abcd" if has_scanned_replica else "ab", second="cd")
+    scenario.open_job("earlier")
+    scenario.hashing.add("second")
+    scenario.start_exchange()
+    for worker in ("first", "second"):
+        scenario.complete_task(worker)
+    scenario.handle_event(events.WorkerDisconnected("second"))
+    assert list(map(type, scenario.outputs)) == [events.ResumeProgram] * has_scanned_replica
+    scenario.hashing.clear()
+    scenario.handle_event(events.WorkerConnected("second"))
+    assert list(map(type, scenario.outputs)) == [events.ResumeProgram]
+
+
 LATE_REPLY = pytest.mark.xfail(
     strict=True, reason="a late reply does not show the worker's time at submission"
 )

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Set
+from collections.abc import Iterator, Set
 
 from msgspec.structs import replace
 
@@ -74,6 +74,7 @@ class JobRun:
         self._has_shared_delay = False
         self._described_ranges: object = None
         self._scanned_workers: list[str] | None = None  # once the job's scan has ended
+        self._unscanned_workers: set[str] = set()  # those that disconnected with a pending scan
         self._can_start_early = bool(job.snapshot.row_count) and all(
             name in locations.inventories for name in registry.list_workers(Liveness.READY)
         )
@@ -148,7 +149,8 @@ class JobRun:
         return [self.scan.request_scan(worker)]
 
     def drop_worker(self, worker: str) -> None:
-        self.scan.pending.pop(worker, None)
+        if self.scan.pending.pop(worker, None) is not None:
+            self._unscanned_workers.add(worker)
         self._removal_check.drop_worker(worker)
         if self.exchange:
             self.exchange.drop_worker(worker)
@@ -274,26 +276,28 @@ class JobRun:
         if self.job.committed_ids is None and self._registry.now - self._opened_at > LATE_SECONDS:
             is_required = False
         return is_required and (
-            self.scan.is_waiting_for(Liveness.READY) or self._has_unchecked_contributor()
+            self.scan.is_waiting_for(Liveness.READY) or any(self._list_unchecked_contributors())
         )
 
-    def _has_unchecked_contributor(self, includes_late: bool = True) -> bool:
-        """Return whether the exchange has rows from an unresponsive worker that owes its scan.
+    def _list_unchecked_contributors(self, includes_late: bool = True) -> Iterator[str]:
+        """Yield each unresponsive worker that has rows in the exchange and owes its scan.
 
-        Once that worker is silent, only rows without another holder count.
+        Once it is silent or disconnected, the scan of another holder of those rows suffices.
         """
-        if self.job.committed_ids is None or not (self.exchange and self.scan.pending):
-            return False
+        answered = self.scan.answered
+        if self.job.committed_ids is None or not self.exchange:
+            return
+        if not self.scan.pending and self._unscanned_workers <= answered:
+            return
         for entry in self.exchange.accepted.values():
-            if entry.worker in self.scan.pending:
+            if entry.worker not in answered:
                 liveness = self._registry.get_liveness(entry.worker)
                 if liveness is Liveness.LATE and includes_late:
-                    return True
-                if liveness is Liveness.SILENT:
+                    yield entry.worker
+                elif liveness not in (Liveness.READY, Liveness.LATE):
                     sample = entry.ranges[:: len(entry.ranges) // _SAMPLED_RANGE_COUNT + 1]
-                    if any(len(names) < 2 for _, names in self._locations.find_holders(sample)):
-                        return True
-        return False
+                    if any(answered.isdisjoint(x) for _, x in self._locations.find_holders(sample)):
+                        yield entry.worker
 
     def _is_blocked_by_scans(self) -> bool:
         """A quorum's exchange is never a job's last, so a later one can wait for a suspect."""
@@ -316,9 +320,10 @@ class JobRun:
                 )
         elif (self.scan.has_overdue_reply(SILENT_SECONDS) and self._is_waiting_for_scans()) or (
             not self.scan.is_waiting_for(Liveness.READY)
-            and self._has_unchecked_contributor(includes_late=False)
+            and any(self._list_unchecked_contributors(includes_late=False))
         ):
-            self.delay_reason = describe_pending_scans(self.job.snapshot, list(self.scan.pending))
+            workers = {*self.scan.pending, *self._list_unchecked_contributors()}
+            self.delay_reason = describe_pending_scans(self.job.snapshot, sorted(workers))
         else:
             self.delay_reason = self.shared_delay_reason
             self._has_shared_delay = self.delay_reason is not None
