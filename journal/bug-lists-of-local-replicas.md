@@ -8,7 +8,9 @@
 | `local_replica_list_doubles_correction` | Any list could keep a superseded block | At its committed location, that takes its hash or a row count |
 | `silent_local_holder_doubles_correction` | A commit kept a silent holder, but not its locations | It keeps both |
 | `local_list_refuses_split_replica` | A hash selected pieces only if no worker had a whole copy | It also selects those of the entry's worker |
+| `unrecorded_local_replica_doubles_correction` (3.4 SE) | Only committed locations were checked | So are those on workers that no commit has recorded as holders |
 
+- **Limit:** a correction that reaches only an unrecorded holder leaves the disks, store and request of that worker's own new file.
 - **Limit:** an earlier release's record lacks a silent holder's locations until a commit that the holder answers.
 - **Cost:** not measured.
 - **Test:** `tests/end_to_end/test_local_replicas.py`.

@@ -518,3 +518,20 @@ def test_transactional_hive_table_is_refused(workers, name):
     assert workers.commit_files() == 1
     workers.data["a"].write_file(f"{name}/000000_0", {"x": [2]})
     assert workers.commit_files() == {"unreadable_files"}
+
+
+@pytest.mark.parametrize("holder", ["a", "b"])
+@pytest.mark.parametrize("correction", [None, "pending", "committed"])
+def test_extended_value_of_a_corrected_partition_needs_a_stated_result(workers, holder, correction):
+    workers.data["a"].write_file("region=north/part.parquet", {"x": [1]})
+    workers.data["b"].write_file("region=south/part.parquet", {"x": [2]})
+    assert workers.commit_files("ab") == 2
+    if correction:
+        workers.data["a"].write_file("region=north/part.parquet", {"x": [3]})
+    if correction == "committed":
+        assert workers.commit_files("ab") == 2
+    workers.data[holder].write_file("region=north_before_fix/part.parquet", {"x": [1]})
+    assert workers.commit_files("ab") == ({"ambiguous_partitions"} if correction else 3)
+    assert workers.commit_files("ab", expect_rows=3) == 3
+    workers.data[holder].write_file("region=north_before_fix/later.parquet", {"x": [4]})
+    assert workers.commit_files("ab") == 4

@@ -14,6 +14,7 @@ from fewround.columns.definitions import PARTITION_NULLS
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.obstacles import create_obstacle
+from fewround.datasets.tombstone_paths import compute_partition_key, compute_partition_keys
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.schema import Schema
 from fewround.storage.partition_copies import list_affixes
@@ -106,7 +107,8 @@ def _find_copied_directories(
     """Yield each directory whose value extends another's, with that one, if it resembles a copy.
 
     A copy has a file with present or former bytes of the original, its row count before this
-    commit replaced its files, or, if the original is a period, its present row count.
+    commit replaced its files, or, if the original is a period, its present row count. The rows
+    of earlier versions cannot be compared, so only a stated result rules out a copy of those.
     """
     directories = {item: directory for directory, item in values.items()}
     inventories = difference.replicas.inventories.values()
@@ -138,6 +140,16 @@ def _find_copied_directories(
             if row_count >= _MINIMUM_COPY_ROW_COUNT and present[original][parent]
         )
 
+    dropped_keys = compute_partition_keys(difference.previous[key] for key in difference.dropped)
+
+    def has_earlier_version(directory: str) -> bool:
+        key = compute_partition_key(directory)
+        return key in dropped_keys or key in difference.committed_ids
+
+    # A directory that is copied within a Delta table has no live file.
+    is_unconfirmed = not (
+        difference.is_result_stated or all(x.table for x in inventories if x.files)
+    )
     key_columns = difference.dataset.key_columns
     for directory, (name, value) in values.items():
         # A copy repeats keys, or exceeds the stated row count if the correction has new keys.
@@ -148,6 +160,7 @@ def _find_copied_directories(
                 is_period = bool(_PERIOD.fullmatch(stem)) and any(map(str.isalpha, affix))
                 if (
                     (directory, stem) in copied
+                    or (is_unconfirmed and has_earlier_version(original))
                     or has_equal_row_count(directory, original, is_period)
                     or any(group >= {directory, original} for group in equal_groups)
                 ):

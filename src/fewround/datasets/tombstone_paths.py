@@ -1,7 +1,8 @@
 """The paths that a Delta table's tombstones had. See journal/delta-tables.md.
 
 A writer gives each new file a new path, whereas a restore or an old disk repeats a committed one.
-Each path is saved as a key among the dataset's committed identities.
+Each path is saved as a key among the dataset's committed identities. So is each partition that has
+lost a block, in any kind of dataset.
 """
 
 from collections.abc import Container, Iterable, Set
@@ -18,12 +19,13 @@ _MARKER_PATH = ""  # its key shows that a tombstone's paths are saved, unlike a 
 
 
 def compute_path_keys(dropped: Iterable[HeldBlock], replicas: ReplicaIndex) -> set[str]:
-    """Return the keys to save for those `dropped` blocks that a Delta table had."""
+    """Return the keys to save for the partitions of `dropped`, and for its Delta files."""
+    dropped = list(dropped)
     table_workers = {
         worker for worker, inventory in replicas.inventories.items() if inventory.table
     }
     table_workers.update(replicas.dataset.table_versions)
-    return {
+    return compute_partition_keys(dropped) | {
         _compute_key(get_identity(block.id, block.path, block.row_count), path)
         for block in dropped
         if not table_workers.isdisjoint(block.holders)
@@ -32,6 +34,16 @@ def compute_path_keys(dropped: Iterable[HeldBlock], replicas: ReplicaIndex) -> s
             *map(replicas.get_path, (*block.get_locations(), *block.former_locations)),
         )
     }
+
+
+def compute_partition_key(directory: str) -> str:
+    """Return the key which records that a commit has dropped a block below `NAME=VALUE`."""
+    return xxhash.xxh3_128_hexdigest(f"partition\0{directory}".encode())
+
+
+def compute_partition_keys(dropped: Iterable[HeldBlock]) -> set[str]:
+    directories = {name for block in dropped for name in block.path.split("/")[:-1] if "=" in name}
+    return set(map(compute_partition_key, directories))
 
 
 def find_rewritten(
