@@ -4,8 +4,15 @@
 - **Script:** `changed_mode_hides_uncommitted_file`, also with `--copy`.
 - **Showed:** the fit completed with 20,000 of 40,000 rows.
 - **Cause:** only the status change time dated a file, and `chmod` or a resumed copy moved it beyond the submission.
-- **Fix:** a new or unreadable file follows the submission only if its modification time and its directory's last change
+- **Fix:** a new or unreadable file follows the submission only if its modification time and its birth time
   do too, and if the leader's last scan before the submission had no such file at its path.
-- **Limit:** a copy that no scan saw, and that resumes in place, is missed if its directory also gains an entry.
+- **Limit:** where `statx` has no birth time, the directory's last change bounds it, and a new entry there hides a resumed copy.
 - **Cost:** `rsync -a` of an older file to a stopped worker refuses a waiting fit. Pass `--snapshot`. Speed: not measured.
 - **Test:** `tests/coordinator/test_core.py` and `tests/end_to_end/test_commit_rules.py`.
+
+A check without any cutoff was rejected from reading: a job has only the identities that were committed when it opened, so a
+returning worker would refuse it for the files of a later commit.
+
+`later_delivery_refuses_delayed_fit` is that cost, and stays open. A file that `rsync -a` or an overwrite in place delivers
+after the submission has the modification and status change times of an earlier one after `chmod` or a resumed copy.
+The xfail is `test_overwrite_after_submission_does_not_refuse_a_fit`.

@@ -13,6 +13,7 @@ import xxhash
 
 from fewround.cli.block_command import add_block_list_arguments, run_block_list
 from fewround.client.errors import CommitRefusedError
+from fewround.storage.birth_times import read_birth_time
 from tests.support.cluster import run_cluster
 
 ROW_COUNT = 2000
@@ -238,13 +239,10 @@ def test_backup_of_a_nested_partition_is_refused(cluster):
     dataset.assert_commit()
 
 
-LATER_COPY = pytest.mark.xfail(strict=False, reason="A later copy leaves the same times.")
-
-
-@pytest.mark.parametrize(
-    "change", ["none", "chmod", "resumed", pytest.param("marker", marks=LATER_COPY)]
-)
+@pytest.mark.parametrize("change", ["none", "chmod", "resumed", "marker"])
 def test_earlier_file_of_a_stopped_worker_refuses_a_fit(cluster, change):
+    if change == "marker" and not read_birth_time(cluster.data_root):
+        pytest.skip("The file system records no birth times.")
     dataset = Dataset(cluster, f"stopped-{change}")
     dataset.write_month("m1.parquet", 1)
     dataset.assert_commit()
@@ -277,7 +275,7 @@ def test_copy_with_an_unrelated_label_or_a_replaced_original_is_refused(cluster,
     dataset.assert_commit("refused")
     dataset.assert_commit("dry_run", dry_run=True, allow_repeats=[f"region={label}/*"])
     dataset.write_month(f"region={label}/part.parquet", 1, seed=2)
-    dataset.assert_commit()
+    dataset.assert_commit(expect_rows=2 * ROW_COUNT)
 
 
 @pytest.mark.xfail(strict=True, reason="The equal part resembles an archived copy.")

@@ -8,7 +8,7 @@ from itertools import islice, permutations
 from msgspec.structs import replace
 
 from fewround.datasets.copies import get_file_identity
-from fewround.datasets.delta_lineage import add_replaced_ids, is_initial_version
+from fewround.datasets.delta_lineage import add_replaced_ids
 from fewround.datasets.delta_tables import DeltaTables, follows_version, has_version
 from fewround.datasets.difference import Difference
 from fewround.protocol.datasets import (
@@ -38,6 +38,7 @@ class TableCopies:
         self._abandoned = {tables.outdated.get(x) or tables.committed.get(x) for x in reset_workers}
         saved = difference.dataset.table_versions.values()
         self._retained_hashes = {x for version in saved for x in version.retained_hashes}
+        self._plain_flags: dict[str, bool] = {}
         self._live_files: dict[str, dict[str, str]] = {}
 
     def list_mixed_files(self) -> Iterator[tuple[str, str, str]]:
@@ -88,9 +89,6 @@ class TableCopies:
             if current := current_workers.get(versions[worker]):
                 versions[worker] = replace(version, is_rolled_back=True, current_worker=current)
         versions = add_replaced_ids(versions, tables.committed)
-        for worker, version in versions.items():
-            if self._has_only_been_empty(worker) and not is_initial_version(version):
-                versions[worker] = replace(version, is_inferred=not version.is_rolled_back)
         for worker in islice(versions, 1):
             versions[worker] = replace(
                 versions[worker], retained_hashes=self._hash_retained_files()
@@ -104,19 +102,11 @@ class TableCopies:
             return replace(table, origin_checksum=previous.origin_checksum)
         return table
 
-    def _has_only_been_empty(self, worker: str) -> bool:
-        saved, table = (
-            self._difference.dataset.table_versions.get(worker),
-            self._tables.tables.get(worker),
-        )
-        return bool(saved and (saved.is_inferred or is_initial_version(saved))) and (
-            is_initial_version(table) if table else worker not in self._tables.inventories
-        )
-
     def _keeps_committed_version(self, worker: str, source: str) -> bool:
         """Return whether `worker` has another log than `source`, and no reason to adopt that one.
 
         That holds if `source` has the committed files, or if it is another table that only appends.
+        A silent `worker` may have the first attempt of such an append.
         """
         tables, difference = self._tables, self._difference
         own, other = tables.committed.get(worker), tables.committed.get(source)
@@ -129,6 +119,7 @@ class TableCopies:
             return False
         return successor.paths_digest == own.paths_digest or (
             successor.table_id != own.table_id
+            and worker in tables.tables
             and all(worker not in difference.previous[key].holders for key in difference.dropped)
         )
 
@@ -189,16 +180,19 @@ class TableCopies:
     def _list_replica_pairs(self) -> set[tuple[str, str]]:
         """Until a commit saves versions, two holders of a changed block count as replicas.
 
-        That excludes two that still hold it.
+        That excludes two that still hold it, under the id of a conversion or its own.
         """
         difference = self._difference
         if self._tables.committed or not self._tables.tables:
             return set()
         replicas, workers = difference.replicas, self._tables.tables.keys()
         holder_sets = {
-            (block.holders, held.holders if (held := replicas.whole.get(key)) else ())
+            (block.holders, held.holders if held else ())
             for key, block in difference.previous.items()
             if block.row_count and key not in replicas.pieces
+            for held in [
+                replicas.whole.get(key) or replicas.whole.get(difference.find_successor(key) or key)
+            ]
         }
         return {
             (worker, other)
@@ -329,28 +323,29 @@ class TableCopies:
         groups = {x: index for index, (workers, _) in enumerate(self._groups) for x in workers}
         if len(set(map(groups.get, replicas.workers))) < 2:
             return []
-        removers = tables.removers
         # A rebuilt table, or a log that has expired since the commit, lists no removal.
-        untraced = [
-            worker
-            for worker, version in self._committed_versions.items()
-            if version
-            and worker not in tables.outdated
-            and not has_version(tables.tables[worker], version)
-            and not replicas.inventories[worker].problems
-        ]
-        files = []
-        for worker in sorted(replicas.workers) if removers or untraced else ():
-            others = [x for x in untraced if groups[x] != groups.get(worker)]
+        untraced: defaultdict[Hashable, list[str]] = defaultdict(list)
+        for worker, version in self._committed_versions.items():
+            if version and not (
+                worker in tables.outdated
+                or has_version(tables.tables[worker], version)
+                or replicas.inventories[worker].problems
+            ):
+                untraced[self._get_content_key(version)].append(worker)
+        files, has_new_table = [], None in self._committed_versions.values()
+        for worker in sorted(replicas.workers) if untraced or tables.has_removed_files() else ():
             for file in replicas.inventories[worker].files:
+                key = file.block_id
                 if file.is_live is False or file.piece or not file.row_count:
                     continue
-                candidates = [
-                    *removers.get(hash_removed_path(file.path), ()),
-                    *(x for x in others if self._was_committed_in(file.block_id, x)),
-                ]
-                if candidates and file.block_id in difference.blocks:
-                    holding_groups = set(map(groups.get, replicas.whole[file.block_id].holders))
+                is_changed = key in difference.added or key in difference.previous
+                if file.is_live and not (is_changed or has_new_table):
+                    continue  # `_is_new_removal` is False
+                candidates = list(tables.removers.get(hash_removed_path(file.path), ()))
+                for content_key in self._list_committed_contents(key) if untraced else ():
+                    candidates += untraced.get(content_key, ())
+                if candidates and key in difference.blocks:
+                    holding_groups = set(map(groups.get, replicas.whole[key].holders))
                     files += [
                         (file, worker, x) for x in candidates if groups[x] not in holding_groups
                     ]
@@ -358,12 +353,19 @@ class TableCopies:
 
     def _was_committed_in(self, key: str, worker: str) -> bool:
         """Return whether a changed block was in the committed version of the table of `worker`."""
-        block, version = self._difference.previous.get(key), self._committed_versions[worker]
-        return (block is not None and version is not None) and any(
-            self._get_content_key(self._tables.committed.get(x)) == self._get_content_key(version)
-            for x in block.holders
-            if x not in self._difference.replicas.silent_workers
+        version = self._committed_versions[worker]
+        return bool(version) and self._get_content_key(version) in self._list_committed_contents(
+            key
         )
+
+    def _list_committed_contents(self, key: str) -> set[Hashable]:
+        """Return `_get_content_key` for each answering worker that held a changed block."""
+        block = self._difference.previous.get(key)
+        return {
+            self._get_content_key(self._tables.committed.get(x))
+            for x in (block.holders if block else ())
+            if x not in self._difference.replicas.silent_workers
+        }
 
     def _list_new_removals(self) -> Iterator[tuple[str, str, str]]:
         """Yield the `_removed_files` that no commit has accepted, each with its latest remover."""
@@ -394,8 +396,10 @@ class TableCopies:
         return is_plain or (is_unseen and not self._is_template(remover))
 
     def _is_plain_block(self, key: str) -> bool:
-        files = self._difference.replicas.iterate_files(key)
-        return not any(file.is_live for _, file in files)
+        if key not in self._plain_flags:
+            files = self._difference.replicas.iterate_files(key)
+            self._plain_flags[key] = not any(file.is_live for _, file in files)
+        return self._plain_flags[key]
 
     def _hash_retained_files(self) -> tuple[int, ...]:
         """Return the next `TableVersion.retained_hashes`."""

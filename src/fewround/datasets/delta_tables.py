@@ -100,7 +100,7 @@ def _list_unknown_paths(inventory: Inventory, paths: Set[str]) -> set[str]:
 def _resolve_versions(versions: Mapping[str, TableVersion]) -> dict[str, TableVersion]:
     """Return by worker the version whose live files the latest snapshot has."""
     valid = {
-        worker: replace(x, is_inferred=False, retained_hashes=())
+        worker: replace(x, retained_hashes=())
         for worker, x in versions.items()
         if not (x.is_rolled_back or x.is_partial)
     }
@@ -135,13 +135,6 @@ class DeltaTables:
     ) -> None:
         self.tables = {worker: x.table for worker, x in inventories.items() if x.table}
         self.committed = _select_followed_versions(_resolve_versions(versions), self.tables)
-        for worker, table in self.tables.items():
-            if (
-                (saved := versions.get(worker))
-                and saved.is_inferred
-                and is_other_shard(table, saved)
-            ):
-                self.committed.pop(worker, None)
         self.inventories = inventories
         self._path_hashes: dict[str, tuple[Set[int], Set[int]]] = {}
         abandoned = {worker: x for worker, x in versions.items() if x.is_rolled_back}
@@ -228,6 +221,13 @@ class DeltaTables:
         if has_version(other_table, table):
             return True
         return not self._hash_paths(worker)[0].isdisjoint(self._hash_paths(other)[1])
+
+    def has_removed_files(self) -> bool:
+        """Return whether `removers` has any entry, without computing it."""
+        inventories = [self.inventories[worker] for worker in self.tables]
+        return any(x.removed_path_hashes for x in inventories) or any(
+            file.is_live is False for x in inventories for file in x.files
+        )
 
     @cached_property
     def removers(self) -> dict[int, list[str]]:

@@ -105,7 +105,6 @@ class TableVersion(Struct, frozen=True, array_like=True):
     origin_checksum: int = 0
     # Only saved versions have the remaining fields.
     replaced_origins: tuple[int, ...] = ()  # the `origin_checksum` for each of `replaced_ids`
-    is_inferred: bool = False  # from another worker; commits have seen only its own empty table
     # `hash_removed_path` of the id of each block that a log has removed and the snapshot keeps on
     # workers without a log. One of a dataset's saved versions has all of them.
     retained_hashes: tuple[int, ...] = ()
@@ -148,6 +147,7 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
     earliest_temporary_times: dict[str, float] = {}  # the minimum of all times of its files
     # For each set of blocks with equal bytes, the directory names in which their paths differ.
     equal_partitions: tuple[tuple[str, ...], ...] = ()
+    has_lossy_conversion: bool = False  # a Delta log and a directory name have unequal values
 
     def __post_init__(self) -> None:
         if isinstance(self.files, list):

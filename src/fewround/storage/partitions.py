@@ -1,6 +1,7 @@
 """Hive directories (`region=A/`) as columns."""
 
 import re
+from contextlib import suppress
 from datetime import datetime, timedelta
 from decimal import Decimal, InvalidOperation
 from pathlib import PurePosixPath
@@ -43,6 +44,19 @@ def parse_partitions(path: str) -> Partitions:
         if values.setdefault(name, value) != value:
             raise ValueError(f"its path gives two values for partition column {name!r}")
     return tuple(sorted(values.items()))
+
+
+def has_equal_values(first: Partitions, second: Partitions) -> bool:
+    """Return whether they differ at most in the spelling of numbers and times."""
+
+    def parse_value(text: str | None) -> object:
+        for parse_text in (Decimal, datetime.fromisoformat):
+            with suppress(ValueError, InvalidOperation):
+                value = parse_text(text or "")
+                return text if isinstance(value, Decimal) and value.is_nan() else value
+        return text
+
+    return [(k, parse_value(x)) for k, x in first] == [(k, parse_value(x)) for k, x in second]
 
 
 def list_staged_columns(path: str) -> list[str]:

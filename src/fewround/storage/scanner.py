@@ -35,6 +35,7 @@ from fewround.storage.arrival_times import (
     find_returned_files,
     keep_temporary_times,
 )
+from fewround.storage.birth_times import read_birth_time
 from fewround.storage.checksums import FileChangedError, Signature, get_signature
 from fewround.storage.delta_log import DeltaLog, read_delta_log
 from fewround.storage.directories import Listing, describe_read_error, list_files
@@ -44,7 +45,7 @@ from fewround.storage.partition_copies import (
     compute_original_ids,
     list_partition_values,
 )
-from fewround.storage.partitions import Partitions, parse_partitions
+from fewround.storage.partitions import Partitions, has_equal_values, parse_partitions
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
@@ -413,10 +414,11 @@ def _create_record(
 
 
 def _read_creation_time(path: Path, status: os.stat_result) -> float | None:
-    """Return the last change of the file's directory, if the file was written after that."""
+    """Return an upper bound of the file's birth time, if the file was written after that."""
     with suppress(OSError):
-        if (changed_at := path.parent.stat().st_ctime) < status.st_mtime - _TIMESTAMP_RESOLUTION:
-            return changed_at
+        created_at = read_birth_time(path) or path.parent.stat().st_ctime
+        if created_at < status.st_mtime - _TIMESTAMP_RESOLUTION:
+            return created_at
     return None
 
 
@@ -528,6 +530,11 @@ def _create_inventory(
         utc_columns=utc_columns,
         removed_path_hashes=frozenset(map(hash_removed_path, removed_paths)),
         empty_directories=tuple(sorted(listing.empty_directories)),
+        has_lossy_conversion=not all(
+            has_equal_values(x.file.partitions, x.unconverted_file.partitions)
+            for x in records.values()
+            if x.file and x.unconverted_file
+        ),
     )
 
 
