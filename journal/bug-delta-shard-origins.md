@@ -9,5 +9,6 @@
 - **Fix:** The checksum of the first version with files identifies a shard, and is saved, also for replaced tables. A table that
   continues on another worker is not replaced.
 - **Limit:** If that version expired before a commit saw it, the shard may be an old copy, and needs `--reinstate` once.
+  So does a shard that was silent while empty; see `bug-retried-delta-load-after-failover.md`.
 - **Cost:** Three fields of format 4. Speed was not measured.
 - **Test:** `test_shards_may_join_and_exchange_replicas`, `test_empty_shard_keeps_its_own_version`.

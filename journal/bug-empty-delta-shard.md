@@ -9,7 +9,8 @@
 - **Unchanged:** While a member is silent, `--expect-rows` does not confirm that copies have become separate tables: that
   member's new rows could equal a lagging replica's old ones in number. The message now advises `--files` first.
 - **Cost:** Not measured.
-- **Test:** `test_empty_shard_keeps_its_own_version`.
+- **Test:** `test_empty_shard_keeps_its_own_version`, and the xfail
+  `test_row_count_confirms_a_new_table_while_an_unrelated_replica_is_silent`.
 
 That fix was undone for a silent shard: a silent replica of an empty table then added its old rows after a rebuild
 (`returning_replica_adds_replaced_table`, from another independent tester, a model). `bug-delta-shard-origins.md` has its successor.

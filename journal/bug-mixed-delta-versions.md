@@ -26,3 +26,15 @@
   Seed 4837 is in `bug-delta-change-times.md`.
 - **Cost:** One field of format 4. Copies that become separate tables need one stated result. Speed was not measured.
 - **Test:** `tests/coordinator/test_delta_histories.py` and `tests/end_to_end/test_delta_copies.py`.
+
+Three false refusals stay open, with xfail tests in `tests/end_to_end/test_delta_failover.py`. Accepting any of them would
+weaken a protection, and a whole `--files` list is the remedy.
+
+| Script | The refusal protects against |
+|---|---|
+| `silent_replica_refuses_rolling_window` | Seed 685: the answering copy lags, and the request describes the silent one |
+| `split_table_refuses_restore` | A restored file that an overlapping table has updated |
+| `removed_live_file_disables_row_count_remedy` | An omitted live file that offsets a lagging copy's rows |
+
+Seed 920 of the shards' generator is an xfail too: a replica moves to a table that was emptied but not committed, the commit has
+the right files, and fits are then refused.

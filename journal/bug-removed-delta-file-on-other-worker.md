@@ -13,3 +13,8 @@
 - **Cost:** One field of format 4, of up to 10,000 hashes; with more such files, every commit must state its result. A commit of
   several tables visits all their files. Speed was not measured.
 - **Test:** `tests/coordinator/test_delta_conversions.py`, `test_copy_without_a_log_keeps_no_removed_file`.
+
+That visit first took time proportional to workers times files (`split_shards_slow_commits`, from another independent tester,
+a model). Unchanged live files are now skipped, and rebuilt tables are found by their committed version. On synthetic inventories,
+measured once, an append to split shards on 100 workers takes 0.4 s of CPU instead of 16. With 800 workers and 40,000 files,
+expired logs take 2.7 s instead of 30, and a rebuild of all shards 10 s instead of 39.

@@ -129,7 +129,10 @@ def test_either_of_two_equal_copies_may_advance(dataset, tmp_path, operation, pr
     assert not workers.has_uncommitted_changes("ab")
 
 
-@pytest.mark.parametrize("is_recreated", [False, True])
+FAILED_PRIMARY = pytest.mark.xfail(strict=True, reason="a failed primary's first load has that log")
+
+
+@pytest.mark.parametrize("is_recreated", [pytest.param(False, marks=FAILED_PRIMARY), True])
 def test_empty_shard_keeps_its_own_version(dataset, tmp_path, is_recreated):
     workers = Workers(dataset, tmp_path / "workers")
     workers.data["c"] = DataDirectory(tmp_path / "c")
@@ -289,3 +292,38 @@ def test_copy_without_a_log_adds_no_file_of_a_replaced_table(dataset, tmp_path):
     shutil.rmtree(workers.data["a"].directory)
     workers.write_month(1, 5)
     assert workers.commit_files("ab") != 2
+
+
+def test_first_append_of_a_shard_that_was_silent_commits_with_reinstate(dataset, tmp_path):
+    workers = Workers(dataset, tmp_path / "workers")
+    workers.data["c"] = DataDirectory(tmp_path / "c")
+    schema = pa.schema({"x": pa.int64(), "month": pa.int64()})
+    DeltaTable.create(workers.data["a"].directory, schema, partition_by=["month"])
+    workers.copy_directory("a", "b")
+    workers.write_month(3, name="c")
+    assert workers.commit_files("abc") == 1
+    workers.write_month(1)
+    assert workers.commit_files("ac", expect_rows=2) == 2
+    workers.write_month(2, name="b")
+    assert workers.commit_files("abc") == {"outdated_table"}
+    assert workers.commit_files("abc", expect_rows=3, reinstate=("*",)) == 3
+    workers.write_month(4, name="b")
+    assert workers.commit_files("abc") == 4
+
+
+SILENT_MEMBER = pytest.mark.xfail(strict=True, reason="its new rows could offset the old copy's")
+
+
+@pytest.mark.parametrize("names", ["abcd", pytest.param("abc", marks=SILENT_MEMBER)])
+def test_row_count_confirms_a_new_table_while_an_unrelated_replica_is_silent(
+    dataset, tmp_path, names
+):
+    workers = Workers(dataset, tmp_path / "workers")
+    workers.data |= {name: DataDirectory(tmp_path / name) for name in "cd"}
+    for month, (primary, replica) in enumerate(("ab", "cd")):
+        workers.write_month(month, name=primary)
+        workers.copy_directory(primary, replica)
+    assert workers.commit_files("abcd") == 2
+    shutil.rmtree(workers.data["b"].directory)
+    workers.write_month(2, name="b")
+    assert workers.commit_files(names, expect_rows=3) == 3

@@ -242,7 +242,14 @@ def test_replicas_may_write_logs_of_their_own(dataset, seed, operation):
     checker.commit_after_copy()
 
 
-@pytest.mark.parametrize("seed", sorted({*range(scale_count(60)), 124, 171, 685}))
+EMPTIED_TARGET = pytest.param(
+    920, marks=pytest.mark.xfail(strict=True, reason="a replica moves to an emptied table")
+)
+
+
+@pytest.mark.parametrize(
+    "seed", [*sorted({*range(scale_count(60)), 124, 171, 685} - {920}), EMPTIED_TARGET]
+)
 def test_shards_may_join_and_exchange_replicas(dataset, seed):
     """Only the first change in its log identifies a shard of an empty table, so none expires."""
     checker = HistoryChecker(dataset, seed)

@@ -204,10 +204,7 @@ def test_dropped_column_is_still_compared_in_another_table(cluster):
         ("first-equal", {}, []),
         ("first-keyed", {"key": ["policy_id"]}, ["year"]),
         ("first-replicated", {"replica_count": 2}, ["year"]),
-        pytest.param(
-            *("first-keyless", {}, ["year"]),
-            marks=pytest.mark.xfail(strict=True, reason="two shards have the same logs"),
-        ),
+        ("first-keyless", {}, ["year"]),
     ],
 )
 def test_first_commit_refuses_a_rebuild_beside_its_original(cluster, dataset, options, new_columns):
@@ -364,3 +361,17 @@ def test_returning_replica_adds_no_rows_of_a_replaced_table(cluster):
     with suppress(CommitRefusedError, RefusalError):
         cluster.client.commit_dataset("returning")
         assert count_fitted_rows(cluster, "returning") == 3 * ROW_COUNT
+
+
+@pytest.mark.parametrize("is_rebuild", [False, True])
+def test_new_table_with_another_column_is_compared_on_common_columns(cluster, is_rebuild):
+    dataset = f"added-column-{int(is_rebuild)}"
+    create_dataset(cluster, dataset, 1, 1)
+    rows = pa.concat_tables(map(create_batch, (1, 2) if is_rebuild else (3, 4)))
+    rows = rows.append_column("year", pa.repeat(2026, len(rows)))
+    write_deltalake(cluster.data_root / WORKERS[1] / dataset, rows)
+    if is_rebuild:
+        with pytest.raises(CommitRefusedError, match="repeat rows"):
+            cluster.client.commit_dataset(dataset)
+    outcome = cluster.client.commit_dataset(dataset, allow_repeats=["*"] * is_rebuild)
+    assert outcome["row_count"] == 4 * ROW_COUNT

@@ -1,6 +1,7 @@
 """The commit rule that a Delta table has one version, only advances, and never changes a file."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
 
@@ -51,6 +52,25 @@ def compute_table_versions(difference: Difference) -> dict[str, TableVersion]:
     return TableCopies(difference, tables, reset_workers).list_next_versions()
 
 
+def list_unshared_columns(difference: Difference) -> set[str]:
+    """Return the columns that only some tables have, if a new table may be another's rebuild.
+
+    A key or a stated result shows such a rebuild without a comparison of the common columns.
+    """
+    dataset = difference.dataset
+    if dataset.key_columns or difference.is_result_stated or not difference.added:
+        return set()
+    columns: defaultdict[str, set[str]] = defaultdict(set)
+    for inventory in difference.replicas.inventories.values():
+        if inventory.table and inventory.table.paths_digest:
+            schemas = map(decode_schema, filter(None, inventory.schemas))
+            columns[inventory.table.table_id].update(*schemas)
+    if columns.keys() <= {version.table_id for version in dataset.table_versions.values()}:
+        return set()
+    common = set.intersection(*columns.values())
+    return set.union(*columns.values()) - common if common else set()
+
+
 def is_removed_by_later_version(difference: Difference, key: str) -> bool:
     """Return whether a dropped block is live nowhere, and the table of a holder has advanced."""
     replicas = difference.replicas
@@ -75,6 +95,7 @@ def is_converted_block(difference: Difference, key: str) -> bool:
         (table := replicas.inventories[worker].table)
         and (entry := find_file(replicas.copies.files[worker], UNCONVERTED_PREFIX + file.path))
         and entry.block_id == old.id
+        and not replicas.inventories[worker].has_lossy_conversion
         and not _may_relabel_text(
             difference, replicas.inventories[worker].schemas[file.schema_index]
         )

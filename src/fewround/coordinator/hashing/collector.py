@@ -29,7 +29,7 @@ from fewround.coordinator.hashing.exchanges import (
 )
 from fewround.coordinator.hashing.index_cache import HashIndexCache, SnapshotIndex
 from fewround.coordinator.queries import WorkerQueries
-from fewround.datasets.delta_rule import compute_table_versions
+from fewround.datasets.delta_rule import compute_table_versions, list_unshared_columns
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
@@ -145,6 +145,12 @@ class HashSampleCollector:
         next_dataset = replace(difference.dataset, table_versions=versions)
         settings = create_hash_settings(store_id, next_dataset, change.schema)
         compare = partial(self._compare_with_settings, driver, difference, change, on_read)
+        if unshared := await asyncio.to_thread(list_unshared_columns, difference):
+            ignored_columns = tuple(sorted(unshared.union(settings.ignored_columns)))
+            comparison = await compare(replace(settings, ignored_columns=ignored_columns))
+            for obstacle in comparison.obstacles:
+                if len({versions[x].table_id for x in obstacle.workers if x in versions}) > 1:
+                    return comparison
         comparison = await compare(settings)
         workers = (y for x in comparison.obstacles if x.code == "repeated_rows" for y in x.workers)
         name_sets = {versions[x].dropped_columns if x in versions else () for x in workers}
