@@ -15,4 +15,6 @@
   slices of 32 MiB and a tenth of the usual sample, it grew by 233, and took 5 rounds and 35 s instead of 7 and 51.
 - **Remains:** The script's worker, with 400,000 rows and a cache of 64 MiB, grows by 372 MiB instead of 737. With 1,937
   parameters a worker grows by 605 MiB: each matrix has 29 MiB, and matrices have no budget. An `xfail` test shows this.
+- **Tried:** A pilot without local fits. In one run of that test's model, the summary's exchange still grew the worker by
+  359 MiB, against 365.
 - **Test:** `tests/worker/test_memory_limits.py`.

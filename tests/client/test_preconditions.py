@@ -21,6 +21,13 @@ def test_refit_with_commit_sends_the_parent(tmp_path):
     assert stub.requests[-1][2]["commit"]["parent"] == "s1"
 
 
+def test_refit_does_not_ignore_a_mapping_of_commit_options(tmp_path):
+    with run_stub(lambda *_: (200, STATE)) as stub:
+        client = Client(write_configuration(tmp_path, stub.url))
+        with pytest.raises(TypeError, match="keyword arguments"):
+            client.submit_refit("a" * 16, commit={"expect_rows": 100})
+
+
 def test_change_of_the_key_sends_its_version(tmp_path):
     with run_stub(lambda *_: (200, STATE)) as stub:
         Client(write_configuration(tmp_path, stub.url)).create_dataset("claims", 1, key="id")

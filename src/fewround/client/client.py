@@ -98,6 +98,8 @@ class Client:
         With `commit`, the job first commits the dataset, with the `commit_options` of
         `create_commit_request`. If that is refused, `get_fit` raises `CommitRefusedError`.
         """
+        if commit not in (True, False, None):
+            raise TypeError("commit must be True or False; pass its options as keyword arguments")
         commit_request = create_commit_request(**commit_options)
         if commit_options and not commit:
             raise TypeError(f"{', '.join(commit_options)} can be used only with commit=True")
