@@ -117,3 +117,12 @@ def test_adjacent_parts_of_equal_policy_years_are_not_subtotals(tmp_path):
     table = pd.concat([first, *(x[:40] for x in parts)]).sort_values(["policy", "year"])
     table.to_csv(tmp_path / "a.csv", index=False)
     assert len(read_table(tmp_path / "a.csv")) == 130
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="Equal parts resemble a subtotal's.")
+def test_adjacent_halves_of_policy_years_are_not_subtotals(tmp_path):
+    first = pd.DataFrame({"policy": np.arange(50), "year": 2023, "exposure": 1.0})
+    half = first.assign(year=2024, exposure=0.5, premium=300)[:40]
+    table = pd.concat([first, half, half]).sort_values(["policy", "year"])
+    table.to_csv(tmp_path / "a.csv", index=False)
+    assert len(read_table(tmp_path / "a.csv")) == 130
