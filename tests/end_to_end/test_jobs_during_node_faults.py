@@ -1,4 +1,4 @@
-"""Known issues: jobs during a worker's restarts, and repeated keys in a full store."""
+"""Jobs during a worker's restarts, and repeated keys in a full store."""
 
 import subprocess
 from base64 import b64encode

@@ -1,4 +1,4 @@
-"""Known issues: a placeholder among periods, and a pure premium with many unpaid claims."""
+"""A placeholder among periods is not the latest period."""
 
 import numpy as np
 import pandas as pd
