@@ -120,9 +120,30 @@ second one now uses only `run_job_task`, and times out on 6a53287.
 
 Each expected failure that this review added was run without its mark, and fails with its bug's symptom.
 
-## Not reviewed independently
+## Fifth review
 
-| Test | Change |
-|---|---|
-| `end_to_end/test_sketch_key.py` | It failed once under load: the coordinator renamed a temporary file between the listing and the read. It now lists and reads again. The assertion is unchanged |
-| `coordinator/test_delta_conversions.py`, `programs/test_delivery_parts.py` | One case in each is an expected failure, since its fix was undone |
+An independent reviewer (a model), who wrote none of these changes, read the test changes of each commit from 8d79a75 to
+f9d6f61. No fault test or generator has another limit or seed. The tests that are not listed only gained cases or
+assertions, lost an `xfail` mark or moved. The tests after "Now" are the reviewer's own.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `store/test_cluster_restore.py`, the worker that missed a write (*fault*) | Its setup runs `store confirm` | **It was weaker:** it passes with the pause detector disabled, as does the long pause. Now a short pause on etcd fails without the detector |
+| The same file, three restarts with one of two workers (*fault*) | They use etcd, not SQLite | **No: SQLite now waits for a majority.** Now the two former restarts that served are expected failures |
+| `end_to_end/test_jobs_during_node_faults.py`, the wide fit (*fault*) | 2 million rows and 1,970 levels, not 8 million and 1,500 | Yes, for its bug: it fails on 37ff9a8 with "the worker ended 3 times" |
+| `end_to_end/test_commit_rules.py`, the stopped worker (*fault*) | The file is written after the kill, so no scan sees it | Yes. The former test passes too |
+| `coordinator/test_delivery_order.py`, the backfill and the backlog | The deliveries have unequal sizes | **No: with equal sizes, the correct order is now refused.** Now those cases are expected failures, and the wrong order of the backfill must be refused |
+| `end_to_end/test_second_model_night.py`, the timely reinstatement | It is refused until it has `--parent` | **No: correct input is now refused.** Now the former case is an expected failure |
+| The same file, the rewrite within a removed glob | It is an expected failure | **No.** The assertions are unchanged, and the README lists the refusal |
+| `end_to_end/test_refit_and_premium_variants.py`, the annual rate | An expected failure became a test that requires the refusal | **No: the false refusal is still open.** Now the expected failure is back |
+| `programs/test_periods.py` | A generator replaces two cases, and three more formats may be refused | **It was weaker.** Now the two cases and the former oracle are back, and pass |
+| The same file, two other tests | Two full dates have an order. A window has 12 months, not 11 | Yes. The former window passes too |
+| `programs/test_pure_premium_frames.py`, `model/test_exact_numbers.py`, `coordinator/test_scanned_commits.py` | They require a refusal | Yes. They had accepted a leak, the fallback for a fitted `float32` level, and a deleted file |
+| `compatibility/test_legacy_bands.py`, `coordinator/test_delta_conversions.py` | A narrower input is refused | Yes. They had asserted false refusals |
+| `tabular/test_csv_totals.py`, `programs/test_pure_premium.py` (unpaid claims) | They replace end-to-end tests, with other rows | Yes. The former tests pass too |
+| `storage/test_arrival_times.py`, `test_writer_metadata.py` | They compare new fields | Yes. `test_delivery_order.py` checks the commit of a returned directory |
+| `support/delta_histories.py` | More operations, and the new fields of a table version | Yes. The former histories draw the same random numbers |
+| `end_to_end/test_sketch_key.py` | It lists the files again if one is renamed before it is read | Yes. It still searches every file |
+
+The cases of `test_delta_conversions.py` and `test_delivery_parts.py` whose fixes had been undone pass again. Each
+expected failure that this review added was run without its mark, and fails with its refusal.

@@ -111,6 +111,43 @@ def test_row_count_orders_a_backlog_whose_times_disagree(disk):
     assert not disk.commit_list("m10", expect_rows=5)
 
 
+EQUAL_SIZES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Both orders have this row count."
+)
+
+
+@EQUAL_SIZES
+def test_row_count_orders_a_backlog_of_equal_sizes(disk):
+    disk.write_parts("m10", "m9")
+    for month in (10, 9):
+        os.utime(disk.root / f"m{month}/part", (month, month))
+        time.sleep(0.05)
+    assert not disk.commit_list("m9", expect_rows=2)
+    assert not disk.commit_list("m10", expect_rows=3)
+
+
+@pytest.mark.parametrize("has_marker", [False, True])
+@pytest.mark.parametrize("second_name", ["m2", "../m2"], ids=["written", "moved"])
+@pytest.mark.parametrize("commits_in_order", [False, pytest.param(True, marks=EQUAL_SIZES)])
+def test_moved_backfill_of_equal_size_follows_the_earlier_night(
+    disk, second_name, has_marker, commits_in_order
+):
+    disk.write_parts("../backfill", "../m2")
+    disk.scanner.scan_dataset("claims")
+    if second_name == "m2":
+        disk.write_parts("m2")
+    else:
+        (disk.root / second_name).rename(disk.root / "m2")
+    time.sleep(0.2)
+    (disk.root / "../backfill").rename(disk.root / "backfill")
+    if has_marker:
+        (disk.root / "backfill/_SUCCESS").touch()
+    assert disk.commit_list("backfill") == ["skipped_files"]
+    if commits_in_order:
+        assert not disk.commit_list("m2", expect_rows=2)
+        assert not disk.commit_list("backfill")
+
+
 def test_only_a_whole_list_omits_a_file_that_is_earlier_by_both_times(disk):
     disk.write_parts("m3", "m2")
     assert disk.commit_list("m2", expect_rows=2) == ["skipped_files"]

@@ -229,3 +229,16 @@ def test_common_holdout_of_a_date_and_a_timestamp_has_a_pure_premium(is_date):
     options = {"family": "gamma", "weights": "claims", "holdout": holdout}
     severity = fewround.fit(claim_rows, "I(amount / claims) ~ area", **options)
     assert fewround.evaluate(frequency, rows, severity=severity)["actual"] > 0
+
+
+CONSTANT_WEIGHTS = pytest.mark.xfail(
+    strict=True, raises=fewround.RefusalError, reason="A weighted count has the same rows."
+)
+
+
+@pytest.mark.parametrize("weights", ["years", pytest.param("months", marks=CONSTANT_WEIGHTS)])
+def test_annual_rate_of_whole_years_has_the_amount(weights):
+    rows = create_rows().assign(years=1, months=12).eval("frequency = claims / years")
+    frequency = fewround.fit(rows, "frequency ~ age", weights=weights)
+    evaluation = fewround.evaluate(frequency, rows, severity=fit_severity(rows))
+    assert evaluation["actual"] == pytest.approx(rows.amount.sum())

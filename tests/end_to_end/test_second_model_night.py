@@ -226,6 +226,18 @@ def test_delayed_reinstatement_keeps_a_later_removal(cluster, tmp_path, is_delay
     assert model.run_script(2, *options, f"--parent={latest}") == 2 * ROW_COUNT
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The removal may follow the night.")
+def test_timely_reinstatement_after_a_removal_is_published(cluster, tmp_path):
+    model = SecondModel(cluster, tmp_path)
+    for night in (1, 2):
+        model.deliver_file(night)
+    options = (f"--expect-rows={2 * ROW_COUNT}", "--reinstate=2.parquet")
+    removal = (f"--expect-rows={ROW_COUNT}", "--remove=2.parquet")
+    assert model.run_script(1, *options) == 2 * ROW_COUNT
+    cluster.run_command("dataset", "commit", model.dataset, *removal)
+    assert model.run_script(2, *options) == 2 * ROW_COUNT
+
+
 @pytest.mark.parametrize("change", [pytest.param("rewrite", marks=EQUAL_REWRITE), "next_rename"])
 def test_first_night_takes_the_commit_of_its_delivery(cluster, tmp_path, change):
     model = SecondModel(cluster, tmp_path)

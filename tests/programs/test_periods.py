@@ -202,7 +202,7 @@ def test_dates_of_digits_are_ordered_by_time(date_format, frequencies, label_typ
         assert list(order_periods(factor)) == labels
         latest = factor.levels.index(labels[-1])
         # Week 13 may be an invalid month, and 3101 after 3052 a code.
-        may_refuse = date_format.startswith("%V") or "%y" in date_format or "%g" in date_format
+        may_refuse = date_format.startswith(("%V", "%y", "%g"))
         expected = [{later: latest}, {}] if may_refuse else [{later: latest}]
         assert map_later_periods(factor, [earlier, later]) in expected, labels
 
@@ -215,6 +215,11 @@ def test_zero_precedes_the_first_period_of_a_year(name, labels):
     periods = order_periods(create_factor(name, labels))
     assert [x for x in periods if x] == [x for x in labels if x]
     assert periods[-1] == labels[-1]
+
+
+@pytest.mark.parametrize("labels", [["301230", "311230", "010131"], ["512030", "522030", "012031"]])
+def test_digits_that_begin_with_a_day_or_a_week_have_no_wrong_order(labels):
+    assert list(order_periods(create_factor("period", labels))) in ([], labels)
 
 
 @pytest.mark.xfail(strict=True, reason="The digits are also a year and a month.")

@@ -110,6 +110,20 @@ def test_restart_on_sqlite_waits_for_a_majority_of_the_workers(cluster):
     assert read_status_error(cluster) is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An old image has the same workers.")
+@pytest.mark.parametrize("was_paused", [False, True])
+def test_restart_on_sqlite_needs_only_one_worker_that_kept_running(cluster, was_paused):
+    if was_paused:
+        cluster.pause("w0")
+        time.sleep(3)
+        cluster.resume("w0")
+        cluster.run_command(*FIT[:-1])
+    cluster.kill("w1")
+    time.sleep(3 * was_paused)
+    cluster.restart("coordinator-1")
+    wait_until(lambda: read_status_error(cluster) is None, timeout=20)
+
+
 def restart_coordinators(cluster):
     """Leave one coordinator, whose process has followed no leader."""
     for index in (3, 2, 1):
@@ -146,6 +160,23 @@ def test_worker_that_was_paused_for_long_does_not_confirm_the_store(cluster):
     wait_until(lambda: read_status_error(cluster) != "unreachable")
     wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
     assert "fewround store confirm" in cluster.run_command("status").stdout
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+def test_worker_that_missed_a_write_in_a_short_pause_does_not_confirm_the_store(cluster):
+    cluster.run_command(*FIT[:-1])
+    cluster.pause("w0")
+    restart_coordinators(cluster)
+    wait_until(lambda: read_status_error(cluster) is None)
+    cluster.client.create_dataset("later", 1)
+    for name in ("coordinator-1", "w1"):
+        cluster.kill(name)
+    cluster.restart("coordinator-1")
+    cluster.resume("w0")
+    wait_until(lambda: read_status_error(cluster) != "unreachable")
+    wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
+    assert "fewround store confirm" in cluster.run_command("status").stdout
+    assert read_status_error(cluster) == "starting"
 
 
 def test_cluster_up_confirms_the_store_without_deleted_workers(cluster):
