@@ -535,3 +535,13 @@ def test_extended_value_of_a_corrected_partition_needs_a_stated_result(workers, 
     assert workers.commit_files("ab", expect_rows=3) == 3
     workers.data[holder].write_file("region=north_before_fix/later.parquet", {"x": [4]})
     assert workers.commit_files("ab") == 4
+
+
+@pytest.mark.xfail(strict=True, reason="That worker's own new file leaves the same disks.")
+def test_list_counts_one_version_if_only_an_unrecorded_replica_is_corrected(workers, dataset):
+    dataset.create(1, worker_local_paths=True)
+    workers.data["a"].write_file("part.parquet", {"x": [1]})
+    assert workers.commit_files("a") == 1
+    for value in (1, 2):
+        workers.data["b"].write_file("part.parquet", {"x": [value]})
+    assert workers.commit_files("ab", files={"part.parquet": None}) != 2
