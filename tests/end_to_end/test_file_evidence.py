@@ -170,3 +170,17 @@ def test_directory_times_do_not_redeliver_a_removed_file(tmp_path, has_trigger):
             os.utime(path, (1e9, 1e9))
         cluster.recover()
         cluster.client.fit("claims", "y ~ x")
+
+
+@mark_open("A marker advances the commit time beyond the modification time of a correction")
+def test_marker_does_not_make_a_correction_unconfirmed(tmp_path, has_trigger):
+    directories = [tmp_path / f"data/w{index}/claims/month=1" for index in range(2)]
+    for directory in directories:
+        write_rows(directory / "part.parquet", 1)
+    write_rows(tmp_path / "correction.parquet", 2, 2100)
+    if has_trigger:
+        (directories[0] / "_SUCCESS").touch()
+    with run_cluster(tmp_path / "data", tmp_path / "state", replica_count=2) as cluster:
+        cluster.kill("w1")
+        (tmp_path / "correction.parquet").replace(directories[0] / "part.parquet")
+        cluster.client.commit_dataset("claims", expect_rows=2100)
