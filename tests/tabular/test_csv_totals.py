@@ -126,3 +126,14 @@ def test_adjacent_halves_of_policy_years_are_not_subtotals(tmp_path):
     table = pd.concat([first, half, half]).sort_values(["policy", "year"])
     table.to_csv(tmp_path / "a.csv", index=False)
     assert len(read_table(tmp_path / "a.csv")) == 130
+
+
+def test_equal_sums_count_beside_another_summed_column(tmp_path):
+    exposure = [1.5, 2.25, 3.0, 4.5, 5.75, 6.0]
+    rows = pd.DataFrame({"state": list("AAABBB"), "cover": list("xyzxyz"), "exposure": exposure})
+    rows["claims"] = [1, 2, 4, 4, 2, 1]
+    totals = rows.groupby("state", as_index=False)[["exposure", "claims"]].sum()
+    other = pd.DataFrame({"state": list("CD"), "cover": "x", "exposure": [0.3, 0.4], "claims": 3})
+    pd.concat([rows, totals, other]).to_csv(tmp_path / "a.csv", index=False)
+    with pytest.raises(RefusalError, match="totals"):
+        read_table(tmp_path / "a.csv")

@@ -219,10 +219,11 @@ def list_grouped_sums(
             np.bincount(groups[is_term], x)[groups[rows]] for x in (terms, abs(terms), terms != 0)
         )
         is_tested = (counts > 1) & (abs(sums) == magnitudes)  # mixed signs match by chance
-        # A constant, such as the exposure 1 of a policy year, is the sum of its parts in any year.
-        has_distinct_sums = len(np.unique(values[rows][is_tested])) > 1
-        if has_distinct_sums and np.allclose(sums, values[rows], ROUNDING_TOLERANCE, 0):
+        if is_tested.sum() > 1 and np.allclose(sums, values[rows], ROUNDING_TOLERANCE, 0):
             term_counts[name] = counts[is_tested].sum()
+    # A constant, such as the exposure 1 of a policy year, is the sum of its parts in any year.
+    if len(term_counts) == 1 and not any(np.ptp(numbers[name][rows]) for name in term_counts):
+        return []
     return list(term_counts) if sum(term_counts.values()) >= CONCLUSIVE_TERM_COUNT else []
 
 
