@@ -21,3 +21,4 @@ In each pair, the store, the disks and the request without hashes are the same.
 | A commit without `--base` repeats night 1, and night 2 is a correction of equal size | That commit records an unchanged night 2, and night 3 is the correction | Published |
 | Two commits add files 1 and 2. A first night then removes file 1, which stays on its disk, with `--expect-rows N --remove '1.*'` | A commits file 1 with those options, and then file 2. B's night 1 would remove a file that must stay | Refused |
 | Two commits add files 1 and 2. A first night then has an empty incremental list and `--remove` | That night lies between the two commits | Refused |
+| Commits record nights 2 and 3 with equal statements, and a weekly model runs night 3 | A nightly model runs night 2 | Refused |

@@ -186,3 +186,24 @@ def test_delayed_night_omits_a_later_worker_local_file(cluster, tmp_path):
     write_table(create_table(ROW_COUNT, 3), cluster.data_root / "w1" / dataset.name / "2.parquet")
     dataset.commit_files(f"--expect-rows={3 * ROW_COUNT}")
     assert dataset.run_night(2, f"--files={path}") == 3
+
+
+@pytest.mark.xfail(strict=True, reason="The store has no trace of the delivery of night 2.")
+def test_unrecorded_night_omits_a_later_correction(dataset):
+    dataset.write_file("1.parquet", seed=1)
+    assert dataset.run_night(1, f"--expect-rows={ROW_COUNT}") == 0
+    for night in (2, 3):
+        dataset.write_file("2.parquet", seed=night)
+    dataset.commit_files(option := f"--expect-rows={2 * ROW_COUNT}")
+    assert dataset.run_night(2, option) == 3
+
+
+@pytest.mark.xfail(strict=True, reason="A delayed night 2 would send the same request.")
+def test_timely_night_follows_two_other_commits(dataset):
+    dataset.write_file("1.parquet", seed=1)
+    option = f"--expect-rows={ROW_COUNT}"
+    assert dataset.run_night(1, option) == 0
+    for night in (2, 3):
+        dataset.write_file("1.parquet", seed=night)
+        dataset.commit_files(option)
+    assert dataset.run_night(3, option) == 0
