@@ -123,7 +123,7 @@ Each expected failure that this review added was run without its mark, and fails
 ## Fifth review
 
 An independent reviewer (a model), who wrote none of these changes, read the test changes of each commit from 8d79a75 to
-f9d6f61. No fault test or generator has another limit or seed. The tests that are not listed only gained cases or
+c8cc60b. No fault test or generator has another limit, or lost a seed. The tests that are not listed only gained cases or
 assertions, lost an `xfail` mark or moved. The tests after "Now" are the reviewer's own.
 
 | Test | Change | As strict? |
@@ -144,6 +144,10 @@ assertions, lost an `xfail` mark or moved. The tests after "Now" are the reviewe
 | `storage/test_arrival_times.py`, `test_writer_metadata.py` | They compare new fields | Yes. `test_delivery_order.py` checks the commit of a returned directory |
 | `support/delta_histories.py` | More operations, and the new fields of a table version | Yes. The former histories draw the same random numbers |
 | `end_to_end/test_sketch_key.py` | It lists the files again if one is renamed before it is read | Yes. It still searches every file |
+| `end_to_end/test_commit_rules.py`, the label that extends a corrected partition | Its last commit has a row count | **No: correct input is now refused without one.** Now the former commit is an expected failure |
+| The same file, the stopped worker's marker | It is skipped without birth times; it was an expected failure | Stricter. But the skip asks the product's `read_birth_time`, so a defect there would skip the case |
+| `coordinator/test_delta_conversions.py`, the silent empty shard | It is an expected failure | **No.** The assertions are unchanged, and the README lists the refusal |
+| `coordinator/test_delta_histories.py`, seed 920 | It is an expected failure | Yes. It is a new case at the default scale, and the README lists the refusal |
 
-The cases of `test_delta_conversions.py` and `test_delivery_parts.py` whose fixes had been undone pass again. Each
+The case of `test_delivery_parts.py` whose fix had been undone has lost its `xfail` mark again. Each
 expected failure that this review added was run without its mark, and fails with its refusal.

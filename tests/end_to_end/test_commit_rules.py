@@ -278,6 +278,14 @@ def test_copy_with_an_unrelated_label_or_a_replaced_original_is_refused(cluster,
     dataset.assert_commit(expect_rows=2 * ROW_COUNT)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A backup has this row count.")
+def test_label_that_extends_a_corrected_partition_needs_no_row_count(cluster):
+    dataset = Dataset(cluster, "extended-label", key=["policy_id", "region"])
+    for seed, label in enumerate(["north", "north", "north_before_fix"]):
+        dataset.write_month(f"region={label}/part.parquet", 1, seed=seed)
+        dataset.assert_commit()
+
+
 @pytest.mark.xfail(strict=True, reason="The equal part resembles an archived copy.")
 def test_remove_keeps_an_equal_part_among_unrelated_names(cluster):
     dataset = Dataset(cluster, "equal-part")
