@@ -31,6 +31,10 @@ delivery's parts or the stored level totals.
 | Refit from stored sums | 0.136 (0.123 to 0.146) | 0.175 (0.173 to 0.191) | 1.29 |
 | Loaded fit | 0.216 (0.214 to 0.218) | 0.230 (0.207 to 0.235) | 1.06 |
 
+With commit c8cc60b, the medians of 0.4.0 and of that commit were 0.370 and 0.387 for the first commit, 0.445 and 0.462 for the
+cold fit, 0.082 and 0.072 for a night's commit, 0.127 and 0.170 for the refit, and 0.179 and 0.220 for the loaded fit. Only the last two
+are outside the range of 0.4.0.
+
 A refit reads 0.17% of the rows, not 0.11%, since the limit reads the new files once more. Nothing was timed on separate
 machines or with many small files.
 
