@@ -10,7 +10,8 @@
 - **Failed:** The shortest span alone: the quarter ends `250331` to `261231` span fewer days in 2030 and 2031.
   The first days of months, such as `010226`, span fewer days as dates of 2001. That reading is excluded.
 - **A tester of the fix** found mid-month dates for which both readings are about as even (`leading_years_with_gap`,
-  `twelve_months_with_trailing_years`). They now have no order until refits show it.
+  `twelve_months_with_trailing_years`). They now have no order until refits show it. Another found that annual dates
+  counted as running numbers (`annual_dates_with_trailing_year`), which is fixed.
 - **Measured:** 600 random windows for each of 16 formats, half of them with a missing period. A wrong latest period
   fell from 610 to 85 windows, and formats that begin with the year have none.
 - **No fix:** The 85 have four digits. `0205` and `0305` are also a year and a month, and `1222` and `0623` a month and a day.

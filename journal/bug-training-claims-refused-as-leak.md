@@ -14,3 +14,7 @@
 - **Open:** A frame or dataset with only some training claims, and two fits of different data that 0.4.0 saved, stay refused. Their
   results cannot tell training claims from evaluated ones, since a digest or a total shows only equality.
 - **Tests:** `programs/test_pure_premium_frames.py`, `end_to_end/test_pure_premium_checks.py`; each open case has an `xfail`.
+
+A second tester (a model) found four more refusals. `paid_claims_beside_an_expense_column` and `claims_dataset_with_logarithmic_offset`
+are fixed: up to eight subsets of the claims have digests, and an offset counts in `claim_total`. `row_per_claim_with_count_of_one` and
+`earlier_severity_with_compact_manifest` are open, without an attempt. `end_to_end/test_training_claims.py` has all four.

@@ -245,6 +245,11 @@ def test_january_with_a_short_leading_year_is_later():
     assert map_later_periods(create_factor("month", [2610, 2611, 2612]), [2701]) == {2701: 2}
 
 
+def test_annual_dates_that_end_with_the_year_are_periods():
+    factor = create_factor("date", ["31122021", "31122022", "31122023"])
+    assert map_later_periods(factor, ["31122020", "31122024"]) == {"31122024": 2}
+
+
 def test_terms_in_months_are_no_dates():
     assert order_periods(create_factor("month", [180, 240, 360])) == (180, 240, 360)
 

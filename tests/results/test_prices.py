@@ -126,6 +126,32 @@ def test_step_at_an_end_of_a_float32_column_has_a_row(term, condition, has_evalu
     np.testing.assert_allclose(predictor, np.log(fit.predict(narrow_rows)), atol=2e-3, rtol=0)
 
 
+@pytest.mark.parametrize("has_evaluation", [False, True])
+@pytest.mark.parametrize(
+    ("term", "condition", "values"),
+    [
+        ("minimum(x, 20)", "x == 99", [99, *range(40)]),
+        ("minimum(x, 20)", "x >= 999", [999, *range(40)]),
+        ("minimum(x, 2)", "x > 25", range(40)),
+        ("maximum(x, 18)", "x == 0", [0, *range(16, 60)]),
+        ("x", "x > 1 / 12", np.arange(1, 13) / 12),
+        ("x", "x >= 5 / 12", np.arange(1, 13) / 12),
+        ("x", "x > 2 / 12", np.arange(2, 13) / 12),
+        ("x", "x < 10 / 12", np.arange(2, 11) / 12),
+    ],
+)
+def test_condition_beyond_a_cap_or_at_a_fraction_is_priced(term, condition, values, has_evaluation):
+    rows = ROWS.assign(x=np.resize(values, len(ROWS)))
+    rows["claims"] *= 1 + rows.eval(condition)
+    fit = fit_terms(f"{term} + I({condition})", rows)
+    names = {"x": rows.x, "minimum": np.minimum, "maximum": np.maximum}
+    variables = {term: eval(term, names), f"I({condition})": rows.eval(condition)}
+    evaluation = fewround.evaluate(fit, rows) if has_evaluation else None
+    tables = fit.get_rating_tables(evaluation, per_value=True)
+    predictor = interpolate_predictor(tables, rows, variables)
+    np.testing.assert_allclose(predictor, np.log(fit.predict(rows)), atol=2e-3, rtol=0)
+
+
 def test_column_of_unknown_range_stays_a_variable():
     variables = {
         "clip(age, upper=25)": ROWS.age.clip(upper=25),

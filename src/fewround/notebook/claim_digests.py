@@ -1,5 +1,6 @@
 """Digests that show whether two frames have the same claims. See `results.shared_claims`."""
 
+import heapq
 from collections.abc import Iterable, Iterator
 
 import numpy as np
@@ -15,6 +16,8 @@ from fewround.notebook.frame_rows import Frame, FramePart
 from fewround.programs.review.row_queries import create_call
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Batch
+
+_MAXIMUM_SUBSET_COUNT = 8  # each adds a digest of every column to the result
 
 
 def compute_claim_digests(
@@ -51,8 +54,9 @@ def _iterate_selections(
     `outcomes` has the claim rows of each column that is positive in no other row.
     """
     masks = (values > 0 for values in outcomes.values())
-    if subsets := [mask for mask in masks if mask.any() and not mask.all()]:
-        yield max(subsets, key=lambda mask: int(mask.sum())).astype(np.uint64)
+    subsets = {mask.tobytes(): mask for mask in masks if mask.any() and not mask.all()}
+    for mask in heapq.nlargest(_MAXIMUM_SUBSET_COUNT, subsets.values(), lambda x: int(x.sum())):
+        yield mask.astype(np.uint64)
     assert roles.response is not None
     for name in sorted(outcomes.keys() & set(list_columns(roles.response.expression))):
         if ((counts := outcomes[name]) == counts.clip(0, 2**32).round()).all():

@@ -15,6 +15,7 @@ from fewround.expressions.operands import EvaluationError
 from fewround.model.design.design import Design, Variable
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
+from fewround.results.interpolation import list_breakpoints
 
 MAXIMUM_STEP_COUNT = 255
 _MAGNITUDES = np.logspace(-15, 18, 133)
@@ -54,16 +55,19 @@ def find_column_range(design: Design, name: str) -> ColumnRange | None:
         return None
     minimum, maximum = min(x.minimum for x in ranges), max(x.maximum for x in ranges)
     digit_count = 8 - math.floor(math.log10(min(maximum - minimum, 1.0)))
-    minimum, maximum = (round(_shorten_end(x), digit_count) + 0.0 for x in (minimum, maximum))
+    constants = [x for item in design.variables for x in list_breakpoints(item.expression)]
+    minimum, maximum = (_round_end(x, digit_count, constants) for x in (minimum, maximum))
     lower = _find_outer_end(design, name, minimum, minimum - maximum)
     upper = _find_outer_end(design, name, maximum, maximum - minimum)
     return None if lower is None or upper is None else ColumnRange(lower, upper, ranges[0].typical)
 
 
-def _shorten_end(end: float) -> float:
-    """Return the decimal of a float32, since a condition such as `x > 0.3` compares that."""
-    rounded = float(np.float32(end))
-    return shorten_float32(rounded, False) if math.isclose(rounded, end, rel_tol=1e-12) else end
+def _round_end(end: float, digit_count: int, constants: list[float]) -> float:
+    """Keep `end` on its side of each constant. A float32 equals its decimal, as in `x > 0.3`."""
+    if math.isclose(rounded := float(np.float32(end)), end, rel_tol=1e-12):
+        end = shorten_float32(rounded, False)
+    equal = (x for x in constants if math.isclose(x, end, rel_tol=1e-12))
+    return next(equal, round(end, digit_count)) + 0.0
 
 
 def _find_outer_end(design: Design, name: str, end: float, span: float) -> float | None:
@@ -84,13 +88,19 @@ def _find_outer_end(design: Design, name: str, end: float, span: float) -> float
     def move_end(distance: float) -> float:
         return float(f"{end + math.copysign(distance, span):.15g}")
 
-    offsets = span * np.geomspace(1e-3, 10, 50)
-    if is_outer_end(end, end + offsets, 1e-9):
+    def list_outer_points(start: float) -> FloatArray:
+        """A condition such as `x == 99` may hold only at or just beyond its constant."""
+        constants = np.array([x for power in powers for x in list_breakpoints(power)])
+        constants = np.append(constants, constants + span / 1000)
+        offsets = span * np.geomspace(1e-3, 10, 50)
+        return np.append(start + offsets, constants[(constants - start) / span >= 1e-3])
+
+    if is_outer_end(end, list_outer_points(end), 1e-9):
         # The outer step of floor(log(x)) can be narrower than the first of `offsets`.
         probes = (move_end(min(step, abs(end) or step) / 10**power) for power in range(3))
         return next((x for x in probes if not is_outer_end(end, np.array([x]), 0.0)), end)
     candidate = move_end(step)
-    return candidate if is_outer_end(candidate, candidate + offsets, 1e-9) else None
+    return candidate if is_outer_end(candidate, list_outer_points(candidate), 1e-9) else None
 
 
 def _select_fitted_points(

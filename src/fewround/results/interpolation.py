@@ -68,6 +68,10 @@ def list_breakpoints(expression: Expression) -> Iterator[float]:
         yield from get_pieces(expression)[:, 0].tolist()
     elif expression.operator != "polynomial":
         yield from (float(x) for x in expression.constants if isinstance(x, int | float))
+    if expression.operator == "divide":  # a fraction such as 1 / 12
+        match [x.constants[0] for x in expression.arguments if x.operator == "constant"]:
+            case [int(dividend) | float(dividend), int(divisor) | float(divisor)] if divisor:
+                yield dividend / divisor
     for argument in expression.arguments:
         yield from list_breakpoints(argument)
 

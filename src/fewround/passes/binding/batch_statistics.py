@@ -76,7 +76,7 @@ class BatchStatistics(Struct):
             events = {name: self.events[name]}
             totals = self._read_columns(structs.replace(request, roles=roles), events).totals
         elif family.name == "gamma":
-            if roles.exposure:
+            if roles.exposure or roles.offset:
                 return None
             totals.claim_total = self.row_count
         totals.row_count = totals.weight_total = self.row_count

@@ -37,6 +37,7 @@ from fewround.protocol.specification import ModelSpecification
 
 _SAMPLE_ROW_COUNT = 256  # per batch, for `total` and `square_total`, which only centre and scale
 _NAMED_LABEL_COUNT = 10
+_MAXIMUM_LOG_COUNT = 100.0  # keeps `claim_total` finite
 _INFINITIES = (math.inf, -math.inf)
 
 
@@ -77,7 +78,7 @@ class RowTotals:
     row_count: int = 0
     weight_total: float = 0.0  # of the prior weights
     saturated_log_likelihood: float = 0.0  # 0 for a family with a dispersion parameter
-    # The weighted responses of a family of counts; for gamma, the exposures or else the weights.
+    # The weighted responses of counts; for gamma, the exposures, else exp(offset), else weights.
     claim_total: float = 0.0
 
     def add_batch(self, batch: EncodedBatch, family: Family) -> None:
@@ -95,6 +96,9 @@ class RowTotals:
             self.claim_total += float(counts.sum(dtype=np.float64))
         elif family.name == "gamma" and batch.exposure is not None:
             self.claim_total += float(get_values(batch.exposure).sum(dtype=np.float64))
+        elif family.name == "gamma" and batch.offset is not None:
+            offsets = get_values(batch.offset).astype(np.float64).clip(max=_MAXIMUM_LOG_COUNT)
+            self.claim_total += float(np.exp(offsets).sum())
         elif family.name == "gamma":
             self.claim_total += weight_total
 

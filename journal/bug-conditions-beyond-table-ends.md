@@ -1,0 +1,8 @@
+# A table omitted a condition beyond a cap
+
+- **Found by:** an independent tester (a model), on the fixes to results: `table_omits_flag_beyond_bound`, `table_step_at_fractional_minimum`.
+- **Shown:** With `minimum(x, 20) + I(x == 99)`, policies with 99 had half their price. So could a value at a step such as `1 / 12`.
+- **Cause:** The search for a table's ends ignored the constants of conditions, and a fraction was no constant.
+- **Fix:** It tries each constant, and the terms stay variables if one changes the rate. An end that equals a constant is not rounded.
+- **Cost:** Not measured.
+- **Test:** `test_condition_beyond_a_cap_or_at_a_fraction_is_priced`.
