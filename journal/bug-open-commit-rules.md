@@ -22,7 +22,11 @@ An old disk commits only if that file is its sole difference: a missing file, a 
 The file's status change time does not help. A restore sets it to the present, and a backfill that is staged and then
 moved with its directory keeps an old one. The xfail `test_file_of_an_old_disk_that_no_commit_has_seen_is_refused` shows it.
 
-`declared_temp_partition_remedy_fails` is [fixed](bug-partition-with-temporary-prefix.md).
+`declared_temp_partition_remedy_fails` is open: a worker with other files does not scan a new
+directory such as `_temp_band=cold`, so declaring its column does not help. The xfail
+`test_later_month_adds_a_declared_column_with_a_temporary_prefix` shows it. Sending the declared columns with a commit's scan
+was undone: an independent tester (a model) found that a restarted worker then overlooked such files
+(`uncommitted_partition_after_restart`, `declared_partition_after_state_loss`). Every scan would have to carry them.
 
 The same tester recorded four histories of dd8f094, with 32,327 requests and 179 faults. The largest drift of 1,621 fits
 was 0.0044 standard errors. Five correct deliveries were refused: three for the load's own `--remove`, and two that

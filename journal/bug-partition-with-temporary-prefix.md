@@ -8,11 +8,6 @@
   (`staged_partition_refuses_fits`). That is worse, so the change was undone.
 - **Fix:** Such a directory stays a temporary path. A scan also reads it if the worker has no other Parquet file, or has
   read that column before. Commits and fits take it for data only if the column is declared or in the schema.
-- **Second fix:** The same tester showed that a later delivery could not add the column (`declared_temp_partition_remedy_fails`).
-  A commit's scan request now names the columns of this kind that are declared or in the schema.
-- **Failed too:** Reading `_temp_band=cold` unless a file has the column `band`. A stale `_tmp_job=7` then refused a
-  correct incremental list as `skipped_files`.
-- **No fix for `block list`:** It sees only the directory, where a finished `_temp_band=2` equals a staged `band=2`.
 - **Cost:** The first commit needs `--column-type`, and `block list` still refuses the directory. If other files are
-  added and the worker loses its state directory, it stops serving those partitions until the next commit.
-- **Test:** The tests on `_temp_band` in `tests/coordinator/test_scanned_commits.py` and `tests/end_to_end/test_commit_rules.py`.
+  added and the worker loses its state directory, it stops serving those partitions.
+- **Test:** The tests on `_temp_band` in `tests/coordinator/test_scanned_commits.py`.

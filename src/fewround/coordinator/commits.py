@@ -26,7 +26,6 @@ from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import OrderedBlocks
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Inventory, Snapshot
-from fewround.storage.partitions import list_staged_columns
 from fewround.store.changelog import compute_snapshot_id
 from fewround.store.repository import Repository
 
@@ -85,18 +84,14 @@ async def run_commit(
             or leader.repository.refusals.find_outcome(*request_key)
         ):
             return refusal  # a delayed duplicate must not commit after its client saw a refusal
-        dataset = leader.repository.datasets[name]
-        names = {*request.column_types, *(dataset.get_schema(dataset.latest_snapshot) or ())}
-        columns = tuple(sorted(x for x in names if list_staged_columns(f"{x}=/")))
-        scan_dataset = partial(leader.driver.scan_dataset, name, declared_columns=columns)
-        inventories = await scan_dataset()
+        inventories = await leader.driver.scan_dataset(name)
         absent = _list_absent(leader, name, inventories)
         has_hashes = request.files is not None and all(request.files.values())
         if not (has_hashes or absent.isdisjoint(leader.repository.datasets[name].members)):
-            inventories = await scan_dataset(absent.union(inventories))
+            inventories = await leader.driver.scan_dataset(name, absent.union(inventories))
         outcome = await commit_inventories(inventories)
         if outcome.status == "refused" and (absent := _list_absent(leader, name, inventories)):
-            inventories = await scan_dataset(absent.union(inventories))
+            inventories = await leader.driver.scan_dataset(name, absent.union(inventories))
             if not absent.isdisjoint(inventories):
                 outcome = await commit_inventories(inventories)
         is_job = request.request_id in leader.repository.jobs  # its status records a refusal

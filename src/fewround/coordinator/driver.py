@@ -79,19 +79,14 @@ class Driver:
         self.handle_event(event)
 
     async def scan_dataset(
-        self,
-        dataset: str,
-        awaited_workers: frozenset[str] = frozenset(),
-        declared_columns: tuple[str, ...] = (),
+        self, dataset: str, awaited_workers: frozenset[str] = frozenset()
     ) -> dict[str, Inventory]:
         """Return a fresh inventory of each worker that is not silent."""
         self._check_leadership()
         request_id = secrets.token_hex(8)
         self._scans[request_id] = asyncio.get_running_loop().create_future()
         scan = self._scans[request_id]
-        self.handle_event(
-            InventoriesRequested(request_id, dataset, awaited_workers, declared_columns)
-        )
+        self.handle_event(InventoriesRequested(request_id, dataset, awaited_workers))
         return await asyncio.shield(scan)
 
     def abort_scans(self) -> None:

@@ -63,7 +63,6 @@ class Scan(_Message, frozen=True):
     job_id: str | None
     needs_first_inventory: bool = False
     leader_state: LeaderState | None = None  # replaces a separate `LeaderState` message
-    declared_columns: tuple[str, ...] = ()  # with a temporary prefix, such as `_temp_band`
 
 
 class Task(_Message, frozen=True):

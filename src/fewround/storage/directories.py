@@ -76,7 +76,6 @@ def list_files(
     on_progress: Callable[[], None],
     signatures: Mapping[str, Signature | None],
     log: DeltaLog | None = None,
-    declared_columns: frozenset[str] = frozenset(),
 ) -> Listing:
     """List the files under `root`, following links. A `root` that does not exist has none.
 
@@ -88,7 +87,7 @@ def list_files(
     table_formats: dict[str, str | None] = {}  # of the directories above the targets of links
     staged: list[_Directory] = []
     change_times: dict[str, float] = {}  # by directory; "" is `root`
-    while pending or (pending := _pop_partitions(staged, listing, signatures, declared_columns)):
+    while pending or (pending := _pop_partitions(staged, listing, signatures)):
         path, ancestors = pending.pop()
         on_progress()
         full_path = f"{root_name}/{path}" if ancestors else root_name
@@ -155,21 +154,17 @@ def list_files(
 
 
 def _pop_partitions(
-    staged: list[_Directory],
-    listing: Listing,
-    known_paths: Iterable[str],
-    declared_columns: frozenset[str],
+    staged: list[_Directory], listing: Listing, known_paths: Iterable[str]
 ) -> list[_Directory]:
     """Empty `staged`, and return its items if their temporary prefix may be part of a column.
 
-    That requires that no other Parquet file exists, that the previous scan has read them, or that
-    their columns are declared. They remain among the `temporary_paths`, so that a commit decides.
+    That requires that no other Parquet file exists, or that the previous scan has read them.
+    They remain among the `temporary_paths`, so that a commit decides.
     """
     directories, staged[:] = staged[:], []
     paths = chain(listing.files, listing.unchanged_paths) if directories else ()
     if any(("=" in x or x.endswith(".parquet")) and not list_staged_columns(x) for x in paths):
         columns = {name for path in known_paths for name in list_staged_columns(path)}
-        columns |= declared_columns
         return [x for x in directories if columns.issuperset(list_staged_columns(f"{x[0]}/"))]
     return directories
 

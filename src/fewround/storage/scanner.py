@@ -90,7 +90,6 @@ class _DatasetState:
     files_by_block: dict[str, list[BlockFile]] = field(default_factory=dict)
     # By block identity and checksums, which tell the pieces of a block apart.
     decoding_problems: dict[tuple[str, bytes], str] = field(default_factory=dict)
-    declared_columns: frozenset[str] = frozenset()
     step_count: int = 0
     listed_at: float = 0.0  # the start of the last scan that found files
 
@@ -134,9 +133,7 @@ class Scanner:
                     if _is_record_valid(path, previous[path], log)
                 }
             previous_time, start_time = state.listed_at, time.time() - _TIMESTAMP_RESOLUTION
-            listing = list_files(
-                directory, state.record_step, signatures, log, state.declared_columns
-            )
+            listing = list_files(directory, state.record_step, signatures, log)
             if listing.files or listing.unchanged_paths:
                 state.listed_at = start_time
             keep_temporary_times(listing, state.listing)
@@ -187,10 +184,6 @@ class Scanner:
                 state.inventory = inventory
                 self.generation += 1
             return state.inventory
-
-    def declare_columns(self, dataset: str, names: tuple[str, ...]) -> None:
-        """Have later scans read the partitions of `names` despite their temporary prefix."""
-        self._get_state(dataset).declared_columns |= frozenset(names)
 
     def get_step_count(self, dataset: str) -> int:
         """Return a number that changes whenever a scan examines a path or hashes more bytes."""

@@ -50,8 +50,6 @@ class InventoryService:
     async def answer_scan(self, scan: Scan) -> ScanReply:
         received_at, request_sequence = time.time(), next(self._sequence)
         state = self._states[scan.dataset]
-        if scan.declared_columns:
-            self._scanner.declare_columns(scan.dataset, scan.declared_columns)
         async with state.lock:
             while state.sequence < request_sequence:
                 if state.scan is None or state.scan.done():

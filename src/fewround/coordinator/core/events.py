@@ -113,7 +113,6 @@ class InventoriesRequested(Struct, frozen=True):
     request_id: str
     dataset: str
     awaited_workers: frozenset[str] = frozenset()  # even while briefly silent or disconnected
-    declared_columns: tuple[str, ...] = ()  # see `Scan`
 
 
 class SnapshotCommitted(Struct, frozen=True):

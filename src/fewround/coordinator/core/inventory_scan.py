@@ -26,7 +26,6 @@ class InventoryScan:
         self.dataset = dataset
         self.pending: dict[str, float] = {}  # by worker, when its scan was first requested
         self.answered: set[str] = set()
-        self.declared_columns: tuple[str, ...] = ()  # see `Scan`
         self._job_id = job_id
         self._registry = registry
         self._locations = locations
@@ -44,8 +43,7 @@ class InventoryScan:
         self.expect_reply(worker)
         version = self._locations.versions.get(worker)
         scan_id, is_pending = next(self._scan_ids), worker in self.pending
-        fields = scan_id, self.dataset, version, self._job_id, is_pending
-        return Send(worker, Scan(*fields, declared_columns=self.declared_columns))
+        return Send(worker, Scan(scan_id, self.dataset, version, self._job_id, is_pending))
 
     def request_all_scans(self) -> list[Send]:
         return [self.request_scan(worker) for worker in self._registry.list_workers(*Liveness)]

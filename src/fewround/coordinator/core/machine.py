@@ -126,9 +126,8 @@ class Core:
                 self.jobs[event.job_id].request_exchange(request, self.epoch, self.planner)
             case JobClosed(job_id) if job_id in self.jobs:
                 instructions += self._close_job(job_id)
-            case InventoriesRequested(request_id, dataset, awaited_workers, declared_columns):
+            case InventoriesRequested(request_id, dataset, awaited_workers):
                 self._scans[request_id] = self._create_scan(dataset, None, awaited_workers)
-                self._scans[request_id].declared_columns = declared_columns
                 instructions += self._scans[request_id].request_all_scans()
             case SnapshotCommitted(snapshot):
                 locations = self._locations[snapshot.dataset]
