@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 import time
 from argparse import ArgumentParser, Namespace
 
@@ -13,7 +14,6 @@ import xxhash
 
 from fewround.cli.block_command import add_block_list_arguments, run_block_list
 from fewround.client.errors import CommitRefusedError
-from fewround.storage.birth_times import read_birth_time
 from tests.support.cluster import run_cluster
 
 ROW_COUNT = 2000
@@ -241,7 +241,8 @@ def test_backup_of_a_nested_partition_is_refused(cluster):
 
 @pytest.mark.parametrize("change", ["none", "chmod", "resumed", "marker"])
 def test_earlier_file_of_a_stopped_worker_refuses_a_fit(cluster, change):
-    if change == "marker" and not read_birth_time(cluster.data_root):
+    birth_time = subprocess.check_output(["stat", "--format=%W", cluster.data_root])
+    if change == "marker" and not int(birth_time):
         pytest.skip("The file system records no birth times.")
     dataset = Dataset(cluster, f"stopped-{change}")
     dataset.write_month("m1.parquet", 1)
