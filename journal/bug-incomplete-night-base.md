@@ -15,4 +15,5 @@
 
 - **Cost.** A timely night without hashes needs `--parent` if it is the first and any snapshot has its stated result with
   other rows, or if it skipped another model's unchanged night and its base has that result. Three new fields with defaults.
+  Both refusals were [narrowed later](bug-base-refuses-timely-nights.md).
 - **Tests.** `end_to_end/test_night_bases.py` and `coordinator/test_commit_base.py`.

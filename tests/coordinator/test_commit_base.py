@@ -63,14 +63,37 @@ def test_first_base_that_the_store_has_counts(dataset, base):
     dataset.commit(disks, base=("discarded", "night", base), expect_rows=300)
 
 
-def test_unchanged_deliveries_are_counted_for_each_model(dataset, base):
+def commit_unchanged_deliveries(dataset, base, keys):
+    """Return the next `base` of each model. The first character of a key names its model."""
     names = {"a": (base,), "b": (base,)}
-    for key in ("a1", "b1", "a2", "b2", "b3"):
+    for key in keys:
         dataset.commit({"a": [M1, M2]}, "unchanged", base=names[key[0]], idempotency_key=key)
         names[key[0]] = (key, base)
+    return names
+
+
+UNCOMMITTED_CORRECTION = pytest.param(
+    False, marks=pytest.mark.xfail(strict=True, reason="A model that skipped night 3 is timely.")
+)
+
+
+@pytest.mark.parametrize("is_committed", [True, UNCOMMITTED_CORRECTION])
+def test_unchanged_deliveries_are_counted_for_each_model(dataset, base, is_committed):
+    names = commit_unchanged_deliveries(dataset, base, ["a1", "b1", "a2", "b2", "b3"])
     disks = {"a": [M1, create_file("m2", "corrected")]}
+    if is_committed:
+        dataset.commit(disks, base=names["b"], expect_rows=200)
     dataset.expect_refusal("stale_parent", disks, base=names["a"], expect_rows=200)
-    dataset.commit(disks, base=names["b"], expect_rows=200)
+
+
+@pytest.mark.parametrize("models", ["ab", "ba"])
+def test_model_that_skipped_an_unchanged_delivery_is_timely(dataset, base, models):
+    names = commit_unchanged_deliveries(
+        dataset, base, ["a1", "b1", "a2", *(x + "3" for x in models)]
+    )
+    disks = {"a": [M1, create_file("m2", "corrected")]}
+    for model, status in zip(models, ["committed", "unchanged"], strict=True):
+        dataset.commit(disks, status, base=names[model], expect_rows=200)
 
 
 def test_delayed_list_postpones_only_an_unlisted_rename(dataset, base):

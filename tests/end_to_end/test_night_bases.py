@@ -28,7 +28,6 @@ class Dataset:
     def __init__(self, cluster, directory, *options):
         self.cluster, self.directory, self.name = cluster, directory, directory.name
         self.root = cluster.data_root / "w0" / self.name
-        (directory / "model.toml").write_text('formula = "claims ~ age"\n')
         cluster.run_command("dataset", "create", self.name, "--workers=1", *options)
 
     def write_file(self, path, seed, row_count=ROW_COUNT):
@@ -38,6 +37,8 @@ class Dataset:
         self.cluster.run_command("dataset", "commit", self.name, *options)
 
     def run_night(self, night, *options, output_directory="fits"):
+        model = f'formula = "claims ~ age"  # {output_directory}\n'
+        (self.directory / "model.toml").write_text(model)
         environment = create_environment(self.cluster.configuration_path)
         paths = self.directory / "bin", Path(sys.executable).parent, environment["PATH"]
         return subprocess.run(
@@ -117,7 +118,6 @@ def test_unchanged_night_omits_a_later_correction(dataset):
 @pytest.mark.parametrize("is_delayed", [False, True])
 def test_unchanged_night_of_another_model_identifies_the_delivery(dataset, is_delayed):
     def run_model(model, night):
-        (dataset.directory / "model.toml").write_text(f'formula = "claims ~ age"  # {model}\n')
         return dataset.run_night(night, f"--expect-rows={ROW_COUNT}", output_directory=model)
 
     dataset.write_file("1.parquet", seed=1)
@@ -207,3 +207,79 @@ def test_timely_night_follows_two_other_commits(dataset):
         dataset.write_file("1.parquet", seed=night)
         dataset.commit_files(option)
     assert dataset.run_night(3, option) == 0
+
+
+def deliver_version(dataset, version):
+    (dataset.directory / "list.txt").write_text("current.parquet\n")
+    dataset.write_file("current.parquet", seed=version, row_count=ROW_COUNT + 100 * version)
+
+
+def publish_nights(dataset, *directories_by_night):
+    """Run nights 1, 2 and so on. Each character names the output directory of one model."""
+    for night, directories in enumerate(directories_by_night, 1):
+        for directory in directories:
+            assert dataset.run_night(night, "--files=list.txt", output_directory=directory) == 0
+
+
+def test_first_night_publishes_a_window(dataset):
+    for month in (1, 2):
+        dataset.write_file(f"{month}.parquet", seed=month)
+    dataset.commit_files(option := f"--expect-rows={2 * ROW_COUNT}")
+    (dataset.root / "1.parquet").unlink()
+    dataset.write_file("3.parquet", seed=3)
+    assert dataset.run_night(1, option, "--remove=1.parquet") == 0
+
+
+@pytest.mark.parametrize("schedule", [("ab", "a", "ab"), ("a", "a", "ab")], ids=["skipped", "new"])
+def test_timely_night_follows_unchanged_nights(dataset, schedule):
+    deliver_version(dataset, 1)
+    publish_nights(dataset, *schedule)
+    deliver_version(dataset, 2)
+    assert dataset.run_night(4, "--files=list.txt", output_directory="b") == 0
+
+
+@pytest.mark.xfail(strict=True, reason="unchanged_count counts a model's commits, not nights.")
+def test_delayed_night_omits_a_correction_after_a_skipped_night(dataset):
+    deliver_version(dataset, 1)
+    publish_nights(dataset, "ab", "a", "b")
+    deliver_version(dataset, 2)
+    assert dataset.run_night(4, "--files=list.txt", output_directory="b") == 0
+    assert dataset.run_night(3, "--files=list.txt", output_directory="a") == 3
+
+
+def test_next_night_follows_an_interrupted_unchanged_commit(dataset):
+    deliver_version(dataset, 1)
+    assert dataset.run_night(1, "--files=list.txt") == 0
+    deliver_version(dataset, 2)
+    dataset.commit_files()
+    dataset.interrupt_night(2, "--files=list.txt")
+    deliver_version(dataset, 3)
+    assert dataset.run_night(3, "--files=list.txt") == 0
+
+
+def test_new_leader_reports_worker_local_replacements(cluster, tmp_path):
+    dataset = Dataset(cluster, tmp_path, "--worker-local-paths")
+    for version in (0, 2):
+        for index in range(2):
+            path = cluster.data_root / f"w{index}" / dataset.name / "part.parquet"
+            write_table(create_table(ROW_COUNT, version + index), path)
+        body = {"idempotency_key": str(version), "request_id": str(version) * 32}
+        request = "POST", f"/v1/datasets/{dataset.name}/commits", body
+        expected = cluster.client._send_request(*request)
+    cluster.kill(leader := cluster.get_leader())
+    cluster.restart(leader)
+    assert cluster.client._send_request(*request)["changes"] == expected["changes"]
+
+
+@pytest.mark.xfail(strict=True, reason="A timely first night of the rotation has the same request.")
+def test_delayed_first_night_omits_a_later_rotation(dataset):
+    dataset.write_file("previous.parquet", seed=1)
+    dataset.write_file("current.parquet", seed=2)
+    dataset.commit_files()
+    options = f"--expect-rows={2 * ROW_COUNT}", "--remove=previous.parquet"
+    for night in (2, 3):
+        (dataset.root / "current.parquet").rename(dataset.root / "previous.parquet")
+        dataset.write_file("current.parquet", seed=night + 1)
+        if night == 2:
+            dataset.commit_files(*options)
+    assert dataset.run_night(2, *options) == 3

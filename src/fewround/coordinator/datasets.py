@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import pairwise
 
 import msgspec
@@ -243,7 +244,8 @@ async def _compare_with_base(repository: Repository, difference: Difference) -> 
     if not difference.request.base:
         return []
     name, base_id = difference.dataset.name, None
-    if record := base_rule.find_base(difference.dataset, difference.request):
+    get_commit = partial(repository.find_commit, name)
+    if record := base_rule.find_base(difference.dataset, difference.request, get_commit):
         base_id = record.summary.id
     base = await repository.load_snapshot(name, base_id) if base_id else Snapshot(name, "none", ())
     commits = repository.list_unchanged_commits(base_id)
@@ -258,7 +260,7 @@ async def _compare_with_base(repository: Repository, difference: Difference) -> 
 def _count_unchanged_deliveries(
     repository: Repository, dataset: DatasetRecord, request: CommitRequest
 ) -> int:
-    base = base_rule.find_base(dataset, request)
+    base = base_rule.find_base(dataset, request, partial(repository.find_commit, dataset.name))
     if not base or base.summary.id != dataset.latest_snapshot:
         return 0
     commits = repository.list_unchanged_commits(base.summary.id)

@@ -1,6 +1,6 @@
 """The rules for a request that may be delayed: other commits have followed its `base`."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from fewround.datasets.delta_rule import is_removed_by_later_version
 from fewround.datasets.difference import Difference
@@ -13,13 +13,19 @@ from fewround.protocol.datasets import Snapshot
 from fewround.store.records import DatasetRecord, HeldBlock, KeyedCommit, SnapshotRecord
 
 
-def find_base(dataset: DatasetRecord, request: CommitRequest) -> SnapshotRecord | None:
+def find_base(
+    dataset: DatasetRecord, request: CommitRequest, get_commit: Callable[[str], KeyedCommit | None]
+) -> SnapshotRecord | None:
     """Return the snapshot of the first entry of `request.base` that is its id or its commit's key.
 
     A restore may have discarded an entry, and an interrupted call may not have committed.
     """
-    records = {x.idempotency_key: x for x in dataset.snapshots.values()} | dataset.snapshots
-    return next((records[name] for name in _list_base_names(request) if name in records), None)
+    for name in _list_base_names(request):
+        if name in dataset.snapshots:
+            return dataset.snapshots[name]
+        if commit := get_commit(name):
+            return dataset.snapshots[commit.snapshot_id]
+    return None
 
 
 def count_unchanged_deliveries(
@@ -49,7 +55,8 @@ def list_candidate_ids(
 ) -> list[str]:
     """Return the snapshots of deliveries after `base` whose counts agree with the stated result.
 
-    `base` is one of them if any of its `commits` shows that the next delivery changed nothing.
+    `base` is one of them if a later snapshot exists, and one of its `commits` since this model's
+    last shows that the next delivery changed nothing.
     """
     request, dataset = difference.request, difference.dataset
     is_whole_list = request.files is not None and not request.incremental
@@ -58,7 +65,14 @@ def list_candidate_ids(
     first_sequence = 0
     if base:
         unchanged_count = count_unchanged_deliveries(request, base, commits)
-        is_candidate = any(0 < unchanged_count <= x.unchanged_count for x in commits)
+        names = set(_list_base_names(request))
+        observed_count = max(
+            (x.observed_unchanged_count for x in commits if x.idempotency_key in names), default=0
+        )
+        is_candidate = base.summary.id != dataset.latest_snapshot and any(
+            0 < unchanged_count <= x.unchanged_count and observed_count < x.unchanged_count
+            for x in commits
+        )
         first_sequence = base.sequence if is_candidate else base.sequence + 1
     records = [record for record in dataset.snapshots.values() if record.sequence >= first_sequence]
     has_equal_rows = bool(records) and is_compaction(difference)
@@ -93,7 +107,7 @@ def check_candidate(difference: Difference, base: Snapshot, candidate: Snapshot)
         matched_names |= (old_names := list_entries(old))
         if old and not old_names:
             # A rotation moves a block that stays to the path that `request.remove` matches.
-            original = base.table.entries.get(key)
+            original = old if base.id == "none" else base.table.entries.get(key)
             is_removed = original and all(
                 match_globs(request.remove, [x.path]) for x in (original, old)
             )

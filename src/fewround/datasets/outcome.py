@@ -22,6 +22,7 @@ from fewround.protocol.commit import (
     Obstacle,
 )
 from fewround.protocol.datasets import Snapshot
+from fewround.store.records import HeldBlock
 
 
 def create_outcome(
@@ -81,14 +82,16 @@ def reconstruct_outcome(previous: Snapshot, snapshot: Snapshot, new_ids: Set[str
 
     `new_ids` has the identities that no earlier snapshot had.
     """
-    compare_entries = partial(snapshot.table.entries.compare_entries, previous.table.entries)
+    old_entries, entries = (x.table.entries.create_view(HeldBlock) for x in (previous, snapshot))
+    compare_entries = partial(entries.compare_entries, old_entries)
     dropped = {key: old for key, old, new in compare_entries() if old and not new}
-    keys_by_path = {block.path: key for key, block in dropped.items()}
+    keys_by_location = {x: key for key, block in dropped.items() for x in block.get_locations()}
 
     def iterate_changes() -> Iterator[Change]:
         for key, old, new in compare_entries():
             if new and not old:
-                old = dropped.pop(keys_by_path.get(new.path, ""), None)
+                keys = (keys_by_location.get(x, "") for x in new.get_locations())
+                old = next((dropped.pop(x) for x in keys if x in dropped), None)
                 yield _create_addition(new, old, is_reinstated=key not in new_ids)
             elif new and old and new.path != old.path:
                 yield Change("renamed", new.path, new.id, new.row_count, old.path)

@@ -416,12 +416,14 @@ class Repository:
         )
         commits = {}  # saved unless a new snapshot records the key
         if idempotency_key and expected.latest_snapshot:
+            earlier_commits = self.list_unchanged_commits(expected.latest_snapshot)
             commit = KeyedCommit(
                 idempotency_key,
                 request_digest,
                 expected.latest_snapshot,
                 request_id,
                 unchanged_count,
+                max((x.unchanged_count for x in earlier_commits), default=0),
             )
             commits[format_commit_key(name, idempotency_key)] = commit
         is_unchanged = dataset == expected and blocks.entries == previous.entries

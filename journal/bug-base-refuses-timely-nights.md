@@ -1,0 +1,23 @@
+# The base of a night refused timely nights
+
+- **Found by.** An independent tester (a model), on [the wider comparison](bug-incomplete-night-base.md), which caused
+  these `stale_parent` refusals. Each repeated until an operator passed `--parent`.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `killed_second_model_refuses_nights` | Only the key of a commit that made a snapshot was a base | Every commit's key is one |
+| `new_model_refuses_second_night`, `skipped_night_refuses_timely_nights` | `unchanged_count` counts a model's commits, so a model with fewer seemed delayed | The base is compared only if, since the model's last commit, another has recorded an unchanged delivery and a snapshot has followed |
+| `first_night_refuses_window` | `--remove` had to match a path in the base, which a first night lacks | It then matches the compared snapshot alone |
+
+- **Remains.** Three delayed nights without hashes publish a later delivery, because a timely night has the same store,
+  disks and request. The wider comparison refused the last two, with their timely counterparts. Each has an `xfail` test.
+
+| Delayed | Timely |
+|---|---|
+| B skips an unchanged night, and runs the next two before A (`skipped_night_publishes_later_correction`) | Both run one unchanged night, and B runs the next before A |
+| B runs an unchanged night, and A runs it after the next delivery has arrived, before any commit | A skips that night, and runs the next before B |
+| A first night whose `--remove` also matches a file of its own snapshot, as in a rotation | The first night is the later delivery |
+
+- **Not tried.** Sending the night's name, which would separate the first two pairs if all models used the same names.
+- **Cost.** One store field with a default, `observed_unchanged_count`.
+- **Tests.** `end_to_end/test_night_bases.py` and `coordinator/test_commit_base.py`.
