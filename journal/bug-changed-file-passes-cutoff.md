@@ -16,3 +16,6 @@ returning worker would refuse it for the files of a later commit.
 `later_delivery_refuses_delayed_fit` is that cost, and stays open. A file that `rsync -a` or an overwrite in place delivers
 after the submission has the modification and status change times of an earlier one after `chmod` or a resumed copy.
 The xfail is `test_overwrite_after_submission_does_not_refuse_a_fit`.
+
+`staged_file_refuses_delayed_fit` is open too: a rename keeps the birth time of a file that was created outside the dataset before
+the submission. The xfail is `test_file_that_is_moved_in_after_submission_does_not_refuse_a_fit`.

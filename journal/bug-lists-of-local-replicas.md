@@ -14,3 +14,7 @@
 - **Limit:** an earlier release's record lacks a silent holder's locations until a commit that the holder answers.
 - **Cost:** not measured.
 - **Test:** `tests/end_to_end/test_local_replicas.py`.
+
+`rehomed_file_refuses_list` is an open false refusal that the last fix caused. `list_replica_locations` takes a new holder at any
+path for a lagging replica. Requiring the committed path would miss a replica under another name. The xfail is
+`test_list_keeps_a_moved_file_beside_the_successor_at_its_old_path`.

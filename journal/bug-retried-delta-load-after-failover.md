@@ -9,3 +9,19 @@
 - **Cost:** the first append of a shard that was silent while empty needs `--reinstate` once. It has the log of the failed
   primary, so no rule can accept one and refuse the other. A converted replica that misses an append must be copied again.
 - **Test:** `tests/end_to_end/test_delta_failover.py`; `test_empty_shard_keeps_its_own_version[False]` is an xfail.
+
+The same tester then showed it with a converted copy that answers: `listed_retry_counts_twice`,
+`lagging_replica_becomes_separate_table` and `third_copy_doubles_retried_append` (8.1 SE each). A copy that lacked a committed
+append kept its own version, and so became a separate table. A review found a fourth case: the first commit after the
+conversions took a copy with a subset of another's files for a separate table. Both relaxations are undone.
+
+These false refusals of 37ff9a8 are therefore open again, with xfail tests:
+
+| Script | Cause |
+|---|---|
+| `converted_subset_refuses_append`, `respelled_conversion_refuses_all_fits` | A converted subset is saved as a replica that lags |
+| `converted_replica_refuses_fit`, `returning_converted_replica_refuses_fits` | A lagging replica is saved with its primary's version, so a fit takes its later table id for a rebuild |
+
+`lagging_replica_becomes_separate_table --template` is an open wrong answer, also in 37ff9a8. A replica that is still empty at
+the first load's commit, and then repeats that load with other values, has the log and files of a second shard's first load.
+The xfail is `test_repeated_first_load_counts_once_on_an_empty_replica`.

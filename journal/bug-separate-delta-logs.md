@@ -5,7 +5,8 @@
 - **Symptom:** After separate conversions or one copy's `VACUUM`, an append got `outdated_table`, or fits were refused.
 - **Cause:** A commit saved one copy's id and version number for all copies.
 - **Fix:** Logs are compared at their last version that changes a file. A table with another id keeps its own version while
-  the snapshot has its files; the rule of `bug-removed-delta-file-on-other-worker.md` covers its deletes.
+  the copies have equal files. Keeping it after another copy's append counted a retried load twice and is undone
+  (`bug-retried-delta-load-after-failover.md`), so the first two scripts are open.
 - **Open:** If that version has expired, the replica's `VACUUM` still outdates the primary. Ignoring the differing checksums
   would also accept a restored copy with an expired log. At a larger `FUZZ_SCALE`, seeds 133 and 176 show this refusal.
 - **Rejected:** Replacing all comparisons of versions by the rule on files. A restored backup removes no file in its log.

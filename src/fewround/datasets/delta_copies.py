@@ -103,12 +103,11 @@ class TableCopies:
         return table
 
     def _keeps_committed_version(self, worker: str, source: str) -> bool:
-        """Return whether `worker` has another log than `source`, and no reason to adopt that one.
+        """Return whether `source` has another log than `worker`, with the same committed files.
 
-        That holds if `source` has the committed files, or if it is another table that only appends.
-        A silent `worker` may have the first attempt of such an append.
+        After any change of files, `worker` adopts the version of `source` and remains its replica.
         """
-        tables, difference = self._tables, self._difference
+        tables = self._tables
         own, other = tables.committed.get(worker), tables.committed.get(source)
         if not (own and other and tables.outdated.keys().isdisjoint((worker, source))):
             return False
@@ -117,11 +116,7 @@ class TableCopies:
             return False
         if not (follows_version(table, own) and follows_version(successor, other)):
             return False
-        return successor.paths_digest == own.paths_digest or (
-            successor.table_id != own.table_id
-            and worker in tables.tables
-            and all(worker not in difference.previous[key].holders for key in difference.dropped)
-        )
+        return successor.paths_digest == own.paths_digest
 
     @cached_property
     def _committed_versions(self) -> dict[str, TableVersion | None]:
@@ -180,26 +175,26 @@ class TableCopies:
     def _list_replica_pairs(self) -> set[tuple[str, str]]:
         """Until a commit saves versions, two holders of a changed block count as replicas.
 
-        That excludes two that still hold it, under the id of a conversion or its own.
+        That excludes two that still hold it, if each also has files that the other lacks.
         """
         difference = self._difference
         if self._tables.committed or not self._tables.tables:
             return set()
         replicas, workers = difference.replicas, self._tables.tables.keys()
         holder_sets = {
-            (block.holders, held.holders if held else ())
+            (block.holders, held.holders if (held := replicas.whole.get(key)) else ())
             for key, block in difference.previous.items()
             if block.row_count and key not in replicas.pieces
-            for held in [
-                replicas.whole.get(key) or replicas.whole.get(difference.find_successor(key) or key)
-            ]
         }
         return {
             (worker, other)
             for previous, current in holder_sets
             for worker, other in permutations(workers & previous, 2)
-            if not {worker, other}.issubset(current)
+            if not ({worker, other}.issubset(current) and self._has_own_files(worker, other))
         }
+
+    def _has_own_files(self, first: str, second: str) -> bool:
+        return bool(self._list_extra_paths(first, second) and self._list_extra_paths(second, first))
 
     def _is_template(self, worker: str) -> bool:
         """Return whether `worker` has an empty table, and has deleted no committed file."""
