@@ -294,17 +294,24 @@ find_base() {
     done
 }
 
+# Print the commit keys that a release before 0.5.0 recorded for the night $1, the latest first.
+list_legacy_keys() {
+    [[ ! -e $output_directory/.$1.commit ]] || tac "$output_directory/.$1.commit" | cut -d ' ' -f 2
+}
+
 # Print the snapshots and commit keys that precede this attempt, the nearest first. The store may have
 # lost a snapshot in a restore, and only its key identifies the commit of an interrupted call.
 list_bases() {
     tac "$records.attempts" | cut -d ' ' -f 2,3
     echo "$base"
+    list_legacy_keys "$night"
     for name in "${earlier_nights[@]:0:100}"; do
         if [[ -s $output_directory/.$name.attempts ]]; then
             tac "$output_directory/.$name.attempts" | cut -d ' ' -f 2,3
         else
             read_night_snapshot "$name"
         fi
+        list_legacy_keys "$name"
     done
     echo none
 }

@@ -283,3 +283,14 @@ def test_delayed_first_night_omits_a_later_rotation(dataset):
         if night == 2:
             dataset.commit_files(*options)
     assert dataset.run_night(2, *options) == 3
+
+
+@pytest.mark.parametrize("night", [2, 3], ids=["correction", "next_night"])
+def test_night_follows_an_unpublished_night_of_an_earlier_release(dataset, night):
+    deliver_version(dataset, 1)
+    assert dataset.run_night(1, "--files=list.txt") == 0
+    deliver_version(dataset, 2)
+    dataset.commit_files("--idempotency-key=nightly-2")
+    (dataset.directory / "fits/.2.commit").write_text(f"{'0' * 32} nightly-2\n")
+    deliver_version(dataset, 3)
+    assert dataset.run_night(night, "--files=list.txt", "--idempotency-key=new") == 0
