@@ -9,18 +9,18 @@
 | `new_model_refuses_second_night`, `skipped_night_refuses_timely_nights` | `unchanged_count` counts a model's commits, so a model with fewer seemed delayed | The base is compared only if, since the model's last commit, another has recorded an unchanged delivery and a snapshot has followed |
 | `first_night_refuses_window` | `--remove` had to match a path in the base, which a first night lacks | It then matches the compared snapshot alone |
 | `upgrade_ignores_unpublished_night` | `nightly.sh` did not pass the keys in `.NIGHT.commit` of earlier releases | It passes them |
+| `first_night_reads_all_snapshots` | A first night loaded every snapshot of equal size (25 s against 2.9 s for 200 of 10,000 files), and any old window refused it | It is compared with the last two |
 
-- **Remains.** Three delayed nights without hashes publish a later delivery, because a timely night has the same store,
-  disks and request. The wider comparison refused the last two, with their timely counterparts. Each has an `xfail` test.
+- **Remains.** Four delayed nights without hashes publish a later delivery, because a timely night has the same store,
+  disks and request. The wider comparison refused the last three, with their timely counterparts. Each has an `xfail` test.
 
 | Delayed | Timely |
 |---|---|
 | B skips an unchanged night, and runs the next two before A (`skipped_night_publishes_later_correction`) | Both run one unchanged night, and B runs the next before A |
 | B runs an unchanged night, and A runs it after the next delivery has arrived, before any commit | A skips that night, and runs the next before B |
 | A first night whose `--remove` also matches a file of its own snapshot, as in a rotation | The first night is the later delivery |
+| A first night after two later snapshots, of which the first fits no longer or has the latest rows | The first night is the last delivery |
 
 - **Not tried.** Sending the night's name, which would separate the first two pairs if all models used the same names.
-- **Cost.** One store field with a default, `observed_unchanged_count`. A first night without hashes still loads every
-  snapshot whose counts agree, and holds the commit lock meanwhile: the tester measured 25 s against 2.9 s with `--parent`,
-  for 10,000 files and 200 snapshots (`first_night_reads_all_snapshots`). Omitting them would publish a later correction.
+- **Cost.** One store field with a default, `observed_unchanged_count`.
 - **Tests.** `end_to_end/test_night_bases.py` and `coordinator/test_commit_base.py`.

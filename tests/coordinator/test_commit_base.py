@@ -105,3 +105,24 @@ def test_delayed_list_postpones_only_an_unlisted_rename(dataset, base):
         "stale_parent", disks, parent=base, incremental=True, files=["m3", "moved"]
     )
     assert [change.kind for change in dataset.commit(disks).changes] == ["renamed"]
+
+
+def test_first_night_follows_earlier_windows(dataset, base):
+    dataset.commit({"a": [M2, M3]}, remove=("m1",))
+    dataset.commit({"a": [M3, M4]}, remove=("m2",))
+    dataset.commit({"a": [M4, create_file("m5")]}, base="none", expect_rows=200, remove=("m3",))
+
+
+@pytest.mark.xfail(strict=True, reason="Only the last two snapshots are compared.")
+def test_first_night_omits_a_correction_before_the_last_commit(dataset, base):
+    dataset.commit({"a": [M1, corrected := create_file("m2", "corrected")]})
+    dataset.commit(disks := {"a": [create_file("moved", "m1"), corrected]})
+    dataset.expect_refusal("stale_parent", disks, base="none", expect_rows=200)
+
+
+@pytest.mark.xfail(strict=True, reason="A delayed night 2 would send the same request.")
+def test_timely_night_follows_a_skipped_night_and_a_correction(dataset, base):
+    names = commit_unchanged_deliveries(dataset, base, ["a1", "b1", "a2"])
+    disks = {"a": [M1, create_file("m2", "corrected")]}
+    dataset.commit(disks, base=names["a"], expect_rows=200)
+    dataset.commit(disks, "unchanged", base=names["b"], expect_rows=200)

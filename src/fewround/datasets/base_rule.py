@@ -56,7 +56,8 @@ def list_candidate_ids(
     """Return the snapshots of deliveries after `base` whose counts agree with the stated result.
 
     `base` is one of them if a later snapshot exists, and one of its `commits` since this model's
-    last shows that the next delivery changed nothing.
+    last shows that the next delivery changed nothing. Without `base`, only the latest snapshot and
+    its predecessor count, since a dataset's whole history usually precedes a model's first night.
     """
     request, dataset = difference.request, difference.dataset
     is_whole_list = request.files is not None and not request.incremental
@@ -75,6 +76,7 @@ def list_candidate_ids(
         )
         first_sequence = base.sequence if is_candidate else base.sequence + 1
     records = [record for record in dataset.snapshots.values() if record.sequence >= first_sequence]
+    records = records if base else records[-2:]
     has_equal_rows = bool(records) and is_compaction(difference)
     while records and has_equal_rows:
         has_equal_rows = records.pop().is_compaction
