@@ -72,13 +72,9 @@ def commit_unchanged_deliveries(dataset, base, keys):
     return names
 
 
-UNCOMMITTED_CORRECTION = pytest.param(
-    False, marks=pytest.mark.xfail(strict=True, reason="A model that skipped night 3 is timely.")
-)
-
-
-@pytest.mark.parametrize("is_committed", [True, UNCOMMITTED_CORRECTION])
-def test_unchanged_deliveries_are_counted_for_each_model(dataset, base, is_committed):
+@pytest.mark.xfail(strict=True, reason="A model that skipped night 3 is timely.")
+@pytest.mark.parametrize("is_committed", [True, False])
+def test_delayed_unchanged_delivery_omits_a_later_correction(dataset, base, is_committed):
     names = commit_unchanged_deliveries(dataset, base, ["a1", "b1", "a2", "b2", "b3"])
     disks = {"a": [M1, create_file("m2", "corrected")]}
     if is_committed:
@@ -120,7 +116,6 @@ def test_first_night_omits_a_correction_before_the_last_commit(dataset, base):
     dataset.expect_refusal("stale_parent", disks, base="none", expect_rows=200)
 
 
-@pytest.mark.xfail(strict=True, reason="A delayed night 2 would send the same request.")
 def test_timely_night_follows_a_skipped_night_and_a_correction(dataset, base):
     names = commit_unchanged_deliveries(dataset, base, ["a1", "b1", "a2"])
     disks = {"a": [M1, create_file("m2", "corrected")]}

@@ -115,7 +115,10 @@ def test_unchanged_night_omits_a_later_correction(dataset):
     assert dataset.run_night(2, option) == 3
 
 
-@pytest.mark.parametrize("is_delayed", [False, True])
+AMBIGUOUS_DELAY = pytest.mark.xfail(strict=True, reason="A model that skipped night 2 is timely.")
+
+
+@pytest.mark.parametrize("is_delayed", [False, pytest.param(True, marks=AMBIGUOUS_DELAY)])
 def test_unchanged_night_of_another_model_identifies_the_delivery(dataset, is_delayed):
     def run_model(model, night):
         return dataset.run_night(night, f"--expect-rows={ROW_COUNT}", output_directory=model)
@@ -238,7 +241,7 @@ def test_timely_night_follows_unchanged_nights(dataset, schedule):
     assert dataset.run_night(4, "--files=list.txt", output_directory="b") == 0
 
 
-@pytest.mark.xfail(strict=True, reason="unchanged_count counts a model's commits, not nights.")
+@pytest.mark.xfail(strict=True, reason="An unchanged night makes no snapshot.")
 def test_delayed_night_omits_a_correction_after_a_skipped_night(dataset):
     deliver_version(dataset, 1)
     publish_nights(dataset, "ab", "a", "b")

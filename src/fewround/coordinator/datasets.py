@@ -193,7 +193,6 @@ async def commit_dataset(
         request_id=request.request_id,
         table_versions=await asyncio.to_thread(compute_table_versions, difference),
         is_compaction=await asyncio.to_thread(base_rule.is_compaction, difference),
-        unchanged_count=_count_unchanged_deliveries(repository, dataset, request),
     )
     comparison.record_commit()
     await record_members(repository, name, inventories)
@@ -248,23 +247,12 @@ async def _compare_with_base(repository: Repository, difference: Difference) -> 
     if record := base_rule.find_base(difference.dataset, difference.request, get_commit):
         base_id = record.summary.id
     base = await repository.load_snapshot(name, base_id) if base_id else Snapshot(name, "none", ())
-    commits = repository.list_unchanged_commits(base_id)
-    ids = await asyncio.to_thread(base_rule.list_candidate_ids, difference, record, commits)
+    ids = await asyncio.to_thread(base_rule.list_candidate_ids, difference, record)
     for snapshot_id in ids:
         other = await repository.load_snapshot(name, snapshot_id)
         if obstacles := await asyncio.to_thread(base_rule.check_candidate, difference, base, other):
             return obstacles
     return await asyncio.to_thread(base_rule.check_reinstatement, difference, base)
-
-
-def _count_unchanged_deliveries(
-    repository: Repository, dataset: DatasetRecord, request: CommitRequest
-) -> int:
-    base = base_rule.find_base(dataset, request, partial(repository.find_commit, dataset.name))
-    if not base or base.summary.id != dataset.latest_snapshot:
-        return 0
-    commits = repository.list_unchanged_commits(base.summary.id)
-    return base_rule.count_unchanged_deliveries(request, base, commits)
 
 
 async def load_committed_outcome(

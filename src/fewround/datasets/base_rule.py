@@ -1,6 +1,6 @@
 """The rules for a request that may be delayed: other commits have followed its `base`."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 
 from fewround.datasets.delta_rule import is_removed_by_later_version
 from fewround.datasets.difference import Difference
@@ -28,17 +28,6 @@ def find_base(
     return None
 
 
-def count_unchanged_deliveries(
-    request: CommitRequest, base: SnapshotRecord, commits: Iterable[KeyedCommit]
-) -> int:
-    """Return the `unchanged_count` that `request` has if it keeps `base`, or 0 if it is unknown.
-
-    `commits` have returned `base` without making it.
-    """
-    counts = {base.idempotency_key: 0} | {x.idempotency_key: x.unchanged_count for x in commits}
-    return max((counts[x] + 1 for x in _list_base_names(request) if x in counts), default=0)
-
-
 def check_reinstatement(difference: Difference, base: Snapshot) -> list[Obstacle]:
     """Refuse a request without new blocks that reinstates a block removed after `base`."""
     if not (difference.request.reinstate and difference.added <= difference.reinstated):
@@ -50,33 +39,18 @@ def check_reinstatement(difference: Difference, base: Snapshot) -> list[Obstacle
     return [_create_obstacle(difference, cause, min(paths))]
 
 
-def list_candidate_ids(
-    difference: Difference, base: SnapshotRecord | None, commits: Sequence[KeyedCommit]
-) -> list[str]:
+def list_candidate_ids(difference: Difference, base: SnapshotRecord | None) -> list[str]:
     """Return the snapshots of deliveries after `base` whose counts agree with the stated result.
 
-    `base` is one of them if a later snapshot exists, and one of its `commits` since this model's
-    last shows that the next delivery changed nothing. Without `base`, only the latest snapshot and
-    its predecessor count, since a dataset's whole history usually precedes a model's first night.
+    Without `base`, only the latest snapshot and its predecessor count, since a dataset's whole
+    history usually precedes a model's first night.
     """
     request, dataset = difference.request, difference.dataset
     is_whole_list = request.files is not None and not request.incremental
     if difference.has_all_hashes if is_whole_list else request.expect_rows is None:
         return []
-    first_sequence = 0
-    if base:
-        unchanged_count = count_unchanged_deliveries(request, base, commits)
-        names = set(_list_base_names(request))
-        observed_count = max(
-            (x.observed_unchanged_count for x in commits if x.idempotency_key in names), default=0
-        )
-        is_candidate = base.summary.id != dataset.latest_snapshot and any(
-            0 < unchanged_count <= x.unchanged_count and observed_count < x.unchanged_count
-            for x in commits
-        )
-        first_sequence = base.sequence if is_candidate else base.sequence + 1
-    records = [record for record in dataset.snapshots.values() if record.sequence >= first_sequence]
-    records = records if base else records[-2:]
+    records = list(dataset.snapshots.values())
+    records = [x for x in records if x.sequence > base.sequence] if base else records[-2:]
     has_equal_rows = bool(records) and is_compaction(difference)
     while records and has_equal_rows:
         has_equal_rows = records.pop().is_compaction

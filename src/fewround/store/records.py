@@ -113,8 +113,6 @@ class KeyedCommit(Struct, frozen=True, array_like=True):
     request_digest: str
     snapshot_id: str
     request_id: str | None = None  # see `CommitRequest`
-    unchanged_count: int = 0  # consecutive deliveries, up to this one, that have kept their base
-    observed_unchanged_count: int = 0  # the maximum `unchanged_count` of `snapshot_id` before it
 
 
 class RefusedCommit(Struct, frozen=True, array_like=True):

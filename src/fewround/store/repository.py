@@ -307,10 +307,6 @@ class Repository:
                 return KeyedCommit(idempotency_key, record.request_digest, record.summary.id)
         return self._commits.get(format_commit_key(name, idempotency_key))
 
-    def list_unchanged_commits(self, snapshot_id: str | None) -> list[KeyedCommit]:
-        """Return the commits with a key that have returned `snapshot_id` without making it."""
-        return [commit for commit in self._commits.values() if commit.snapshot_id == snapshot_id]
-
     @_serialize_write
     async def delete_commit_key(self, name: str, idempotency_key: str) -> None:
         """Free the key for another commit. A concurrent commit would conflict."""
@@ -389,7 +385,6 @@ class Repository:
         request_id: str | None = None,
         table_versions: Mapping[str, TableVersion] | None = None,
         is_compaction: bool = False,
-        unchanged_count: int = 0,
     ) -> DatasetRecord:
         """Advance the dataset from `expected`, or raise `ConflictError` if it has changed.
 
@@ -416,14 +411,11 @@ class Repository:
         )
         commits = {}  # saved unless a new snapshot records the key
         if idempotency_key and expected.latest_snapshot:
-            earlier_commits = self.list_unchanged_commits(expected.latest_snapshot)
             commit = KeyedCommit(
                 idempotency_key,
                 request_digest,
                 expected.latest_snapshot,
                 request_id,
-                unchanged_count,
-                max((x.unchanged_count for x in earlier_commits), default=0),
             )
             commits[format_commit_key(name, idempotency_key)] = commit
         is_unchanged = dataset == expected and blocks.entries == previous.entries
