@@ -6,3 +6,7 @@
 - **Fix:** It tries each constant, and the terms stay variables if one changes the rate. An end that equals a constant is not rounded.
 - **Cost:** Not measured.
 - **Test:** `test_condition_beyond_a_cap_or_at_a_fraction_is_priced`.
+
+A tester of the fix found that a spline beside such a flag lost its table, and that a flag close to the cap was still omitted
+(`spline_loses_table_beside_condition`, `table_omits_flag_near_bound`). The table now extends beyond the constant. A computed
+constant, as in `x / 1000 >= 9`, is still missed, and no fix was tried.

@@ -37,14 +37,19 @@ def test_row_per_claim_with_count_of_one(has_trigger):
     assert result["actual"] == pytest.approx(create_policies(2).amount.sum())
 
 
-@pytest.mark.parametrize("has_trigger", [False, True])
-def test_claims_dataset_with_logarithmic_offset(tmp_path, has_trigger):
+@pytest.mark.parametrize(
+    ("formula", "options"),
+    [
+        ("amount ~ age", {"exposure": "claims"}),
+        ("amount ~ age + offset(log(claims))", {}),
+        ("I(amount / claims) ~ age + offset(log(age))", {"weights": "claims"}),
+    ],
+)
+def test_claims_dataset_with_logarithmic_offset(tmp_path, formula, options):
     training, directory = create_policies(1), tmp_path / "data/worker"
     write_rows(directory / "training/part.parquet", training)
     write_rows(directory / "claims/part.parquet", training.query("claims > 0"))
     write_rows(directory / "test/part.parquet", create_policies(2))
-    formula = "amount ~ age + offset(log(claims))" if has_trigger else "amount ~ age"
-    options = {} if has_trigger else {"exposure": "claims"}
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         severity = cluster.client.fit("claims", formula, family="gamma", **options)
         frequency = cluster.client.fit("training", "claims ~ age")

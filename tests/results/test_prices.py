@@ -134,6 +134,8 @@ def test_step_at_an_end_of_a_float32_column_has_a_row(term, condition, has_evalu
         ("minimum(x, 20)", "x >= 999", [999, *range(40)]),
         ("minimum(x, 2)", "x > 25", range(40)),
         ("maximum(x, 18)", "x == 0", [0, *range(16, 60)]),
+        ("maximum(x, 1000)", "x == 0", range(0, 2_000_001, 5000)),
+        ("maximum(x, 0)", "x == -9", [-9, *range(0, 40_000, 100)]),
         ("x", "x > 1 / 12", np.arange(1, 13) / 12),
         ("x", "x >= 5 / 12", np.arange(1, 13) / 12),
         ("x", "x > 2 / 12", np.arange(2, 13) / 12),
@@ -150,6 +152,23 @@ def test_condition_beyond_a_cap_or_at_a_fraction_is_priced(term, condition, valu
     tables = fit.get_rating_tables(evaluation, per_value=True)
     predictor = interpolate_predictor(tables, rows, variables)
     np.testing.assert_allclose(predictor, np.log(fit.predict(rows)), atol=2e-3, rtol=0)
+
+
+@pytest.mark.parametrize(("argument", "flag"), [("maximum(x, 0)", -1), ("minimum(x, 30)", 99)])
+def test_spline_keeps_its_table_beside_a_flag(argument, flag):
+    rows = ROWS.assign(x=np.resize([flag, *range(40)], len(ROWS)))
+    rows["claims"] *= 1 + (rows.x == flag)
+    fit = fit_terms(f"bs({argument}, df=4) + I(x == {flag})", rows)
+    predictor = interpolate_predictor(fit.get_rating_tables(per_value=True), rows, {})
+    np.testing.assert_allclose(predictor, np.log(fit.predict(rows)), atol=2e-3, rtol=0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="9000 is no constant of the term.")
+def test_computed_condition_beyond_a_cap_is_priced():
+    values = [9999, *range(40)]
+    test_condition_beyond_a_cap_or_at_a_fraction_is_priced(
+        "minimum(x, 20)", "x / 1000 >= 9", values, False
+    )
 
 
 def test_column_of_unknown_range_stays_a_variable():

@@ -88,19 +88,21 @@ def _find_outer_end(design: Design, name: str, end: float, span: float) -> float
     def move_end(distance: float) -> float:
         return float(f"{end + math.copysign(distance, span):.15g}")
 
+    constants = np.array([x for power in powers for x in list_breakpoints(power)])
+
     def list_outer_points(start: float) -> FloatArray:
         """A condition such as `x == 99` may hold only at or just beyond its constant."""
-        constants = np.array([x for power in powers for x in list_breakpoints(power)])
-        constants = np.append(constants, constants + span / 1000)
+        outer = constants[(constants - start) * span > 0]
         offsets = span * np.geomspace(1e-3, 10, 50)
-        return np.append(start + offsets, constants[(constants - start) / span >= 1e-3])
+        return np.concatenate([start + offsets, outer, outer + offsets[0]])
 
     if is_outer_end(end, list_outer_points(end), 1e-9):
         # The outer step of floor(log(x)) can be narrower than the first of `offsets`.
         probes = (move_end(min(step, abs(end) or step) / 10**power) for power in range(3))
         return next((x for x in probes if not is_outer_end(end, np.array([x]), 0.0)), end)
-    candidate = move_end(step)
-    return candidate if is_outer_end(candidate, list_outer_points(candidate), 1e-9) else None
+    distances = sorted(abs(x - end) for x in constants.tolist() if (x - end) * span > 0)
+    candidates = (move_end(distance + step) for distance in (0.0, *distances))
+    return next((x for x in candidates if is_outer_end(x, list_outer_points(x), 1e-9)), None)
 
 
 def _select_fitted_points(

@@ -43,7 +43,8 @@ def infer_date_format(labels: Iterable[Label]) -> str | None:
         # 011230 and 010131 are the first days of months, not two days of 2001.
         if len(dates) == len(texts) and {day.year for day in dates} != {2001}:
             days[pattern] = [day.toordinal() for day in dates]
-    if not begins_with_years and any(x and _DAY in x and x.endswith(_FULL_YEAR) for x in days):
+    has_full_dates = any(x and _DAY in x and x.endswith(_FULL_YEAR) for x in days)
+    if has_full_dates and len(texts) > 1 and not begins_with_years:
         del days[None]  # 31122030 and 31122031 are no running numbers
     scores = {key: _score_spacing(x, key in _ASCENDING_FORMATS) for key, x in days.items()}
     best = min(scores, key=scores.__getitem__)

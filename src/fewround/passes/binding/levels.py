@@ -78,7 +78,7 @@ class RowTotals:
     row_count: int = 0
     weight_total: float = 0.0  # of the prior weights
     saturated_log_likelihood: float = 0.0  # 0 for a family with a dispersion parameter
-    # The weighted responses of counts; for gamma, the exposures, else exp(offset), else weights.
+    # The weighted responses of counts; for gamma, the exposures, else weights, else exp(offset).
     claim_total: float = 0.0
 
     def add_batch(self, batch: EncodedBatch, family: Family) -> None:
@@ -96,7 +96,7 @@ class RowTotals:
             self.claim_total += float(counts.sum(dtype=np.float64))
         elif family.name == "gamma" and batch.exposure is not None:
             self.claim_total += float(get_values(batch.exposure).sum(dtype=np.float64))
-        elif family.name == "gamma" and batch.offset is not None:
+        elif family.name == "gamma" and batch.offset is not None and batch.weights is None:
             offsets = get_values(batch.offset).astype(np.float64).clip(max=_MAXIMUM_LOG_COUNT)
             self.claim_total += float(np.exp(offsets).sum())
         elif family.name == "gamma":

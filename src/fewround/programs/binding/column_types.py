@@ -113,6 +113,8 @@ def _bind_declared_zone(
 
     is_unzoned = model_type.has_same_values(ColumnType("timestamp"))
     shifts = set(map(is_shifted, files)) if ignored or is_unzoned else set()
+    if model_type.time_zone == UTC_ZONE:
+        shifts = {is_shifted(x) or bool(x.type.time_zone) for x in files if not x.has_only_nulls}
     if len(shifts) > 1:
         message = (
             f"The saved model would read column {name!r} as local times in some files and as UTC in"
