@@ -10,6 +10,14 @@
 - **Cost:** local times that become Delta's `timestamp` need `--reinstate`, even without a declared zone. Speed: not measured.
 - **Test:** `test_conversion_keeps_partition_values`, `test_fit_completes_after_a_respelled_conversion_of_a_subset`.
 
-`copied_files_hide_lossy_conversion` is an open wrong answer, also in 37ff9a8. The refusal is `older_versions`, which needs the
-log's file time to precede the committed one. After `cp -r` it is later, and the block passes as a correction. No fix was tried;
-it needs an obstacle for `has_lossy_conversion` itself. The xfail is `test_conversion_of_copied_files_keeps_partition_values`.
+## Copied files
+
+- **Script:** `copied_files_hide_lossy_conversion`, also wrong in 37ff9a8.
+- **Cause:** the only refusal was `older_versions`, which needs the log's file time to precede the committed one. After `cp -r`
+  it is later, and the block passed as a correction. So did a renamed file, and a `double` that relabels a text column.
+- **Fix:** `changed_table_files` refuses a new live file that is a committed block under its directories' values, if that
+  worker's conversion changes any value or label. The rule reads no time.
+- **Cost:** such a conversion needs `--reinstate` or hashes after a copy too. Each commit visits the files of a table with such
+  a conversion. Speed: not measured.
+- **Test:** `test_conversion_of_copied_files_keeps_partition_values`,
+  `test_conversion_of_a_later_copy_needs_a_confirmation_only_if_values_change`.

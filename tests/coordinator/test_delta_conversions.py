@@ -261,6 +261,39 @@ def test_conversion_to_double_does_not_relabel_text(dataset, tmp_path):
     assert workers.commit_files(column_types={"month": "number"}) == 1
 
 
+@pytest.mark.parametrize("path", ["part.parquet", "renamed.parquet"])
+@pytest.mark.parametrize(
+    ("month", "partition_type", "column_types", "remedy"),
+    [
+        ("20240103", "float", {}, "reinstate"),
+        ("20240103", "float", {}, "files"),
+        ("1", "double", {"month": "text"}, "column_types"),
+        ("20240103", "double", {}, None),
+        ("1.50", "double", {}, None),
+    ],
+)
+def test_conversion_of_a_later_copy_needs_a_confirmation_only_if_values_change(
+    dataset, tmp_path, path, month, partition_type, column_types, remedy
+):
+    workers = Workers(dataset, tmp_path / "workers")
+    original = workers.data["a"].write_file(f"month={month}/part.parquet", {"x": [1]})
+    os.utime(original, (10**9, 10**9))
+    assert workers.commit_files(column_types=column_types) == 1
+    original.rename(original.with_name(path)).touch()
+    convert_directory(workers, partition_type)
+    options = {"expect_rows": 1}
+    if remedy:
+        assert workers.commit_files(**options) == {"changed_table_files"}
+        options[remedy] = {
+            "reinstate": ("*",),
+            "files": list_hashes(workers),
+            "column_types": {"month": "number"},
+        }[remedy]
+    assert workers.commit_files(**options) == 1
+    workers.write_month(2.5, 2)
+    assert (workers.commit_files(), workers.has_uncommitted_changes()) == (2, False)
+
+
 @pytest.mark.parametrize(
     "is_expired",
     [

@@ -265,7 +265,6 @@ def test_list_keeps_a_moved_file_beside_the_successor_at_its_old_path(cluster):
     assert count_fitted_rows(cluster, "moved") == 3 * ROW_COUNT
 
 
-@pytest.mark.xfail(strict=False, reason="only a file's older time refuses a lossy conversion")
 def test_conversion_of_copied_files_keeps_partition_values(cluster):
     (directory,) = declare_dataset(cluster, "lossy", 1)
     paths = [directory / f"start={value}" / "part.parquet" for value in (20240103, 20240105)]

@@ -5,12 +5,15 @@ from collections import defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
 
+from msgspec.structs import replace
+
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.delta_copies import TableCopies
 from fewround.datasets.delta_tables import DeltaTables, follows_version, trim_version
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.obstacles import create_file_obstacle, report_blocks
+from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import UNCONVERTED_PREFIX, TableVersion
 from fewround.protocol.file_table import find_file
@@ -40,6 +43,7 @@ def check_delta_tables(difference: Difference) -> Iterator[Obstacle]:
         ]:
             yield create_file_obstacle("mixed_table_versions", files)
     yield from report_blocks("changed_table_files", _list_changed_files(difference))
+    yield from _check_conversions(difference)
     yield from _check_decimal_partitions(difference)
 
 
@@ -102,6 +106,38 @@ def is_converted_block(difference: Difference, key: str) -> bool:
         and (file.modified_at != old.modified_at or table.created_at > commit_time)
         for worker, file in replicas.iterate_files(key)
     ) and dataset.table_versions.keys().isdisjoint(old.holders)
+
+
+def _list_lossy_conversions(difference: Difference) -> Iterator[tuple[str, str]]:
+    """Yield the path and worker of each committed file whose partition values a new log changes."""
+    replicas = difference.replicas
+    for worker, inventory in replicas.inventories.items():
+        if not inventory.table or not (
+            inventory.has_lossy_conversion
+            or any(_may_relabel_text(difference, x) for x in inventory.schemas if x)
+        ):
+            continue
+        for file in inventory.files:
+            if (
+                file.is_live
+                and (key := file.block_id) in difference.added
+                and (old := find_file(inventory.files, UNCONVERTED_PREFIX + file.path))
+                and old.block_id in difference.latest
+                and not _is_confirmed(difference, key, replicas.blocks[key])
+            ):
+                yield file.path, worker
+
+
+def _check_conversions(difference: Difference) -> Iterator[Obstacle]:
+    if files := [(path, worker, "") for path, worker in _list_lossy_conversions(difference)]:
+        obstacle = create_file_obstacle("changed_table_files", files)
+        message = (
+            "A conversion to Delta may have rounded, shifted or relabeled the partition values of "
+            f"these committed files: {abbreviate_names(obstacle.paths)}. Convert them again, with "
+            "partition types that keep the values. To accept the log's values, pass "
+            "--reinstate GLOB, and --column-type NAME=TYPE for a column that was text."
+        )
+        yield replace(obstacle, message=message)
 
 
 def _may_relabel_text(difference: Difference, file_schema: bytes) -> bool:
