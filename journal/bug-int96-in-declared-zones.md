@@ -16,3 +16,13 @@
 - **Cost:** Footers are read again after the upgrade. With a declared zone, a fit has one more exchange, which decodes
   no column, and a commit visits the schema of every file; not measured.
 - **Test:** `tests/end_to_end/test_spark_timestamps.py`.
+
+## Later finds
+
+An independent tester (a model) of the fixes to reading found these.
+
+| Script | Cause | State |
+|---|---|---|
+| `spark_extract_shifts_prices` | Only a declared zone records `int96_writers`, and text is not checked | Open. A regression: the commit in an inferred zone was refused before |
+| `refit_shifts_rewritten_dataset` | If all files are shifted, the fitted ones are assumed to have been | Open |
+| `redeclared_zone_refuses_refit` | A saved fit only gains `int96_writers` | Open; a regression |

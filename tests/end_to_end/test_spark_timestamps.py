@@ -1,5 +1,6 @@
 """UTC instants are not read as local times, nor the reverse."""
 
+import contextlib
 import json
 
 import numpy as np
@@ -15,6 +16,7 @@ from fewround.model.design.type_conflicts import find_conflicting_columns
 from tests.support.cluster import run_cluster, run_command
 
 ZONE, FORMULA = "Europe/Berlin", "claims ~ C(year(start))"
+COLUMN_TYPES = {"start": f"timestamp:{ZONE}"}
 SPARK_FIELDS = [
     {"name": name, "type": type_name, "nullable": True, "metadata": {}}
     for name, type_name in [("id", "long"), ("start", "timestamp"), ("claims", "long")]
@@ -58,7 +60,7 @@ def append_delta_version(directory, version, frame, uses_int96):
 
 
 def fit_with_declared_zone(cluster):
-    cluster.client.commit_dataset("claims", column_types={"start": f"timestamp:{ZONE}"})
+    cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
     return cluster.client.fit("claims", FORMULA)
 
 
@@ -258,3 +260,58 @@ def test_legacy_refit_keeps_instants_if_spark_replaces_every_file(tmp_path):
         write_spark_file(path, frame)
         cluster.client.commit_dataset("claims")
         assert compute_drift(cluster.client.refit(fit), frame) < 0.02
+
+
+def remove_zone(frame):
+    return frame.assign(start=frame.start.dt.tz_localize(None))
+
+
+@pytest.mark.xfail(strict=True, reason="A refit may shift all files of a rewritten dataset")
+def test_refit_after_spark_rewrite_keeps_local_times(tmp_path):
+    frame, path = create_policies(), tmp_path / "data/worker/claims/0.parquet"
+    write_pandas_file(path, remove_zone(frame), uses_int96=False)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = cluster.client.fit("claims", FORMULA)
+        write_spark_file(path, frame)
+        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
+        with contextlib.suppress(fewround.RefusalError):
+            assert compute_drift(cluster.client.refit(fit), frame) < 0.02
+
+
+def test_refit_in_utc_does_not_mix_clocks(tmp_path):
+    frame = create_policies()
+    utc_frame = frame.assign(start=frame.start.dt.tz_convert("UTC"))
+    write_pandas_file(tmp_path / "data/worker/claims/0.parquet", utc_frame[:2000], uses_int96=False)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = cluster.client.fit("claims", FORMULA)
+        write_pandas_file(
+            tmp_path / "data/worker/claims/1.parquet", remove_zone(frame[2000:]), uses_int96=False
+        )
+        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
+        with contextlib.suppress(fewround.RefusalError):
+            deviances = [fewround.fit(x, FORMULA).deviance for x in (frame, utc_frame)]
+            assert np.isclose(cluster.client.refit(fit).deviance, deviances).any()
+
+
+@pytest.mark.xfail(strict=True, reason="A saved model keeps int96_writers after a redeclaration")
+def test_refit_follows_redeclared_zone(tmp_path):
+    frame, path = create_policies(), tmp_path / "data/worker/claims/0.parquet"
+    write_spark_file(path, frame)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
+        fit = cluster.client.fit("claims", FORMULA)
+        write_pandas_file(path, remove_zone(frame), uses_int96=False)
+        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
+        assert compute_drift(cluster.client.refit(fit), frame) < 0.02
+
+
+@pytest.mark.xfail(strict=True, reason="An inferred zone records no int96_writers")
+def test_spark_extract_in_inferred_zone_has_fitted_prices(tmp_path):
+    frame, path = create_policies(), tmp_path / "data/worker/claims/1.parquet"
+    write_pandas_file(tmp_path / "data/worker/claims/0.parquet", frame[:2000], uses_int96=False)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        write_spark_file(path, frame[2000:])
+        cluster.client.commit_dataset("claims")
+        fit = cluster.client.fit("claims", FORMULA)
+    with contextlib.suppress(fewround.RefusalError):
+        np.testing.assert_allclose(fit.predict(pd.read_parquet(path)), fit.predict(frame[2000:]))

@@ -1,6 +1,4 @@
-"""Saved fits after a change of stored times, and policy years in CSV."""
-
-import contextlib
+"""The zone of a file without times, and policy years in CSV."""
 
 import numpy as np
 import pandas as pd
@@ -8,11 +6,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-import fewround
 from tests.support.cluster import run_cluster, run_command
 
-ZONE, FORMULA = "Europe/Berlin", "claims ~ C(year(start))"
-COLUMN_TYPES = {"start": f"timestamp:{ZONE}"}
+ZONE = "Europe/Berlin"
 
 
 def create_policies(row_count=4000):
@@ -29,24 +25,6 @@ def create_data_path(directory, name="0.parquet"):
     return directory / "data/worker/claims" / name
 
 
-def write_spark_file(path, frame):
-    table = pa.Table.from_pandas(frame, preserve_index=False)
-    with pq.ParquetWriter(
-        path, table.schema, store_schema=False, use_deprecated_int96_timestamps=True
-    ) as writer:
-        writer.write_table(table)
-        writer.add_key_value_metadata({"org.apache.spark.version": "4.3.0"})
-
-
-def check_refit(cluster, fit, frame):
-    expected, refit = fewround.fit(frame, FORMULA), cluster.client.refit(fit)
-    assert ((refit.params - expected.params).abs() / expected.bse).max() < 0.02
-
-
-def remove_zone(frame):
-    return frame.assign(start=frame.start.dt.tz_localize(None))
-
-
 def partition_csv(directory, frame):
     path = directory / "claims.csv"
     frame.round(2).to_csv(path, index=False)
@@ -56,55 +34,6 @@ def partition_csv(directory, frame):
 def split_exposures(frame):
     share = (frame.id % 7 + 1) / 10
     return pd.concat([frame.assign(exposure=share), frame.assign(exposure=1 - share)])
-
-
-@pytest.mark.xfail(strict=False, reason="A refit may shift all files of a rewritten dataset")
-def test_refit_after_spark_rewrite_keeps_local_times(tmp_path):
-    frame, path = create_policies(), create_data_path(tmp_path)
-    remove_zone(frame).to_parquet(path)
-    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        fit = cluster.client.fit("claims", FORMULA)
-        write_spark_file(path, frame)
-        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
-        with contextlib.suppress(fewround.RefusalError):
-            check_refit(cluster, fit, frame)
-
-
-def test_refit_in_utc_does_not_mix_clocks(tmp_path):
-    frame = create_policies()
-    utc_frame = frame.assign(start=frame.start.dt.tz_convert("UTC"))
-    utc_frame[:2000].to_parquet(create_data_path(tmp_path))
-    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        fit = cluster.client.fit("claims", FORMULA)
-        remove_zone(frame[2000:]).to_parquet(create_data_path(tmp_path, "1.parquet"))
-        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
-        with contextlib.suppress(fewround.RefusalError):
-            deviances = [fewround.fit(x, FORMULA).deviance for x in (frame, utc_frame)]
-            assert np.isclose(cluster.client.refit(fit).deviance, deviances).any()
-
-
-@pytest.mark.xfail(strict=False, reason="A saved model keeps int96_writers after a redeclaration")
-def test_refit_follows_redeclared_zone(tmp_path):
-    frame, path = create_policies(), create_data_path(tmp_path)
-    write_spark_file(path, frame)
-    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
-        fit = cluster.client.fit("claims", FORMULA)
-        remove_zone(frame).to_parquet(path)
-        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
-        check_refit(cluster, fit, frame)
-
-
-@pytest.mark.xfail(strict=False, reason="An inferred zone records no int96_writers")
-def test_spark_extract_in_inferred_zone_has_fitted_prices(tmp_path):
-    frame, path = create_policies(), create_data_path(tmp_path, "1.parquet")
-    frame[:2000].to_parquet(create_data_path(tmp_path))
-    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        write_spark_file(path, frame[2000:])
-        cluster.client.commit_dataset("claims")
-        fit = cluster.client.fit("claims", FORMULA)
-    with contextlib.suppress(fewround.RefusalError):
-        np.testing.assert_allclose(fit.predict(pd.read_parquet(path)), fit.predict(frame[2000:]))
 
 
 def test_file_of_nan_keeps_zone_in_fillna(tmp_path):
