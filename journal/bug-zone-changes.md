@@ -8,4 +8,4 @@ a test for each. No fix was tried for the open ones, and no cost was measured.
 | `utc_refit_mixes_clocks` | `_bind_declared_zone` passed over a model in UTC | The refit is refused |
 | `nan_file_loses_filled_zone` | NaN became null after the test for an all-null column | Fixed |
 | `spark_extract_shifts_prices`, `refit_shifts_rewritten_dataset`, `redeclared_zone_refuses_refit` | See `bug-int96-in-declared-zones.md` | Tested, like the first, in `test_spark_timestamps.py` |
-| `csv_policy_subtotals_count_twice`, `csv_renewals_still_refused` | `list_grouped_sums` discounts a constant sum, and ignores whether the claims agree with it | Open |
+| `csv_policy_subtotals_count_twice`, `csv_renewals_still_refused` | `list_grouped_sums` discounts a constant sum, and ignores whether the claims agree with it | [Fixed](bug-csv-constant-subtotals.md) |

@@ -4,7 +4,6 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 
 from tests.support.cluster import run_cluster, run_command
 
@@ -28,7 +27,7 @@ def create_data_path(directory, name="0.parquet"):
 def partition_csv(directory, frame):
     path = directory / "claims.csv"
     frame.round(2).to_csv(path, index=False)
-    return run_command("partition", str(path), str(directory / "data"), "--workers", "1")
+    return run_command("partition", path, directory / "data", "--workers", "1", exit_code=None)
 
 
 def split_exposures(frame):
@@ -47,7 +46,6 @@ def test_file_of_nan_keeps_zone_in_fillna(tmp_path):
         assert cluster.client.fit("claims", "claims ~ 1", where=where).nobs == len(frame)
 
 
-@pytest.mark.xfail(strict=False, reason="One six-month policy makes renewals count as totals")
 def test_renewals_with_two_terms_are_accepted(tmp_path):
     first = create_policies(1000)[["id", "claims"]].assign(year=2022, exposure=1.0)
     first.loc[1, "exposure"] = 0.5
@@ -56,7 +54,6 @@ def test_renewals_with_two_terms_are_accepted(tmp_path):
     assert partition_csv(tmp_path, frame).returncode == 0
 
 
-@pytest.mark.xfail(strict=False, reason="Subtotals whose exposures are all 1 count as rows")
 def test_subtotals_of_annual_policies_are_refused(tmp_path):
     frame = pd.DataFrame({"id": range(1000, 1300), "cover": "a", "exposure": 1.0, "claims": 0})
     frame = pd.concat([frame[:240], split_exposures(frame[240:])], ignore_index=True)

@@ -137,3 +137,30 @@ def test_equal_sums_count_beside_another_summed_column(tmp_path):
     pd.concat([rows, totals, other]).to_csv(tmp_path / "a.csv", index=False)
     with pytest.raises(RefusalError, match="totals"):
         read_table(tmp_path / "a.csv")
+
+
+def create_split_policies(durations, claim_rate, seed):
+    generator = np.random.default_rng(seed)
+    rows = pd.DataFrame({"policy": 1000 + np.arange(len(durations)), "year": 2024, "premium": 300})
+    first = generator.uniform(0.1, 0.4, len(rows)).round(2)
+    rows = pd.concat([rows.assign(exposure=first), rows.assign(exposure=durations - first)])
+    return rows.assign(claims=generator.poisson(claim_rate * rows["exposure"])).round(2)
+
+
+@pytest.mark.parametrize("claim_rate", [0, 0.2])
+@pytest.mark.parametrize("year", [2024, None])
+def test_equal_subtotals_of_policies_with_few_claims_are_refused(tmp_path, claim_rate, year):
+    rows = create_split_policies(np.ones(60), claim_rate, 0)
+    totals = rows.groupby("policy", as_index=False)[["exposure", "claims"]].sum()
+    pd.concat([totals[:30].assign(year=year), rows]).to_csv(tmp_path / "a.csv", index=False)
+    with pytest.raises(RefusalError, match="totals"):
+        read_table(tmp_path / "a.csv")
+
+
+@pytest.mark.parametrize("order", [["year", "policy"], ["policy", "year"]])
+def test_policy_years_with_other_claims_than_their_renewals_are_read(tmp_path, order):
+    first, second = (create_split_policies(np.resize([1, 1, 0.5], 60), 0.2, x) for x in (0, 1))
+    first = first.groupby("policy", as_index=False)[["exposure", "claims"]].sum()
+    table = pd.concat([first.assign(year=2023), second[second["policy"] < 1050]])
+    table.sort_values(order).to_csv(tmp_path / "a.csv", index=False)
+    assert len(read_table(tmp_path / "a.csv")) == 160

@@ -95,7 +95,8 @@ def check_subtotals(columns: Mapping[str, pa.Array]) -> None:
         for is_candidate, minimum_term_count in candidates:
             rows = np.flatnonzero(is_candidate)
             for name, values in numbers.items() if len(rows) > 1 else ():
-                if (row := find_subtotal(values, rows, minimum_term_count)) is not None:
+                row = find_subtotal(values, rows, minimum_term_count, numbers)
+                if row is not None:
                     raise ValueError(
                         f"row {row + 2}, with {column[row].as_py() or ''!r} in column"
                         f" {label_name!r}, is the sum of a group of rows in {name!r}. Delete every"
@@ -169,7 +170,7 @@ def find_grouped_sums(
         if (
             index_groups(arrays, rows[:1000]).max() + 1 == len(rows[:1000])
             and may_be_group_sums(numbers.values(), arrays, sample)
-            and (found := list_grouped_sums(numbers, rows, index_groups(arrays, slice(None))))
+            and (found := list_grouped_sums(numbers, rows, arrays, codes))
         ):
             return found
     return []
@@ -206,25 +207,65 @@ def may_be_group_sums(
 
 
 def list_grouped_sums(
-    numbers: Mapping[str, NDArray[np.float64]], rows: NDArray[np.intp], groups: NDArray[np.intp]
+    numbers: Mapping[str, NDArray[np.float64]],
+    rows: NDArray[np.intp],
+    key: Sequence[NDArray[np.int32]],
+    codes: Mapping[str, NDArray[np.int32]],
 ) -> list[str]:
-    """Return the columns in which each of `rows` is the sum of the other rows of its group."""
+    """Return the columns in which each of `rows` is the sum of the other rows with its `key`."""
+    groups = index_groups(key, slice(None))
     is_term = np.isin(groups, groups[rows])
     is_term[rows] = False
     rows = rows[np.isin(groups[rows], groups[is_term])]  # a grand total has no group
-    term_counts = {}
-    for name, values in numbers.items() if len(rows) > 1 else ():
-        terms = values[is_term]
-        sums, magnitudes, counts = (
-            np.bincount(groups[is_term], x)[groups[rows]] for x in (terms, abs(terms), terms != 0)
-        )
-        is_tested = (counts > 1) & (abs(sums) == magnitudes)  # mixed signs match by chance
-        if is_tested.sum() > 1 and np.allclose(sums, values[rows], ROUNDING_TOLERANCE, 0):
-            term_counts[name] = counts[is_tested].sum()
-    # A constant, such as the exposure 1 of a policy year, is the sum of its parts in any year.
-    if len(term_counts) == 1 and not any(np.ptp(numbers[name][rows]) for name in term_counts):
+    if len(rows) <= 1:
         return []
-    return list(term_counts) if sum(term_counts.values()) >= CONCLUSIVE_TERM_COUNT else []
+
+    def sum_groups(values: NDArray[np.float64 | np.bool_]) -> NDArray[np.float64]:
+        return np.asarray(np.bincount(groups[is_term], values[is_term])[groups[rows]], np.float64)
+
+    def is_outside_group(name: str) -> bool:
+        """Test for a repeated value outside its group's range, which no mean or first value is."""
+        values, by_group = numbers.get(name, codes[name]), np.zeros(len(groups))
+        by_group[groups[rows]] = values[rows]
+        counts = sum_groups(values <= by_group[groups]) * sum_groups(values >= by_group[groups])
+        return not counts[codes[name][rows] >= 0].all()
+
+    sums = {name: sum_groups(values) for name, values in numbers.items()}
+    if any(contradicts_sums(numbers[name][rows], sums[name]) for name in numbers):
+        return []
+    summed = [x for x in numbers if np.allclose(sums[x], numbers[x][rows], ROUNDING_TOLERANCE, 0)]
+    term_counts = {}
+    for name in summed:
+        magnitudes, counts = sum_groups(abs(numbers[name])), sum_groups(numbers[name] != 0)
+        is_tested = (counts > 1) & (abs(sums[name]) == magnitudes)  # mixed signs match by chance
+        if is_tested.sum() > 1:
+            term_counts[name] = counts[is_tested].sum()
+    if sum(term_counts.values()) < CONCLUSIVE_TERM_COUNT:
+        return []
+    # A constant, such as the exposure 1 of a policy year, is the sum of its parts in any year.
+    # It needs a second summed column, or the absence of a column such as the year.
+    is_split = sum_groups(is_term) > 1
+    is_conclusive = (
+        any(np.ptp(numbers[name][rows]) for name in term_counts)
+        or sum(np.count_nonzero(sums[name][is_split]) > 1 for name in summed) > 1
+        or not any(is_outside_group(x) for x in codes if x not in summed)
+    )
+    return list(term_counts) if is_conclusive else []
+
+
+def contradicts_sums(values: NDArray[np.float64], sums: NDArray[np.float64]) -> bool:
+    """Return whether `values` cannot be aggregates of the groups that have `sums`.
+
+    A rounded sum can be positive for a group of zeros, and a minimum or a rounded mean can be zero
+    for a positive group. No aggregate does both, whereas the claims of another year do.
+    """
+    is_nonzero = (values != 0) | (sums != 0)
+    return bool(
+        (np.minimum(values, sums) >= 0).all()
+        and values[sums == 0].any()
+        and sums[values == 0].any()
+        and np.isclose(sums, values, ROUNDING_TOLERANCE, 0)[is_nonzero].mean() < 0.5
+    )
 
 
 def estimate_sum_probability(values: NDArray[np.float64], rows: NDArray[np.intp]) -> float:
@@ -239,14 +280,25 @@ def estimate_sum_probability(values: NDArray[np.float64], rows: NDArray[np.intp]
 
 
 def find_subtotal(
-    values: NDArray[np.float64], rows: NDArray[np.intp], minimum_term_count: int
+    values: NDArray[np.float64],
+    rows: NDArray[np.intp],
+    minimum_term_count: int,
+    numbers: Mapping[str, NDArray[np.float64]],
 ) -> int | None:
-    """Return the first subtotal, if most of `rows` are the sum of the values between them."""
-    terms = np.append(values, 0)
-    terms[rows] = 0
+    """Return the first subtotal, if most of `rows` are the sum of the values between them.
+
+    With a `minimum_term_count`, no column of `numbers` may contradict those sums.
+    """
+
+    def extract_terms(column: NDArray[np.float64]) -> NDArray[np.float64]:
+        terms = np.append(column, 0)
+        terms[rows] = 0
+        return terms
+
+    terms, starts = extract_terms(values), np.append(0, rows + 1)
     with np.errstate(over="ignore", invalid="ignore"):
-        sums, counts = (np.add.reduceat(x, np.append(0, rows + 1)) for x in (terms, terms != 0))
-        maxima = np.maximum.reduceat(np.abs(terms), np.append(0, rows + 1))
+        sums, counts = (np.add.reduceat(x, starts) for x in (terms, terms != 0))
+        maxima = np.maximum.reduceat(np.abs(terms), starts)
         for groups in (slice(None, -1), slice(1, None)):  # those above the rows, and those below
             is_match = np.isclose(sums[groups], values[rows], ROUNDING_TOLERANCE, 0)
             # Among so many `rows`, few groups have two terms, so those with one must agree too.
@@ -258,7 +310,14 @@ def find_subtotal(
             is_sum &= values[rows] != 0
             if is_sum.sum() > max(is_tested.sum() / 2, 1):
                 matches = (array[groups][is_sum] for array in (sums, maxima, counts))
-                if count_independent_terms(*matches) >= minimum_term_count:
+                pairs = (
+                    (x[rows], np.add.reduceat(extract_terms(x), starts)[groups])
+                    for x in numbers.values()
+                )
+                if not minimum_term_count or (
+                    count_independent_terms(*matches) >= minimum_term_count
+                    and not any(contradicts_sums(x[is_match], y[is_match]) for x, y in pairs)
+                ):
                     return int(rows[is_sum][0])
     return None
 
