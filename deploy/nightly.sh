@@ -219,6 +219,9 @@ elif [[ -e $records.commit ]]; then # of a release before 0.5.0: a digest and a 
 fi
 is_retry=${commit_key:+true}
 refit_key=nightly-$(echo "$night $attempt $request $origin" | compute_digest) # of `refit --commit`
+# The name orders this night among those of other models; see --base.
+((!${#superseded_attempts[@]})) || refit_key+=-correction
+! LC_ALL=C grep -qxE '[[:alnum:]._:+=-]{1,100}' <<<"$night" || refit_key+=@$night
 commit_key=${commit_key:-$refit_key}
 new_key_remedy="To commit corrected files, repeat the call with a new --idempotency-key."
 conflict="reused_key: $night is committed with other options or another --files list. $new_key_remedy"

@@ -21,7 +21,8 @@
 | A first night whose `--remove` also matches a file of its own snapshot, as in a rotation | The first night is the later delivery |
 | A first night after two later snapshots, of which the first fits no longer or has the latest rows | The first night is the last delivery |
 
-- **Not tried.** Sending the night's name, which would separate the first two pairs if all models used the same names.
+- **Since.** [The nights' names](bug-skipped-night-refuses-later-nights.md) separate these pairs if another model has committed
+  that night through `nightly.sh`. They remain for commits without a name.
 - **Tried.** Counting only commits since the model's last, and only if a snapshot followed. That still refused every night
   of a model that skips an unchanged weekend, or whose peer repeats a night with a new key.
 - **Tests.** `end_to_end/test_night_bases.py` and `coordinator/test_commit_base.py`.

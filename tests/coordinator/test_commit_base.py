@@ -1,7 +1,12 @@
 """A delayed commit neither undoes a commit after its base, nor takes a later delivery."""
 
+from itertools import product
+
 import pytest
 
+from fewround.coordinator.datasets import commit_dataset
+from fewround.protocol.api import CommitRequest
+from fewround.protocol.datasets import Inventory
 from tests.support.stores import create_file
 
 M1, M2, M3, M4 = (create_file(f"m{x}") for x in range(1, 5))  # 100 rows each
@@ -72,7 +77,7 @@ def commit_unchanged_deliveries(dataset, base, keys):
     return names
 
 
-@pytest.mark.xfail(strict=True, reason="A model that skipped night 3 is timely.")
+@pytest.mark.xfail(strict=True, reason="Without names, a model that skipped night 3 is timely.")
 @pytest.mark.parametrize("is_committed", [True, False])
 def test_delayed_unchanged_delivery_omits_a_later_correction(dataset, base, is_committed):
     names = commit_unchanged_deliveries(dataset, base, ["a1", "b1", "a2", "b2", "b3"])
@@ -121,3 +126,88 @@ def test_timely_night_follows_a_skipped_night_and_a_correction(dataset, base):
     disks = {"a": [M1, create_file("m2", "corrected")]}
     dataset.commit(disks, base=names["a"], expect_rows=200)
     dataset.commit(disks, "unchanged", base=names["b"], expect_rows=200)
+
+
+def run_nights(dataset, schedule):
+    """Return the refused steps. In step `b3v4`, model `b` runs night 3 on version 4 of one file.
+
+    Model `m` stands for a manual commit, which has no name and no base.
+    """
+    dataset.create(1)
+    bases, refused = {}, []
+    for step in schedule.split():
+        model, (night, version) = step[0], step[1:].split("v")
+        names = bases.get(model, ("none",))
+        key = f"{step}{'-correction' * names[0].endswith(f'@{night}')}@{night}"
+        options = {} if model == "m" else {"idempotency_key": key, "base": names}
+        request = CommitRequest(expect_rows=100, **options)
+        inventories = {"a": Inventory((create_file("part", version),))}
+        commit = commit_dataset(dataset.open_repository(), "claims", request, inventories)
+        bases[model] = (key, *names)
+        if obstacles := dataset.run(commit).obstacles:
+            assert [obstacle.code for obstacle in obstacles] == ["stale_parent"]
+            refused.append(step)
+    return refused
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+@pytest.mark.parametrize("night", [2, 3, 4])
+@pytest.mark.parametrize("changes", list(product([0, 1], repeat=3)), ids=str)
+def test_named_night_gets_exactly_its_own_version(dataset, changes, night, is_committed):
+    versions = {x: 1 + sum(changes[: x - 1]) for x in (2, 3, 4)}
+    steps = [f"a{x}v{versions[x]}" for x in range(2, 4 + is_committed)]
+    steps.append(f"b{night}v{versions[4]}")
+    expected = [] if versions[night] == versions[4] else steps[-1:]
+    assert run_nights(dataset, " ".join(["a1v1 b1v1", *steps])) == expected
+
+
+@pytest.mark.parametrize(
+    "schedule",
+    [
+        pytest.param("a1v1 b7v1 a2v2 a3v3 b8v3", id="no common night"),
+        pytest.param("a1v1 b2v1 a2v2 b3v2 a3v2 a4v3 a5v4 b5v4", id="names differ by one"),
+        pytest.param("a5v1 b5v1 c1v1 c2v2 c3v3 b6v3", id="third model with lower names"),
+        pytest.param("a1v1 b1v1 a3v2 b2v2", id="skipped by the other model"),
+        pytest.param("a1v1 b1v1 a2v2 m3v3 b3v4", id="manual commit"),
+        pytest.param("b1v1 m3v2 b2v3 b3v4", id="backlog across a delivery"),
+    ],
+)
+def test_names_do_not_excuse_a_delayed_night(dataset, schedule):
+    assert schedule.split()[-1] in run_nights(dataset, schedule)
+
+
+@pytest.mark.parametrize(
+    "schedule",
+    [
+        pytest.param("a1v1 b2v1 a2v2 b3v2 a3v2 b4v2 a4v3 b5v3", id="names differ by one"),
+        pytest.param("a1v1 b1v1 a2v2 b2v2 a2v3 b2v3 a3v4 b3v4", id="both correct a night"),
+        pytest.param("a1v1 b1v1 a2v2 b2v2 a2v3 b3v4", id="one corrects a night"),
+        pytest.param("a1v1 b1v1 a2v2 b3v3 a4v4 b5v5", id="alternating"),
+    ],
+)
+def test_names_do_not_refuse_timely_nights(dataset, schedule):
+    assert not run_nights(dataset, schedule)
+
+
+@pytest.mark.parametrize(
+    "schedule",
+    [
+        "a1v1 b1v1 a2v2 b2v3 b3v4 a3v4",
+        "a1v1 b1v1 a2v2 a3v3 b2v3 b3v3 b4v4",
+        pytest.param(
+            "b1v1 m2v2 b2v3 b3v4",
+            marks=pytest.mark.xfail(strict=True, reason="A backlog sends the same requests."),
+        ),
+    ],
+)
+def test_refusal_does_not_repeat_on_timely_nights(dataset, schedule):
+    assert run_nights(dataset, schedule) == ["b2v3"]
+
+
+def test_named_night_reinstates_the_removal_of_an_earlier_night_only(dataset, base):
+    disks, options = {"a": [M1, M2]}, {"reinstate": ("*",), "expect_rows": 200, "base": "b@1"}
+    for key in ("a@1", "b@1"):
+        dataset.commit(disks, "unchanged", idempotency_key=key)
+    dataset.commit(disks, idempotency_key="a@3", remove=("m1",), expect_rows=100)
+    dataset.expect_refusal("stale_parent", disks, idempotency_key="b@2", **options)
+    dataset.commit(disks, idempotency_key="b@4", **options)

@@ -1,5 +1,6 @@
 """The --base of a night: interrupted nights, compactions and delayed nights."""
 
+import json
 import os
 import subprocess
 import sys
@@ -115,10 +116,7 @@ def test_unchanged_night_omits_a_later_correction(dataset):
     assert dataset.run_night(2, option) == 3
 
 
-AMBIGUOUS_DELAY = pytest.mark.xfail(strict=True, reason="A model that skipped night 2 is timely.")
-
-
-@pytest.mark.parametrize("is_delayed", [False, pytest.param(True, marks=AMBIGUOUS_DELAY)])
+@pytest.mark.parametrize("is_delayed", [False, True])
 def test_unchanged_night_of_another_model_identifies_the_delivery(dataset, is_delayed):
     def run_model(model, night):
         return dataset.run_night(night, f"--expect-rows={ROW_COUNT}", output_directory=model)
@@ -241,13 +239,34 @@ def test_timely_night_follows_unchanged_nights(dataset, schedule):
     assert dataset.run_night(4, "--files=list.txt", output_directory="b") == 0
 
 
-@pytest.mark.xfail(strict=True, reason="An unchanged night makes no snapshot.")
 def test_delayed_night_omits_a_correction_after_a_skipped_night(dataset):
     deliver_version(dataset, 1)
     publish_nights(dataset, "ab", "a", "b")
     deliver_version(dataset, 2)
     assert dataset.run_night(4, "--files=list.txt", output_directory="b") == 0
     assert dataset.run_night(3, "--files=list.txt", output_directory="a") == 3
+
+
+@pytest.mark.parametrize("models", ["ab", "ba"])
+def test_timely_nights_follow_a_skipped_correction(dataset, models):
+    for night, directories in enumerate(["ab", "a", models, models], 8):
+        deliver_version(dataset, night)
+        for directory in directories:
+            name = f"2030-01-{night}"
+            assert dataset.run_night(name, "--files=list.txt", output_directory=directory) == 0
+            result = json.loads((dataset.directory / directory / f"{name}.json").read_text())
+            assert result["row_count"] == ROW_COUNT + 100 * night
+
+
+def test_timely_night_follows_the_correction_of_another_model(dataset):
+    deliver_version(dataset, 1)
+    publish_nights(dataset, "ab")
+    (dataset.directory / "a/1.json").rename(dataset.directory / "a/.1.json")  # as beyond a limit
+    deliver_version(dataset, 2)
+    options = "--files=list.txt", "--idempotency-key=fix"
+    assert dataset.run_night(1, *options, output_directory="a") == 0
+    deliver_version(dataset, 3)
+    assert dataset.run_night(2, "--files=list.txt", output_directory="b") == 0
 
 
 def test_next_night_follows_an_interrupted_unchanged_commit(dataset):

@@ -6,7 +6,6 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 from itertools import pairwise
 
 import msgspec
@@ -243,11 +242,11 @@ async def _compare_with_base(repository: Repository, difference: Difference) -> 
     if not difference.request.base:
         return []
     name, base_id = difference.dataset.name, None
-    get_commit = partial(repository.find_commit, name)
-    if record := base_rule.find_base(difference.dataset, difference.request, get_commit):
-        base_id = record.summary.id
+    commits = repository.list_commits(name)
+    if bounds := base_rule.find_base(difference.dataset, difference.request, commits):
+        base_id = bounds.base.summary.id
     base = await repository.load_snapshot(name, base_id) if base_id else Snapshot(name, "none", ())
-    ids = await asyncio.to_thread(base_rule.list_candidate_ids, difference, record)
+    ids = await asyncio.to_thread(base_rule.list_candidate_ids, difference, bounds)
     for snapshot_id in ids:
         other = await repository.load_snapshot(name, snapshot_id)
         if obstacles := await asyncio.to_thread(base_rule.check_candidate, difference, base, other):

@@ -1,30 +1,33 @@
 """The rules for a request that may be delayed: other commits have followed its `base`."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 from fewround.datasets.delta_rule import is_removed_by_later_version
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
+from fewround.datasets.night_names import NightBounds, find_night_bounds
 from fewround.datasets.outcome import create_outcome
 from fewround.datasets.removals import omit_unproven_removals
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import Snapshot
-from fewround.store.records import DatasetRecord, HeldBlock, KeyedCommit, SnapshotRecord
+from fewround.store.records import DatasetRecord, HeldBlock, KeyedCommit
 
 
 def find_base(
-    dataset: DatasetRecord, request: CommitRequest, get_commit: Callable[[str], KeyedCommit | None]
-) -> SnapshotRecord | None:
-    """Return the snapshot of the first entry of `request.base` that is its id or its commit's key.
+    dataset: DatasetRecord, request: CommitRequest, commits: Sequence[KeyedCommit]
+) -> NightBounds | None:
+    """Return the bounds that follow from the first entry of `request.base` that the store has.
 
-    A restore may have discarded an entry, and an interrupted call may not have committed.
+    An entry is a snapshot's id or a commit's key. A restore may have discarded it, and an
+    interrupted call may not have committed.
     """
-    for name in _list_base_names(request):
-        if name in dataset.snapshots:
-            return dataset.snapshots[name]
-        if commit := get_commit(name):
-            return dataset.snapshots[commit.snapshot_id]
+    names = _list_base_names(request)
+    snapshot_ids = {commit.idempotency_key: commit.snapshot_id for commit in commits}
+    for name in names:
+        if base := dataset.snapshots.get(name) or dataset.snapshots.get(snapshot_ids.get(name, "")):
+            key = request.idempotency_key or ""
+            return find_night_bounds(dataset, commits, key, set(names), base)
     return None
 
 
@@ -39,10 +42,10 @@ def check_reinstatement(difference: Difference, base: Snapshot) -> list[Obstacle
     return [_create_obstacle(difference, cause, min(paths))]
 
 
-def list_candidate_ids(difference: Difference, base: SnapshotRecord | None) -> list[str]:
-    """Return the snapshots of deliveries after `base` whose counts agree with the stated result.
+def list_candidate_ids(difference: Difference, bounds: NightBounds | None) -> list[str]:
+    """Return the snapshots within `bounds` whose counts agree with the stated result.
 
-    Without `base`, only the latest snapshot and its predecessor count, since a dataset's whole
+    Without `bounds`, only the latest snapshot and its predecessor count, since a dataset's whole
     history usually precedes a model's first night.
     """
     request, dataset = difference.request, difference.dataset
@@ -50,7 +53,10 @@ def list_candidate_ids(difference: Difference, base: SnapshotRecord | None) -> l
     if difference.has_all_hashes if is_whole_list else request.expect_rows is None:
         return []
     records = list(dataset.snapshots.values())
-    records = [x for x in records if x.sequence > base.sequence] if base else records[-2:]
+    if bounds:
+        records = [x for x in records if x.sequence >= bounds.first_sequence]
+    else:
+        records = records[-2:]
     has_equal_rows = bool(records) and is_compaction(difference)
     while records and has_equal_rows:
         has_equal_rows = records.pop().is_compaction

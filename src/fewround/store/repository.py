@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Coroutine, Mapping, Set
+from collections.abc import Callable, Collection, Coroutine, Iterator, Mapping, Set
 from contextlib import nullcontext, suppress
 from functools import partial, wraps
 from itertools import islice
@@ -302,10 +302,21 @@ class Repository:
 
     def find_commit(self, name: str, idempotency_key: str) -> KeyedCommit | None:
         """Return the accepted commit with this key, whether or not it made its snapshot."""
-        for record in self._datasets[name].snapshots.values():
-            if record.idempotency_key == idempotency_key:
-                return KeyedCommit(idempotency_key, record.request_digest, record.summary.id)
+        for commit in self._iterate_snapshot_commits(name):
+            if commit.idempotency_key == idempotency_key:
+                return commit
         return self._commits.get(format_commit_key(name, idempotency_key))
+
+    def list_commits(self, name: str) -> list[KeyedCommit]:
+        """Return every commit that `find_commit` finds."""
+        prefix = f"{COMMIT_PREFIX}{name}/"
+        unchanged = (commit for key, commit in self._commits.items() if key.startswith(prefix))
+        return [*self._iterate_snapshot_commits(name), *unchanged]
+
+    def _iterate_snapshot_commits(self, name: str) -> Iterator[KeyedCommit]:
+        for record in self._datasets[name].snapshots.values():
+            if record.idempotency_key:
+                yield KeyedCommit(record.idempotency_key, record.request_digest, record.summary.id)
 
     @_serialize_write
     async def delete_commit_key(self, name: str, idempotency_key: str) -> None:

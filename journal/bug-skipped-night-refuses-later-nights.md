@@ -1,0 +1,30 @@
+# One skipped night refused all later nights of a model
+
+- **Found by.** An independent tester (a model), on [the base of a night](bug-base-refuses-timely-nights.md).
+- **Showed.** Two models share files that each delivery replaces, and state no hashes. After B missed a night, each later night of B
+  was `stale_parent`. Conversely, B's delayed run of an unchanged night published the next correction
+  (`unchanged_night_publishes_later_correction`, `skipped_night_publishes_later_correction`).
+- **Cause.** A request did not say which night it was, so the base advanced only with the model's own commits.
+- **Fix.** `nightly.sh` ends each commit's key with `@NIGHT`. The base is then the latest snapshot of any model's earlier night, and the
+  snapshot of another model's same night is compared even if it was unchanged. Names count only if they differ in numbers alone, have
+  the order of their snapshots, and agree on every common night since the model's second-last snapshot, of which there must be one.
+  Otherwise the rule is as before.
+- **Cost.** A model that skipped a night now has the limit of one that ran it: if no model has committed its delayed night or a later
+  one, it takes the files on the disks. Names that agreed and then diverge, such as counters of each model's runs, misplace a night.
+  A correction between two models' runs of one unchanged night refuses the second run. Each commit with a base reads the dataset's
+  keys from memory; not measured. No stored format changes.
+- **Tests.** `coordinator/test_commit_base.py` and `end_to_end/test_night_bases.py`.
+
+## A commit without a name still refuses later nights
+
+A model publishes night 1. A manual commit then has the stated result with other rows, and no other model commits a later night.
+These histories have the same store, disks, names and requests, so no fix is possible:
+
+| | Manual commit | Night 2 finds | Night 3 finds |
+|---|---|---|---|
+| Timely | A correction of night 1 | Delivery 2 | Delivery 3 |
+| Delayed | Delivery 2 | Delivery 3 | Delivery 4 |
+
+Any rule that forgets night 2's refusal publishes delivery 4 as night 3. A model that has never published is in the same position,
+since no common night shows what its names mean. One `--parent`, or one whole list with hashes, ends the refusals. The xfail is
+`test_refusal_does_not_repeat_on_timely_nights`.

@@ -1,0 +1,77 @@
+"""The order of deliveries by the names in their commits' keys, which end in `@NIGHT`."""
+
+import re
+from collections.abc import Container, Iterable
+from itertools import pairwise
+from typing import NamedTuple
+
+from fewround.store.records import DatasetRecord, KeyedCommit, SnapshotRecord
+
+_NUMBER = re.compile(r"[0-9]+")
+
+
+class NightBounds(NamedTuple):
+    base: SnapshotRecord  # the latest snapshot of an earlier night
+    first_sequence: int  # of the first snapshot that may have this night's delivery
+
+
+class _NightCommit(NamedTuple):
+    night: tuple[int, ...]  # the numbers in its name
+    sequence: int  # of its snapshot
+    is_own: bool  # whether the request's model made it
+    is_correction: bool  # whether it supersedes its model's earlier commit of the night
+    snapshot_id: str
+
+
+def find_night_bounds(
+    dataset: DatasetRecord,
+    commits: Iterable[KeyedCommit],
+    key: str,
+    own_keys: Container[str],
+    base: SnapshotRecord,
+) -> NightBounds:
+    """Return the bounds of the night of `key`, whose model last got the snapshot `base`.
+
+    The commits of other models count only if they show that a name means the same delivery.
+    """
+    pattern, night = _parse_key(key)
+    history = sorted(
+        _NightCommit(
+            name[1],
+            dataset.snapshots[commit.snapshot_id].sequence,
+            commit.idempotency_key in own_keys,
+            "-correction@" in commit.idempotency_key,
+            commit.snapshot_id,
+        )
+        for commit in (commits if night else ())
+        if (name := _parse_key(commit.idempotency_key))[0] == pattern
+    )
+    # Names that differ by a constant agree during unchanged nights, but not across a change.
+    start = max((x.sequence for x in history if x.is_own and x.sequence < base.sequence), default=0)
+    history = [x for x in history if x.sequence >= start]
+    if any(x.is_own and x.night >= night for x in history) or not _has_shared_names(history):
+        return NightBounds(base, base.sequence + 1)
+    following = next((x for x in history if x.night >= night), None)
+    if following and following.night > night:  # the night is delayed, and may have been unchanged
+        return NightBounds(base, base.sequence)
+    earlier = (dataset.snapshots[x.snapshot_id] for x in history if x.night < night)
+    base = max([base, *earlier], key=lambda record: record.sequence)
+    is_unchanged = following and following.sequence == base.sequence
+    return NightBounds(base, base.sequence if is_unchanged else base.sequence + 1)
+
+
+def _parse_key(key: str) -> tuple[list[str], tuple[int, ...]]:
+    """Return the text around the numbers in the night's name, and those numbers."""
+    name = key.partition("@")[2]
+    return _NUMBER.split(name), tuple(map(int, _NUMBER.findall(name)))
+
+
+def _has_shared_names(history: list[_NightCommit]) -> bool:
+    """Return whether nights and snapshots have one order, and each common night one snapshot.
+
+    `history` is sorted. Without a common night, the result is False.
+    """
+    originals = [x for x in history if not x.is_correction]
+    own = {x.night: x.sequence for x in originals if x.is_own}
+    matches = {own[x.night] == x.sequence for x in originals if not x.is_own and x.night in own}
+    return matches == {True} and all(x.sequence <= y.sequence for x, y in pairwise(history))
