@@ -8,7 +8,8 @@
 - **Fix.** `nightly.sh` ends each commit's key with `@NIGHT`. The base is then the latest snapshot of any model's earlier night, and the
   snapshot of another model's same night is compared even if it was unchanged. Names count only if they differ in numbers alone, have
   the order of their snapshots, and agree on every common night since the model's second-last snapshot, of which there must be one.
-  Otherwise the rule is as before.
+  Otherwise the rule is as before. A first night is also compared with the snapshot of another model's night of its name, and
+  with all later ones, so an unrelated night of that name can refuse it.
 - **Cost.** A model that skipped a night now has the limit of one that ran it: if no model has committed its delayed night or a later
   one, it takes the files on the disks. Names that agreed and then diverge, such as counters of each model's runs, misplace a night.
   A correction between two models' runs of one unchanged night refuses the second run. Each commit with a base reads the dataset's

@@ -211,3 +211,12 @@ def test_named_night_reinstates_the_removal_of_an_earlier_night_only(dataset, ba
     dataset.commit(disks, idempotency_key="a@3", remove=("m1",), expect_rows=100)
     dataset.expect_refusal("stale_parent", disks, idempotency_key="b@2", **options)
     dataset.commit(disks, idempotency_key="b@4", **options)
+
+
+def test_named_first_night_omits_a_correction_before_the_last_commit(dataset, base):
+    dataset.commit({"a": [M1, M2]}, "unchanged", idempotency_key="a@1")
+    dataset.commit({"a": [M1, corrected := create_file("m2", "corrected")]})
+    dataset.commit(disks := {"a": [create_file("moved", "m1"), corrected]}, idempotency_key="a@3")
+    options = {"base": "none", "expect_rows": 200}
+    dataset.expect_refusal("stale_parent", disks, idempotency_key="b@1", **options)
+    dataset.commit(disks, "unchanged", idempotency_key="b@3", **options)

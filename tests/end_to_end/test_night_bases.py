@@ -293,8 +293,11 @@ def test_new_leader_reports_worker_local_replacements(cluster, tmp_path):
     assert cluster.client._send_request(*request)["changes"] == expected["changes"]
 
 
-@pytest.mark.xfail(strict=True, reason="A timely first night of the rotation has the same request.")
-def test_delayed_first_night_omits_a_later_rotation(dataset):
+UNNAMED_ROTATION = pytest.mark.xfail(strict=True, reason="A timely night has the same request.")
+
+
+@pytest.mark.parametrize("is_named", [True, pytest.param(False, marks=UNNAMED_ROTATION)])
+def test_delayed_first_night_omits_a_later_rotation(dataset, is_named):
     dataset.write_file("previous.parquet", seed=1)
     dataset.write_file("current.parquet", seed=2)
     dataset.commit_files()
@@ -302,7 +305,9 @@ def test_delayed_first_night_omits_a_later_rotation(dataset):
     for night in (2, 3):
         (dataset.root / "current.parquet").rename(dataset.root / "previous.parquet")
         dataset.write_file("current.parquet", seed=night + 1)
-        if night == 2:
+        if night == 2 and is_named:
+            assert dataset.run_night(2, *options, output_directory="other") == 0
+        elif night == 2:
             dataset.commit_files(*options)
     assert dataset.run_night(2, *options) == 3
 

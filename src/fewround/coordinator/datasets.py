@@ -241,10 +241,10 @@ async def _compare_with_base(repository: Repository, difference: Difference) -> 
     """A base that the store lacks precedes all snapshots, like "none"."""
     if not difference.request.base:
         return []
-    name, base_id = difference.dataset.name, None
+    name = difference.dataset.name
     commits = repository.list_commits(name)
-    if bounds := base_rule.find_base(difference.dataset, difference.request, commits):
-        base_id = bounds.base.summary.id
+    bounds = base_rule.find_base(difference.dataset, difference.request, commits)
+    base_id = bounds.base.summary.id if bounds.base else None
     base = await repository.load_snapshot(name, base_id) if base_id else Snapshot(name, "none", ())
     ids = await asyncio.to_thread(base_rule.list_candidate_ids, difference, bounds)
     for snapshot_id in ids:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from fewround.datasets.delta_rule import is_removed_by_later_version
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import list_committed_names, match_globs
-from fewround.datasets.night_names import NightBounds, find_night_bounds
+from fewround.datasets.night_names import NightBounds, find_first_night_bounds, find_night_bounds
 from fewround.datasets.outcome import create_outcome
 from fewround.datasets.removals import omit_unproven_removals
 from fewround.protocol.api import CommitRequest
@@ -16,19 +16,18 @@ from fewround.store.records import DatasetRecord, HeldBlock, KeyedCommit
 
 def find_base(
     dataset: DatasetRecord, request: CommitRequest, commits: Sequence[KeyedCommit]
-) -> NightBounds | None:
+) -> NightBounds:
     """Return the bounds that follow from the first entry of `request.base` that the store has.
 
     An entry is a snapshot's id or a commit's key. A restore may have discarded it, and an
     interrupted call may not have committed.
     """
-    names = _list_base_names(request)
+    names, key = _list_base_names(request), request.idempotency_key or ""
     snapshot_ids = {commit.idempotency_key: commit.snapshot_id for commit in commits}
     for name in names:
         if base := dataset.snapshots.get(name) or dataset.snapshots.get(snapshot_ids.get(name, "")):
-            key = request.idempotency_key or ""
             return find_night_bounds(dataset, commits, key, set(names), base)
-    return None
+    return find_first_night_bounds(dataset, commits, key)
 
 
 def check_reinstatement(difference: Difference, base: Snapshot) -> list[Obstacle]:
@@ -42,21 +41,13 @@ def check_reinstatement(difference: Difference, base: Snapshot) -> list[Obstacle
     return [_create_obstacle(difference, cause, min(paths))]
 
 
-def list_candidate_ids(difference: Difference, bounds: NightBounds | None) -> list[str]:
-    """Return the snapshots within `bounds` whose counts agree with the stated result.
-
-    Without `bounds`, only the latest snapshot and its predecessor count, since a dataset's whole
-    history usually precedes a model's first night.
-    """
+def list_candidate_ids(difference: Difference, bounds: NightBounds) -> list[str]:
+    """Return the snapshots within `bounds` whose counts agree with the stated result."""
     request, dataset = difference.request, difference.dataset
     is_whole_list = request.files is not None and not request.incremental
     if difference.has_all_hashes if is_whole_list else request.expect_rows is None:
         return []
-    records = list(dataset.snapshots.values())
-    if bounds:
-        records = [x for x in records if x.sequence >= bounds.first_sequence]
-    else:
-        records = records[-2:]
+    records = [x for x in dataset.snapshots.values() if x.sequence >= bounds.first_sequence]
     has_equal_rows = bool(records) and is_compaction(difference)
     while records and has_equal_rows:
         has_equal_rows = records.pop().is_compaction

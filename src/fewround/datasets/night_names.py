@@ -11,7 +11,7 @@ _NUMBER = re.compile(r"[0-9]+")
 
 
 class NightBounds(NamedTuple):
-    base: SnapshotRecord  # the latest snapshot of an earlier night
+    base: SnapshotRecord | None  # the latest snapshot of an earlier night
     first_sequence: int  # of the first snapshot that may have this night's delivery
 
 
@@ -58,6 +58,22 @@ def find_night_bounds(
     base = max([base, *earlier], key=lambda record: record.sequence)
     is_unchanged = following and following.sequence == base.sequence
     return NightBounds(base, base.sequence if is_unchanged else base.sequence + 1)
+
+
+def find_first_night_bounds(
+    dataset: DatasetRecord, commits: Iterable[KeyedCommit], key: str
+) -> NightBounds:
+    """Return bounds that have the last two snapshots, and that of another model's same night.
+
+    A dataset's whole history usually precedes a model's first night. No common night confirms the
+    meaning of its name, so the name only widens the bounds.
+    """
+    records, name = list(dataset.snapshots.values()), key.partition("@")[2]
+    ids = {x.snapshot_id for x in commits if name and x.idempotency_key.endswith(f"@{name}")}
+    named = [record for record in records if record.summary.id in ids][-1:]
+    earlier = [record for record in records if named and record.sequence < named[0].sequence]
+    first_sequence = min((record.sequence for record in (*named, *records[-2:])), default=0)
+    return NightBounds(earlier[-1] if earlier else None, first_sequence)
 
 
 def _parse_key(key: str) -> tuple[list[str], tuple[int, ...]]:
