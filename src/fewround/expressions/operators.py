@@ -37,6 +37,7 @@ from fewround.expressions.operands import (
 )
 from fewround.expressions.orders import ORDERING_OPERATORS, convert_to_ranks, get_common_order
 from fewround.expressions.splines import compute_spline
+from fewround.expressions.text_months import check_month_order
 from fewround.expressions.times import (
     align_times,
     convert_to_local_times,
@@ -146,6 +147,8 @@ def _compare_operands(
         problem = "text is compared with a number; quote a value only if its column is text"
         raise EvaluationError(problem, expression)
     elif operands[0].kind == "string":  # a group can also have numbers as labels
+        if orders_text:
+            check_month_order(expression, operands)
         return apply_function("boolean", partial(_compare_texts, function), operands)
 
     def compare(*arrays: Array) -> Array:

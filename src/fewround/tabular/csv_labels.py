@@ -10,8 +10,17 @@ import pyarrow.compute as pc
 from fewround.columns.text import compose_accents
 from fewround.results.csv_output import remove_escapes
 from fewround.results.input_labels import InputLabels
-from fewround.tabular.csv_cells import Cells, CsvFile, has_only_matches
+from fewround.tabular.csv_cells import Cells, CsvFile, CsvFormat, has_only_matches
+from fewround.tabular.csv_dates import DATE_LABEL, has_other_dates
+from fewround.tabular.csv_notations import find_reformatted_labels
 from fewround.tabular.csv_types import BOOLEAN, MISSING, mark_null_labels
+
+
+def has_reformatted_dates(cells: Cells, known: InputLabels, csv_format: CsvFormat) -> bool:
+    """Return whether the labels are ISO 8601 dates, which the cells match only as dates."""
+    has_date_labels = bool(known.labels) and all(re.fullmatch(DATE_LABEL, x) for x in known.labels)
+    is_declared = cells.name in csv_format.text_columns
+    return has_date_labels and not is_declared and has_other_dates(cells, csv_format)
 
 
 def match_labels(file: CsvFile, cells: Cells, known: InputLabels, is_declared: bool) -> pa.Array:
@@ -19,7 +28,9 @@ def match_labels(file: CsvFile, cells: Cells, known: InputLabels, is_declared: b
 
     `is_declared` states that a cell such as `NA` is a label, even if the fit does not have it.
     """
-    matcher = _LabelMatcher(known, is_declared, _has_quoted_labels(file, cells))
+    texts = [] if is_declared else cells.values.take(cells.indices.unique()).to_pylist()
+    reformatted = find_reformatted_labels(texts, {_trim_label(label) for label in known.labels})
+    matcher = _LabelMatcher(known, is_declared, _has_quoted_labels(file, cells), reformatted)
     arrays = (
         cells.untrimmed_values,
         remove_escapes(cells.untrimmed_values),
@@ -34,7 +45,9 @@ def match_labels(file: CsvFile, cells: Cells, known: InputLabels, is_declared: b
             cell = cells.describe_first(pa.array(np.arange(len(entries)) == index))
             names = ("a null" if label is None else f"the label {label!r}" for label in readings)
             hint = "Spell the label as the fit does, or score a Parquet file."
-            if None in readings and any(readings):
+            if readings[-1] in reformatted:
+                hint = f"Spell the label as the fit does, or pass --text {cells.name!r}."
+            elif None in readings and any(readings):
                 hint = f"Leave a missing value empty, or pass --text {cells.name!r}."
             raise ValueError(f"{cell} may be {' or '.join(names)}. {hint}")
     return pa.array(labels, pa.string()).take(cells.indices)
@@ -52,7 +65,14 @@ def _trim_label(label: str) -> str:
 
 
 class _LabelMatcher:
-    def __init__(self, known: InputLabels, is_declared: bool, has_quoted_labels: bool) -> None:
+    def __init__(
+        self,
+        known: InputLabels,
+        is_declared: bool,
+        has_quoted_labels: bool,
+        reformatted: dict[str, str],
+    ) -> None:
+        self._reformatted = reformatted
         self._known = known
         self._is_declared = is_declared
         self._has_quoted_labels = has_quoted_labels
@@ -79,6 +99,8 @@ class _LabelMatcher:
         if not self._is_declared and (booleans := self._booleans.get(trimmed.lower())):
             # Writers spell booleans in different cases. The fitted rows may have this one too.
             return [*booleans, *([] if self._known.is_complete else [trimmed])]
+        if trimmed in self._reformatted:
+            return [self._reformatted[trimmed], trimmed]
         is_label = self._is_declared or (is_quoted and self._has_quoted_labels)
         if is_label or not re.fullmatch(MISSING, trimmed):
             return [trimmed]

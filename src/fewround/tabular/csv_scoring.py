@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fewround.results.csv_output import escape_formulas
 from fewround.results.scoring import Scorer
 from fewround.tabular.csv_cells import CsvFormat, match_values
-from fewround.tabular.csv_labels import match_labels
+from fewround.tabular.csv_labels import has_reformatted_dates, match_labels
 from fewround.tabular.csv_numbers import get_number_pattern
 from fewround.tabular.csv_types import convert_columns
 from fewround.tabular.table_files import read_csv
@@ -25,7 +25,12 @@ class ScoredCsv:
     def __init__(self, path: Path, csv_format: CsvFormat, scorer: Scorer, keeps_text: bool) -> None:
         """With `keeps_text`, the columns that the model does not read need no single type."""
         self.file = read_csv(path, csv_format, keeps_blank_rows=True)
-        text_names = scorer.list_text_columns()
+        known = scorer.collect_labels()
+        text_names = scorer.list_text_columns() - {
+            cells.name
+            for cells in self.file.columns
+            if has_reformatted_dates(cells, known[cells.name], csv_format)
+        }
         model_format = replace(
             csv_format,
             text_columns={*csv_format.text_columns, *text_names},
@@ -33,7 +38,6 @@ class ScoredCsv:
             typed_columns=scorer.column_names if keeps_text else None,
         )
         self.table, self._decimal_mark = convert_columns(self.file, model_format)
-        known = scorer.collect_labels()
         for index, cells in enumerate(self.file.columns):
             if cells.name in text_names:
                 is_declared = cells.name in csv_format.text_columns
