@@ -22,6 +22,16 @@ These false refusals of 37ff9a8 are therefore open again, with xfail tests:
 | `converted_subset_refuses_append`, `respelled_conversion_refuses_all_fits` | A converted subset is saved as a replica that lags |
 | `converted_replica_refuses_fit`, `returning_converted_replica_refuses_fits` | A lagging replica is saved with its primary's version, so a fit takes its later table id for a rebuild |
 
-`lagging_replica_becomes_separate_table --template` is an open wrong answer, also in 37ff9a8. A replica that is still empty at
-the first load's commit, and then repeats that load with other values, has the log and files of a second shard's first load.
-The xfail is `test_repeated_first_load_counts_once_on_an_empty_replica`.
+## A replica that was still empty
+
+- **Script:** `lagging_replica_becomes_separate_table --template`, also wrong in 37ff9a8.
+- **Cause:** a replica that is empty at the first load's commit, and then repeats that load with other values, has the log and
+  files of a second shard. Copies of an empty table were the only ones that could diverge without a stated result.
+- **Fix:** without a key, a table's first rows need a stated result if a diverged copy, or the table that replaced it, has rows.
+  The snapshot's files show whether they are the first: a commit also saves the version of a table that its list omits.
+- **Cost:** shards that begin as copies of one empty table need one stated result. Speed: not measured.
+- **Limit:** a replica that had no log yet gets a table of another id, like any new shard (`bug-mixed-delta-versions.md`).
+- **Test:** `test_repeated_first_load_counts_once_on_an_empty_replica`,
+  `test_second_first_load_is_refused_until_the_copy_is_finished`. Three tests that committed such a shard without a statement now
+  expect the refusal, and then the same rows with `--expect-rows`: `test_copies_of_an_empty_table_may_diverge`,
+  `test_new_copy_of_an_empty_table_adds_its_rows` and `test_new_shard_with_a_replaced_id_needs_its_origin_or_reinstate`.

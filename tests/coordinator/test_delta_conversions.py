@@ -164,10 +164,70 @@ def test_new_shard_with_a_replaced_id_needs_its_origin_or_reinstate(dataset, tmp
     if is_expired:
         workers.open_table("b").create_checkpoint()
         (workers.data["b"].directory / f"_delta_log/{0:020}.json").unlink()
-    assert workers.commit_files("ab") == ({"outdated_table"} if is_expired else 2)
+    assert workers.commit_files("ab") == {
+        "outdated_table" if is_expired else "mixed_table_versions"
+    }
+    assert workers.commit_files("ab", expect_rows=2) == ({"outdated_table"} if is_expired else 2)
     assert workers.commit_files("ab", expect_rows=2, reinstate=("*",)) == 2
     workers.write_month(4, name="b")
     assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (3, False)
+
+
+def copy_empty_table(dataset, tmp_path, is_emptied=False):
+    """Return workers `a` and `b` with copies of one table without rows."""
+    workers = Workers(dataset, tmp_path / "workers")
+    schema = pa.schema({"x": pa.int64(), "month": pa.int64()})
+    DeltaTable.create(workers.data["a"].directory, schema, partition_by=["month"])
+    if is_emptied:
+        workers.write_month(0)
+        workers.open_table().delete()
+    workers.copy_directory("a", "b")
+    return workers
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+@pytest.mark.parametrize("first_names", ["ab", "a", ""])
+def test_second_first_load_is_refused_until_the_copy_is_finished(
+    dataset, tmp_path, first_names, is_emptied
+):
+    workers = copy_empty_table(dataset, tmp_path, is_emptied)
+    workers.write_month(1)
+    assert not first_names or workers.commit_files(first_names) == 1
+    workers.write_month(1, 5, name="b")
+    assert workers.commit_files("ab") == {"mixed_table_versions"}
+    if first_names:
+        files = {x.path: x.block_id for x in scan_directory(workers.data["b"].directory).files}
+        for names in ("ab", "b"):
+            codes = workers.commit_files(names, files=files, incremental=True)
+            assert codes & {"mixed_table_versions", "outdated_table"}
+    assert workers.commit_files("ab", files=list_hashes(workers)) == 1
+    assert workers.commit_files("ab") == {"mixed_table_versions"}
+    workers.copy_directory("a", "b")
+    assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (1, False)
+
+
+def test_first_load_of_a_shard_commits_with_a_key(dataset, tmp_path):
+    workers = copy_empty_table(dataset, tmp_path)
+    dataset.create(1, key_columns=("x",))
+    for month, name in enumerate("ab", 1):
+        workers.write_month(month, month, name=name)
+        assert workers.commit_files("ab") == month
+
+
+@pytest.mark.parametrize("event", ["upgrade", "delete"])
+def test_committed_shard_needs_no_second_confirmation(dataset, tmp_path, monkeypatch, event):
+    workers = copy_empty_table(dataset, tmp_path)
+    for month, name in enumerate("ab", 1):
+        workers.write_month(month, name=name)
+    with monkeypatch.context() as patch:
+        if event == "upgrade":  # release 0.4.0 saved no versions
+            patch.setattr("fewround.coordinator.datasets.compute_table_versions", lambda _: {})
+        assert workers.commit_files("ab", expect_rows=2) == 2
+    if event == "delete":
+        workers.open_table("b").delete()
+        assert workers.commit_files("ab", expect_rows=1) == 1
+    workers.write_month(3, name="b")
+    assert workers.commit_files("ab") == (3 if event == "upgrade" else 2)
 
 
 @pytest.mark.parametrize("modified_ns", [10**18, 10**18 + 1000], ids=["equal", "truncated"])

@@ -126,6 +126,9 @@ def test_copies_of_an_empty_table_may_diverge(workers):
     workers.copy_directory("a", "b")
     for month, name in enumerate("aabbab", 1):
         workers.write_month(month, name=name)
+        if month == 3:  # the first load of the second copy
+            assert workers.commit_files("ab") == {"mixed_table_versions"}
+            assert workers.commit_files("ab", expect_rows=month) == month
         assert workers.commit_files("ab") == month
 
 
@@ -194,6 +197,8 @@ def test_new_copy_of_an_empty_table_adds_its_rows(workers, is_expired):
     assert workers.commit_files() == 3
     workers.write_month(4, name="b")
     assert workers.has_uncommitted_changes("ab")
+    assert workers.commit_files("ab") == {"mixed_table_versions"}
+    assert workers.commit_files("ab", expect_rows=4) == 4
     assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (4, False)
 
 

@@ -280,7 +280,6 @@ def test_conversion_of_copied_files_keeps_partition_values(cluster):
         cluster.client.commit_dataset("lossy")
 
 
-@pytest.mark.xfail(strict=False, reason="a replica that is committed while empty counts as a shard")
 def test_repeated_first_load_counts_once_on_an_empty_replica(cluster):
     primary, replica, other = declare_dataset(cluster, "empty-replica", 3)
     write_deltalake(other, create_batch(1))

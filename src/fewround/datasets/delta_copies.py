@@ -3,12 +3,12 @@
 from collections import defaultdict
 from collections.abc import Hashable, Iterator, Set
 from functools import cached_property
-from itertools import islice, permutations
+from itertools import chain, islice, permutations
 
 from msgspec.structs import replace
 
 from fewround.datasets.copies import get_file_identity
-from fewround.datasets.delta_lineage import add_replaced_ids
+from fewround.datasets.delta_lineage import add_replaced_ids, is_other_shard
 from fewround.datasets.delta_tables import DeltaTables, follows_version, has_version
 from fewround.datasets.difference import Difference
 from fewround.protocol.datasets import (
@@ -51,8 +51,9 @@ class TableCopies:
                     yield from ((x, *pair) for x in self._list_extra_paths(*pair))
             elif other := self._find_competing_copy(first, workers):
                 yield from ((x, first, other) for x in self._list_extra_paths(first, other))
-            else:
-                yield from self._list_unconfirmed_additions(first)
+            elif other := self._find_silent_copy(first) or self._find_other_first_load(first):
+                files = self._list_live_files(first).items()
+                yield from ((x, first, other) for x, key in files if key in self._difference.added)
         removed = list(self._list_new_removals())
         if removed and not self._is_divergence_stated(list({x for _, _, x in removed})):
             yield from removed
@@ -164,6 +165,11 @@ class TableCopies:
             else:
                 groups.append([worker])
         return [(group, self._select_sources(group)) for group in groups + templates]
+
+    @cached_property
+    def _group_indices(self) -> dict[str, int]:
+        """By worker with a table, its index in `_groups`."""
+        return {x: index for index, (workers, _) in enumerate(self._groups) for x in workers}
 
     def _get_content_key(self, version: TableVersion | None) -> Hashable:
         """Return a value that is equal for versions with the same live files, if they have any."""
@@ -314,8 +320,7 @@ class TableCopies:
         No holder is in that table's group: each has another table, or no log.
         """
         difference, tables = self._difference, self._tables
-        replicas = difference.replicas
-        groups = {x: index for index, (workers, _) in enumerate(self._groups) for x in workers}
+        replicas, groups = difference.replicas, self._group_indices
         if len(set(map(groups.get, replicas.workers))) < 2:
             return []
         # A rebuilt table, or a log that has expired since the commit, lists no removal.
@@ -413,7 +418,7 @@ class TableCopies:
         other = next((x for x in workers if not follows_version(tables[source], tables[x])), None)
         return other if other and self._replaces_live_files(source) else None
 
-    def _list_unconfirmed_additions(self, source: str) -> Iterator[tuple[str, str, str]]:
+    def _find_silent_copy(self, source: str) -> str | None:
         """Like `_find_competing_copy`, for a silent copy, whose history is unknown."""
         difference, version = self._difference, self._committed_versions[source]
         silent = (
@@ -422,9 +427,62 @@ class TableCopies:
             if self._get_content_key(self._tables.committed.get(x))
             == self._get_content_key(version)
         )
-        if version and (other := next(silent, None)) and self._replaces_live_files(source):
-            files = self._list_live_files(source).items()
-            yield from ((path, source, other) for path, key in files if key in difference.added)
+        other = next(silent, None)
+        return other if version and other and self._replaces_live_files(source) else None
+
+    def _find_other_first_load(self, source: str) -> str | None:
+        """Return a worker whose copy has other rows, if the first rows of `source` are unconfirmed.
+
+        A replica that repeats a table's first load has the log of a shard. Only a key or a stated
+        result tells them apart.
+        """
+        difference, version = self._difference, self._committed_versions[source]
+        if difference.dataset.key_columns or source in self._tables.outdated:
+            return None  # `repeated_rows` or `outdated_table` applies
+        emptied = version if version and not version.paths_digest else None
+        others = (
+            worker
+            for worker, table in self._loaded_tables.get(self._tables.tables[source].id_hash, ())
+            if self._group_indices.get(worker) != self._group_indices[source]
+            and not (emptied and is_other_shard(emptied, table))
+        )
+        if (other := next(others, None)) is None or self._has_committed_rows(source):
+            return None
+        return None if self._is_divergence_stated([source]) else other
+
+    def _has_committed_rows(self, worker: str) -> bool:
+        """Return whether the latest snapshot has a file of the table of `worker`.
+
+        A saved version does not show that: a list may omit all its files, and 0.4.0 saved none.
+        """
+        files, version = self._tables.inventories[worker].files, self._committed_versions[worker]
+        if any(x.is_live and x.row_count and x.block_id in self._difference.latest for x in files):
+            return True
+        if not (version and version.paths_digest):
+            return False
+        return self._get_content_key(version) in self._changed_contents
+
+    @cached_property
+    def _changed_contents(self) -> set[Hashable]:
+        """The `_get_content_key` of each committed version whose worker held a changed block."""
+        holders = {x for block in self._difference.previous.values() for x in block.holders}
+        return {self._get_content_key(self._tables.committed.get(x)) for x in holders}
+
+    @cached_property
+    def _table_workers(self) -> set[str]:
+        """The workers that have a table, or are silent and had one at the last commit."""
+        tables, silent_workers = self._tables, self._difference.replicas.silent_workers
+        return tables.tables.keys() | (tables.committed.keys() & silent_workers)
+
+    @cached_property
+    def _loaded_tables(self) -> dict[int, list[tuple[str, TableVersion]]]:
+        """By own or replaced `id_hash`, each current or committed version that has files."""
+        versions = defaultdict(list)
+        for worker, table in chain(self._tables.tables.items(), self._tables.committed.items()):
+            if table.paths_digest and worker in self._table_workers:
+                for id_hash in (table.id_hash, *table.replaced_ids):
+                    versions[id_hash].append((worker, table))
+        return versions
 
     def _replaces_live_files(self, source: str) -> bool:
         """Return whether a commit without a list both drops and adds live files of `source`."""
