@@ -1,5 +1,7 @@
 """A severity model of the training claims, in several forms, is no leak."""
 
+from functools import partial
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -55,6 +57,59 @@ def test_claims_dataset_with_logarithmic_offset(tmp_path, formula, options):
         frequency = cluster.client.fit("training", "claims ~ age")
         result = cluster.client.evaluate(frequency, severity=severity, dataset="test")
         assert result["actual"] == pytest.approx(create_policies(2).amount.sum())
+
+
+def split_policies(rows, seed):
+    """Return training rows whose claim counts, but not whose claims, are the same for each seed."""
+    return rows.groupby("claims").sample(frac=0.99, random_state=seed)
+
+
+def create_regional_policies(row_count=4000):
+    rows = create_policies(1, row_count)
+    rows.loc[rows.index % 3 > 0, ["claims", "amount"]] = 0  # a commit stores a sparse column's rows
+    return rows.assign(region=np.resize(list("ABCDEFG"), row_count), band=rows.index % 5)
+
+
+@pytest.mark.parametrize("term", ["region", "log(age)", "C(band)"])
+def test_claims_dataset_of_another_stratified_split_is_a_leak(tmp_path, term):
+    rows, directory = create_regional_policies(100_000), tmp_path / "data/worker"
+    training, other = (split_policies(rows, seed) for seed in (0, 1))
+    single = training.loc[training.index.repeat(training.claims)].eval("amount = amount / claims")
+    frames = {
+        "training": training,
+        "test": rows.drop(training.index),
+        "own": single.assign(claims=1).astype({"band": float, "region": "category"})[::-1],
+        "other": other.query("claims > 0"),
+    }
+    for name, frame in frames.items():
+        write_rows(directory / name / "part.parquet", frame)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        client, options = cluster.client, MEAN_COST | {"formula": f"I(amount / claims) ~ {term}"}
+        frequency = client.fit("training", "claims ~ region + age + band")
+        own, leaked = (client.fit(name, **options) for name in ("own", "other"))
+        for fit in (frequency, client.refit(frequency)):
+            for evaluate_product in (
+                partial(client.evaluate, fit, dataset="test"),
+                partial(fewround.evaluate, fit, frames["test"]),
+            ):
+                actual = evaluate_product(severity=own)["actual"]
+                assert actual == pytest.approx(frames["test"].amount.sum())
+                with pytest.raises(fewround.RefusalError, match="do not exclude their claims"):
+                    evaluate_product(severity=leaked)
+
+
+def test_frames_with_only_counts_and_text_in_common_hide_no_leak():
+    rows = create_regional_policies()[["region", "claims", "amount"]]
+    training, other = (split_policies(rows, seed) for seed in (0, 1))
+    frequency = fewround.fit(training.drop(columns="amount"), "claims ~ region")
+    options, test = (
+        MEAN_COST | {"formula": "I(amount / claims) ~ region"},
+        rows.drop(training.index),
+    )
+    own, leaked = (fewround.fit(x.query("claims > 0"), **options) for x in (training, other))
+    assert fewround.evaluate(frequency, test, severity=own)["row_count"] == len(test)
+    with pytest.raises(fewround.RefusalError, match="do not exclude their claims"):
+        fewround.evaluate(frequency, test, severity=leaked)
 
 
 @pytest.mark.parametrize("has_trigger", [False, True])

@@ -30,8 +30,8 @@ from fewround.protocol.results import (
     FRAME_BLOCK_ID,
     Coverage,
     ExchangeEntry,
+    FitManifest,
     FitResult,
-    Manifest,
     ManifestBlock,
     Result,
     RoundEntry,
@@ -89,7 +89,7 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
     return add_checksum(result)
 
 
-def compute_frame_manifest(fit: FitResult, frame: Frame) -> Manifest:
+def compute_frame_manifest(fit: FitResult, frame: Frame) -> FitManifest:
     """Return the manifest of `fit`, with the snapshot and digests of the nonempty `frame`."""
     parts, names = frame.divide_rows(), list(fit.manifest.column_digests)
     return msgspec.structs.replace(

@@ -204,6 +204,8 @@ class FitManifest(Manifest, kw_only=True):
     next_basis: SavedBasis | None = None  # where idle workers compute the next refit's sums
     expected_jump: ExpectedJump | None = None
     claim_total: float | None = None  # of the fitted rows, rounded to an integer; see `RowTotals`
+    # By "text:COLUMN" or "number:COLUMN" of a predictor; see `ClaimRows.sum_hashes`.
+    claim_hash_sums: dict[str, float] | None = None
 
 
 class Result(Record, kw_only=True, tag_field="kind"):

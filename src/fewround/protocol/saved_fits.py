@@ -43,6 +43,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     pearson_dispersion: float | None = None
     operand_ranges: list[dict[str, Any]] = []  # see `FitResult`
     claim_total: float | None = None  # see `FitManifest`
+    claim_hash_sums: dict[str, float] | None = None
 
 
 def extract_saved_fit(fit: FitResult) -> SavedFit:
@@ -65,15 +66,27 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         pearson_dispersion=fit.pearson_dispersion,
         operand_ranges=fit.operand_ranges,
         claim_total=manifest.claim_total,
+        claim_hash_sums=manifest.claim_hash_sums,
     )
 
 
 def has_equal_claim_total(
     frequency: SavedFit | FitManifest, severity: SavedFit | FitManifest
 ) -> bool:
-    """Return whether fits of two datasets count equally many claims, which blocks cannot show."""
+    """Return whether fits of two datasets count equally many claims, with equal predictors."""
+    if has_different_claim_hashes(frequency, severity):
+        return False
     totals = frequency.claim_total, severity.claim_total
     return frequency.dataset != severity.dataset and all(totals) and totals[0] == totals[1]
+
+
+def has_different_claim_hashes(
+    first: SavedFit | FitManifest, second: SavedFit | FitManifest
+) -> bool:
+    """Return whether two fits have equally many claims, which differ in a common predictor."""
+    own, other = first.claim_hash_sums or {}, second.claim_hash_sums or {}
+    is_different = any(own[key] != other[key] for key in own.keys() & other.keys())
+    return is_different and first.claim_total == second.claim_total
 
 
 def _list_approved_levels(fit: FitResult) -> dict[str, list[Label]]:

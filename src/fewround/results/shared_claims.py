@@ -2,8 +2,8 @@
 
 from fewround.expressions.nodes import list_columns
 from fewround.model.design.saved import load_model
-from fewround.protocol.results import FRAME_BLOCK_ID, FitResult, Manifest
-from fewround.protocol.saved_fits import has_equal_claim_total
+from fewround.protocol.results import FRAME_BLOCK_ID, FitManifest, FitResult
+from fewround.protocol.saved_fits import has_different_claim_hashes, has_equal_claim_total
 
 
 def has_no_other_claims(frequency: FitResult, severity: FitResult) -> bool:
@@ -15,7 +15,7 @@ def has_no_other_claims(frequency: FitResult, severity: FitResult) -> bool:
     return has_equal_claim_total(own, other) or has_same_claims(frequency, severity, other)
 
 
-def has_same_claims(frequency: FitResult, severity: FitResult, other: Manifest) -> bool:
+def has_same_claims(frequency: FitResult, severity: FitResult, other: FitManifest) -> bool:
     """Return whether the frame or snapshot of `other` has the same claims as that of `frequency`.
 
     Two frames do if the claim counts are equal row by row, if the positive amounts are the same,
@@ -37,6 +37,8 @@ def has_same_claims(frequency: FitResult, severity: FitResult, other: Manifest) 
         return True
     names = own.claim_digests.keys() & other.claim_digests.keys()
     amount_names = _list_outcome_columns(severity)
+    if names <= _list_outcome_columns(frequency) and has_different_claim_hashes(own, other):
+        return False  # stratified splits have equal claim counts
     candidates = [amount_names if amount_names <= names else names]
     # A column that is positive only in claim rows may be an amount, which may have been capped.
     if attribute_names := {x for x in names if len(set(own.claim_digests[x][:2])) > 1}:

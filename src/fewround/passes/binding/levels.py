@@ -19,7 +19,6 @@ from fewround.columns.operations import (
     get_entries,
     get_range,
     get_used_entries,
-    get_values,
     index_column,
     is_entirely_null,
 )
@@ -29,6 +28,7 @@ from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import EncodedBatch, Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import Family, get_family
+from fewround.passes.binding.claim_rows import ClaimRows, find_claim_rows
 from fewround.passes.contract import ColumnRequest, DesignRequest
 from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import DataError, FloatArray, Label, Range
@@ -37,7 +37,6 @@ from fewround.protocol.specification import ModelSpecification
 
 _SAMPLE_ROW_COUNT = 256  # per batch, for `total` and `square_total`, which only centre and scale
 _NAMED_LABEL_COUNT = 10
-_MAXIMUM_LOG_COUNT = 100.0  # keeps `claim_total` finite
 _INFINITIES = (math.inf, -math.inf)
 
 
@@ -69,6 +68,7 @@ class InputSummary:
     total: float = 0.0  # this and `square_total` are estimates
     square_total: float = 0.0
     float32_labels: set[Label] = field(default_factory=set)  # see `Factor`
+    claim_hash_sum: float = 0.0  # of a plain column; see `ClaimRows.sum_hashes`
 
 
 @dataclass(slots=True)
@@ -78,8 +78,7 @@ class RowTotals:
     row_count: int = 0
     weight_total: float = 0.0  # of the prior weights
     saturated_log_likelihood: float = 0.0  # 0 for a family with a dispersion parameter
-    # The weighted responses of counts; for gamma, the exposures, else weights, else exp(offset).
-    claim_total: float = 0.0
+    claim_total: float = 0.0  # see `find_claim_rows`
 
     def add_batch(self, batch: EncodedBatch, family: Family) -> None:
         # A recomputation imports this module, and must not import the kernels.
@@ -87,20 +86,9 @@ class RowTotals:
         from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
 
         self.row_count += count_informative_rows(batch)
-        self.weight_total += (weight_total := sum_informative_weights(batch))
+        self.weight_total += sum_informative_weights(batch)
         if not family.has_dispersion_parameter:
             self.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1.0, [batch])
-            counts = get_values(batch.response)
-            if batch.weights is not None:
-                counts = np.multiply(counts, get_values(batch.weights), dtype=np.float64)
-            self.claim_total += float(counts.sum(dtype=np.float64))
-        elif family.name == "gamma" and batch.exposure is not None:
-            self.claim_total += float(get_values(batch.exposure).sum(dtype=np.float64))
-        elif family.name == "gamma" and batch.offset is not None and batch.weights is None:
-            offsets = get_values(batch.offset).astype(np.float64).clip(max=_MAXIMUM_LOG_COUNT)
-            self.claim_total += float(np.exp(offsets).sum())
-        elif family.name == "gamma":
-            self.claim_total += weight_total
 
 
 @dataclass(slots=True)
@@ -187,20 +175,25 @@ class _Profiler:
         self._result.excluded_row_count += batch.row_count - selection.selected_row_count
         self._result.observation_count += selection.row_count
         if selection.row_count:
+            claims = None
             if self._family:
                 response, *roles = selection.evaluate_roles(plan.roles, self._family)
                 if response and not selection.errors:
                     rows = EncodedBatch(selection.row_count, (), (), response, *roles)
                     self._result.totals.add_batch(rows, self._family)
+                    if claims := find_claim_rows(rows, self._family):
+                        self._result.totals.claim_total += float(claims.counts.sum())
             for index, item in enumerate(inputs):
-                self._add_input(selection, index, item)
+                self._add_input(selection, index, item, claims)
         names = self._column_names if selection.selected_row_count else plan.condition_names
         self._result.present_columns.update(name for name in names if name in batch.columns)
         self._result.absent_columns.update(name for name in names if name not in batch.columns)
         if self._family:
             self._result.errors += selection.errors
 
-    def _add_input(self, selection: Selection, index: int, item: Input) -> None:
+    def _add_input(
+        self, selection: Selection, index: int, item: Input, claims: ClaimRows | None
+    ) -> None:
         query, summary = self._request.queries[index], self._result.summaries[index]
         if query.level_limit is not None and len(summary.levels) > query.level_limit:
             return
@@ -213,6 +206,8 @@ class _Profiler:
             if is_entirely_null(column):
                 return
         summary.kinds.add(column.kind)
+        if claims and item.expression.operator == "column":
+            summary.claim_hash_sum += claims.sum_hashes(column)
         if self._family is None:
             if column.kind in ("integer", "float"):
                 summary.extremes.extend(*find_finite_range(column))

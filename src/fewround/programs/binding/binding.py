@@ -67,6 +67,7 @@ class BoundDesign:
     totals: RowTotals
     merged_levels: list[MergedLevel]
     operand_ranges: tuple[Variable, ...] = ()  # see `FitResult`
+    claim_hash_sums: dict[str, float] | None = None  # see `FitManifest`
 
 
 @dataclass(frozen=True, slots=True)
@@ -285,7 +286,8 @@ def _create_bound_design(
     design: Design, statistics: ColumnStatistics, merged_levels: list[MergedLevel]
 ) -> BoundDesign:
     row_counts = (statistics.selected_row_count, statistics.excluded_row_count)
-    return BoundDesign(design, *row_counts, statistics.totals, merged_levels)
+    hash_sums = statistics.claim_hash_sums or None
+    return BoundDesign(design, *row_counts, statistics.totals, merged_levels, (), hash_sums)
 
 
 def _create_extra_factor(component: Component, statistics: ColumnStatistics) -> Factor:

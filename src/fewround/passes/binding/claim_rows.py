@@ -1,0 +1,58 @@
+"""The claims that a model counts, from which `FitManifest` records a total and hash sums."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fewround.columns.hashing import sum_column_hashes
+from fewround.columns.operations import (
+    NUMERIC_KINDS,
+    RowIndices,
+    find_nonzero_rows,
+    get_values,
+    select_rows,
+)
+from fewround.model.design.design import EncodedBatch
+from fewround.model.families.families import Family
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.rows import Column
+
+_MAXIMUM_LOG_COUNT = 100.0  # keeps `claim_total` finite
+_HASH_BIT_COUNT = 16  # float64 adds the hashes of up to 2**37 claims exactly
+_HASHED_KINDS = (*NUMERIC_KINDS, "string")  # a time depends on its type and zone
+
+
+@dataclass(frozen=True, slots=True)
+class ClaimRows:
+    indices: RowIndices
+    counts: FloatArray
+
+    def sum_hashes(self, column: Column) -> float:
+        """Add the hash of a row's value once for each of its claims. A null adds nothing."""
+        if column.kind not in _HASHED_KINDS:
+            return 0.0
+        hashes = sum_column_hashes({"": select_rows(column, self.indices)}, len(self.indices), 0)
+        return float((self.counts.round() * (hashes >> np.uint64(64 - _HASH_BIT_COUNT))).sum())
+
+
+def find_claim_rows(batch: EncodedBatch, family: Family) -> ClaimRows | None:
+    """Return None if `batch` has no claim, or if `family` defines no claim count.
+
+    The counts are the weighted responses; for gamma, the exposures, else weights, else exp(offset).
+    """
+    if not family.has_dispersion_parameter:
+        if not len(indices := find_nonzero_rows(batch.response)):
+            return None
+        counts = get_values(select_rows(batch.response, indices)).astype(np.float64)
+        if batch.weights is not None:
+            counts *= get_values(select_rows(batch.weights, indices))
+        return ClaimRows(indices, counts)
+    if family.name != "gamma":
+        return None
+    if column := batch.exposure or batch.weights:
+        counts = get_values(column).astype(np.float64)
+    elif batch.offset is not None:
+        counts = np.exp(get_values(batch.offset).astype(np.float64).clip(max=_MAXIMUM_LOG_COUNT))
+    else:
+        counts = np.ones(batch.row_count)
+    return ClaimRows(np.arange(batch.row_count, dtype=np.uint32), counts)
