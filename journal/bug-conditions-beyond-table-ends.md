@@ -8,5 +8,8 @@
 - **Test:** `test_condition_beyond_a_cap_or_at_a_fraction_is_priced`.
 
 A tester of the fix found that a spline beside such a flag lost its table, and that a flag close to the cap was still omitted
-(`spline_loses_table_beside_condition`, `table_omits_flag_near_bound`). The table now extends beyond the constant. A computed
-constant, as in `x / 1000 >= 9`, is still missed, and no fix was tried.
+(`spline_loses_table_beside_condition`, `table_omits_flag_near_bound`). The table now extends beyond the constant.
+
+A computed constant, as in `x / 1000 >= 9`, was still missed. Random models showed the same between the ends, also with an
+evaluation: `x / 12 == 351` and `x % 1000 == 212` had no row. `list_breakpoints` now solves each condition for the column by
+bisection, and a column whose remainder has no known range stays a variable. `test_computed_condition_is_priced` shows both.

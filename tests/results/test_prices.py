@@ -163,12 +163,23 @@ def test_spline_keeps_its_table_beside_a_flag(argument, flag):
     np.testing.assert_allclose(predictor, np.log(fit.predict(rows)), atol=2e-3, rtol=0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="9000 is no constant of the term.")
-def test_computed_condition_beyond_a_cap_is_priced():
-    values = [9999, *range(40)]
-    test_condition_beyond_a_cap_or_at_a_fraction_is_priced(
-        "minimum(x, 20)", "x / 1000 >= 9", values, False
-    )
+@pytest.mark.parametrize("has_evaluation", [False, True])
+@pytest.mark.parametrize("term", ["minimum(x, 20)", "x"])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "x / 1000 >= 9",
+        "x == 101 * 99",
+        "x / 12 == 351",
+        "2024 - x == -2188",
+        "x // 2 == 2106",
+        "abs(x / 1000 - 4.212) < 0.002",
+        "x % 1000 == 212",
+    ],
+)
+def test_computed_condition_is_priced(term, condition, has_evaluation):
+    values = [9999, 4212, *range(40), *range(50, 8000, 10)]
+    test_condition_beyond_a_cap_or_at_a_fraction_is_priced(term, condition, values, has_evaluation)
 
 
 def test_column_of_unknown_range_stays_a_variable():

@@ -1,9 +1,10 @@
 """A design's variables as functions of numeric columns, and the columns' fitted ranges."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -12,14 +13,16 @@ from fewround.columns.operations import get_float_values, shorten_float32
 from fewround.expressions.interpreter import evaluate_expression
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.expressions.operands import EvaluationError
+from fewround.expressions.splines import get_pieces
 from fewround.model.design.design import Design, Variable
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
-from fewround.results.interpolation import list_breakpoints
 
 MAXIMUM_STEP_COUNT = 255
 _MAGNITUDES = np.logspace(-15, 18, 133)
 _SEARCH_GRID = np.concatenate([-_MAGNITUDES[::-1], [0.0], _MAGNITUDES])
+_MAXIMUM_CYCLE_COUNT = 2_500  # of a remainder; a table has fewer rows
+COMPARISONS = frozenset({"equal", "not_equal", "less", "less_equal", "greater", "greater_equal"})
 
 
 @dataclass(frozen=True)
@@ -78,6 +81,7 @@ def _find_outer_end(design: Design, name: str, end: float, span: float) -> float
     step = 1.0 if end % 1 == 0 and abs(span) >= 5 else choose_step(abs(span) / 100 or 1.0)
     powers = {x.expression for item in design.variables for x in item.powers}
     powers = {x for x in powers if list_columns(x) == [name]}  # see `is_separable`
+    powers |= {x for power in powers for x in _list_remainders(power)}  # their conditions recur
 
     def is_outer_end(candidate: float, points: FloatArray, tolerance: float) -> bool:
         points = _select_fitted_points(design, name, points, tolerance)
@@ -92,9 +96,10 @@ def _find_outer_end(design: Design, name: str, end: float, span: float) -> float
 
     def list_outer_points(start: float) -> FloatArray:
         """A condition such as `x == 99` may hold only at or just beyond its constant."""
-        outer = constants[(constants - start) * span > 0]
+        outer = np.unique(constants[(constants - start) * span > 0])
         offsets = span * np.geomspace(1e-3, 10, 50)
-        return np.concatenate([start + offsets, outer, outer + offsets[0]])
+        midpoints = (outer[1:] + outer[:-1]) / 2
+        return np.concatenate([start + offsets, outer, outer + offsets[0], midpoints])
 
     if is_outer_end(end, list_outer_points(end), 1e-9):
         # The outer step of floor(log(x)) can be narrower than the first of `offsets`.
@@ -126,6 +131,86 @@ def _is_constant(expression: Expression, points: FloatArray, name: str) -> bool:
     except EvaluationError:  # it has no curve
         return True
     return bool(np.all(values == values[0]))
+
+
+def _list_remainders(expression: Expression) -> Iterator[Expression]:
+    if expression.operator == "remainder":
+        yield expression
+    for argument in expression.arguments:
+        yield from _list_remainders(argument)
+
+
+@lru_cache(maxsize=256)
+def list_breakpoints(
+    expression: Expression, ends: tuple[float, float] = (0.0, 0.0)
+) -> tuple[float, ...]:
+    """Return the values of a column at which `expression` may bend, step or be isolated.
+
+    They are its knots and constants, and the solutions of its conditions: 9000 for
+    `x / 1000 >= 9`. The cycles of a remainder are listed between `ends`.
+    """
+    constants = [float(x) for x in expression.constants if isinstance(x, int | float)]
+    if expression.operator == "spline":
+        constants = get_pieces(expression)[:, 0].tolist()
+    elif expression.operator == "polynomial":
+        constants = []
+    points = [
+        *constants,
+        *(x for item in expression.arguments for x in list_breakpoints(item, ends)),
+    ]
+    is_solved = expression.operator in COMPARISONS and not any(
+        x.arguments for x in expression.arguments
+    )
+    if len(list_columns(expression)) == 1 and not is_solved:
+        with suppress(EvaluationError):
+            points += _solve_operator(expression, constants, np.array(points), ends)
+    return tuple(dict.fromkeys(points))
+
+
+def _solve_operator(
+    expression: Expression, constants: list[float], known: FloatArray, ends: tuple[float, float]
+) -> list[float]:
+    """Return the breakpoints of the outermost operator, given those `known` of its operands."""
+    (name,), operator = list_columns(expression), expression.operator
+    inner = np.linspace(*ends, MAXIMUM_STEP_COUNT)
+    if operator in {*COMPARISONS, "minimum", "maximum"}:
+        function, targets = Expression("subtract", expression.arguments), np.zeros(1)
+    elif operator in ("add", "subtract"):  # `abs`, `sign` or a square may enclose it
+        function, targets = expression, np.zeros(1)
+    elif operator in ("in", "lookup", "group", "cut") and expression.arguments[0].arguments:
+        function, targets = expression.arguments[0], np.unique(constants)
+    elif operator == "remainder":
+        function = Expression("divide", expression.arguments)
+        cycles = np.floor(evaluate_on_columns(function, {name: inner}))
+        targets = np.fmin.reduce(cycles) + np.arange(_MAXIMUM_CYCLE_COUNT)
+        targets = targets[targets <= np.fmax.reduce(cycles) + 1]
+    else:
+        return []
+    grid = np.concatenate([_SEARCH_GRID, inner, known, known * (1 - 1e-11), known * (1 + 1e-11)])
+    grid = np.unique(grid[np.isfinite(grid)])
+    return _find_crossings(lambda x: evaluate_on_columns(function, {name: x}), targets, grid)
+
+
+def _find_crossings(
+    evaluate: Callable[[FloatArray], FloatArray], targets: FloatArray, grid: FloatArray
+) -> list[float]:
+    """Bisect each interval of `grid` in which `evaluate` reaches or leaves one of `targets`."""
+    crossings, values = [], evaluate(grid)
+    for compare in (np.greater, np.greater_equal):
+        is_above = compare(values, targets[:, None])
+        rows, indices = np.nonzero(np.diff(is_above))
+        if not len(rows):
+            continue
+        left, right = grid[indices], grid[indices + 1]
+        for _ in range(56):  # the precision of a float
+            middle = (left + right) / 2
+            is_left = compare(evaluate(middle), targets[rows]) == is_above[rows, indices]
+            left, right = np.where(is_left, middle, left), np.where(is_left, right, middle)
+        # Prefer a short decimal, unless only an adjacent float is an exact solution.
+        candidates = [np.array([float(f"{x:.14g}") for x in right.tolist()]), left, right]
+        choices = np.argmax([evaluate(x) == targets[rows] for x in candidates], axis=0)
+        crossings += np.choose(choices, candidates).tolist()
+    return crossings
 
 
 def is_separable(variable: Variable) -> bool:

@@ -10,10 +10,9 @@ from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import EvaluationError
 from fewround.expressions.syntax import parse_expression, parse_syntax
 from fewround.model.design.design import Design
-from fewround.results.curves import evaluate_on_columns
+from fewround.results.curves import COMPARISONS, evaluate_on_columns
 
-_CONDITIONS = {"equal", "not_equal", "less", "less_equal", "greater", "greater_equal"}
-_CONDITIONS |= {"in", "not", "and", "or", "isnull"}
+_CONDITIONS = COMPARISONS | {"in", "not", "and", "or", "isnull"}
 
 
 def derive_columns(design: Design) -> tuple[Design, dict[str, Expression]]:

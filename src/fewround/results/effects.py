@@ -27,11 +27,12 @@ from fewround.results.curves import (
     find_column_range,
     is_linear,
     is_separable,
+    list_breakpoints,
     list_round_values,
 )
 from fewround.results.derived_columns import derive_columns, list_integer_columns
 from fewround.results.design_matrix import NO_LEVEL, create_design_matrix, tabulate_term
-from fewround.results.interpolation import INTERPOLATION_TOLERANCE, list_breakpoints, refine_values
+from fewround.results.interpolation import INTERPOLATION_TOLERANCE, refine_values
 from fewround.results.row_overlap import has_same_files
 
 Point = Mapping[str, Any]  # a value for some axes, by name; the others are at their base
@@ -283,7 +284,7 @@ class FittedModel:
             return np.hstack(list(curves.values()))
 
         tolerance, is_integer = INTERPOLATION_TOLERANCE, axis.name in self._integer_names
-        breakpoints = itertools.chain(*map(list_breakpoints, expressions))
+        breakpoints = _list_axis_breakpoints(expressions, axis)
         with np.errstate(all="ignore"):
             if design.specification.link == "identity":  # the effects have the response's unit
                 curves = compute_curves(np.array(axis.values, float))
@@ -360,11 +361,16 @@ def has_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> bool:
     )
 
 
+def _list_axis_breakpoints(expressions: Sequence[Expression], axis: Axis) -> list[float]:
+    low, high = axis.values[0], axis.values[-1]
+    own = (x for x in expressions if list_columns(x) == [axis.name])
+    return [x for item in own for x in list_breakpoints(item, (low, high)) if low < x < high]
+
+
 def _find_peak(variable: Variable, axis: Axis) -> float:
     """Return the value of `axis`, or `NULL`, at which a separable `variable` is farthest from 0."""
     powers = [x for x in variable.powers if list_columns(x.expression) == [axis.name]]
-    breakpoints = (x for power in powers for x in list_breakpoints(power.expression))
-    grid = sorted({*axis.values, *(x for x in breakpoints if axis.values[0] < x < axis.values[-1])})
+    grid = sorted({*axis.values, *_list_axis_breakpoints([x.expression for x in powers], axis)})
     points: list[float] = [axis.base, *grid, *(sum(x) / 2 for x in itertools.pairwise(grid)), NULL]
     values = np.ones(len(points))
     with np.errstate(all="ignore"):

@@ -1,13 +1,11 @@
 """The values that a table needs, so that linear interpolation reproduces its curve."""
 
 import math
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
 
 import numpy as np
 
-from fewround.expressions.nodes import Expression
-from fewround.expressions.splines import get_pieces
 from fewround.protocol.aggregate import FloatArray
 
 INTERPOLATION_TOLERANCE = 1e-3  # on the scale of the link
@@ -60,20 +58,6 @@ def refine_values(
                 kept.append(points[index])
                 spans += [(start, index), (index, stop)]
     return sorted(kept) if len(kept) <= _MAXIMUM_ROW_COUNT else None
-
-
-def list_breakpoints(expression: Expression) -> Iterator[float]:
-    """Yield the knots and the constants of `expression`, at which its value may be isolated."""
-    if expression.operator == "spline":
-        yield from get_pieces(expression)[:, 0].tolist()
-    elif expression.operator != "polynomial":
-        yield from (float(x) for x in expression.constants if isinstance(x, int | float))
-    if expression.operator == "divide":  # a fraction such as 1 / 12
-        match [x.constants[0] for x in expression.arguments if x.operator == "constant"]:
-            case [int(dividend) | float(dividend), int(divisor) | float(divisor)] if divisor:
-                yield dividend / divisor
-    for argument in expression.arguments:
-        yield from list_breakpoints(argument)
 
 
 def _list_probes(left: float, right: float, is_integer: bool) -> list[float]:
