@@ -13,3 +13,8 @@ A tester of the fix found that a spline beside such a flag lost its table, and t
 A computed constant, as in `x / 1000 >= 9`, was still missed. Random models showed the same between the ends, also with an
 evaluation: `x / 12 == 351` and `x % 1000 == 212` had no row. `list_breakpoints` now solves each condition for the column by
 bisection, and a column whose remainder has no known range stays a variable. `test_computed_condition_is_priced` shows both.
+
+Of 2,534 tables of random models with conditions at and beside their rows' values, 376 differed from `predict` before and 25 now.
+They took about twice as long, 46 ms each. In the 25, a row differs from a step only beyond 12 digits, as 0.35000000000000003
+does from 0.35. Four of them were right while that step was omitted. A spreadsheet reads two such levels as one number, so
+no fix was tried (`test_value_that_equals_a_constant_to_twelve_digits_is_priced`).

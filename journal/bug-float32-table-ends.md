@@ -6,3 +6,8 @@
 - **Fix:** An end that is a float32 is replaced by its decimal.
 - **Cost:** Not measured.
 - **Test:** `test_step_at_an_end_of_a_float32_column_has_a_row`.
+
+A tester of the fix (a model) left a lead: the decimal 39000.39 of a maximum fails `x >= 39000.3901`, which the float32
+satisfies. An end is now shortened only if every term keeps its value. Random models also showed that an evaluation's end,
+59000.58984, lacked the step of `x < 59000.59`. That constant now has a row. The test is
+`test_last_row_has_the_price_of_a_float32_maximum`.

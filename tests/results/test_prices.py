@@ -128,6 +128,23 @@ def test_step_at_an_end_of_a_float32_column_has_a_row(term, condition, has_evalu
 
 @pytest.mark.parametrize("has_evaluation", [False, True])
 @pytest.mark.parametrize(
+    ("condition", "end"),
+    [("x >= 39000.3901", 39000.39), ("x * 2 > 78000.78", 39000.39), ("x < 59000.59", 59000.59)],
+)
+def test_last_row_has_the_price_of_a_float32_maximum(condition, end, has_evaluation):
+    rows = ROWS.assign(x=(1.1 * ROWS.value).clip(upper=end).astype("float32"))
+    is_end = rows.x == rows.x.max()
+    rows["claims"] *= 1 + is_end
+    fit = fit_terms(f"x + I({condition})", rows)
+    evaluation = fewround.evaluate(fit, rows) if has_evaluation else None
+    estimates = fit.get_rating_tables(evaluation, per_value=True).estimate
+    np.testing.assert_allclose(
+        np.exp(estimates.iloc[[0, -1]].sum()), fit.predict(rows[is_end]), 1e-6
+    )
+
+
+@pytest.mark.parametrize("has_evaluation", [False, True])
+@pytest.mark.parametrize(
     ("term", "condition", "values"),
     [
         ("minimum(x, 20)", "x == 99", [99, *range(40)]),
@@ -180,6 +197,20 @@ def test_spline_keeps_its_table_beside_a_flag(argument, flag):
 def test_computed_condition_is_priced(term, condition, has_evaluation):
     values = [9999, 4212, *range(40), *range(50, 8000, 10)]
     test_condition_beyond_a_cap_or_at_a_fraction_is_priced(term, condition, values, has_evaluation)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A step's rows have 12 digits.")
+def test_value_that_equals_a_constant_to_twelve_digits_is_priced():
+    values = np.arange(40) * 0.05  # includes 0.35000000000000003
+    test_condition_beyond_a_cap_or_at_a_fraction_is_priced("x", "x > 0.35", values, False)
+
+
+def test_column_with_a_lookup_has_a_range():
+    rates = {4: 1.0, 5: 3.0, 7: 2.0}
+    fit = fit_terms(f"power + lookup(power, {rates})")
+    variables = {f"lookup(power, {rates})": ROWS.power.map(rates)}
+    predictor = interpolate_predictor(fit.get_rating_tables(per_value=True), ROWS, variables)
+    np.testing.assert_allclose(predictor, np.log(fit.predict(ROWS)), atol=2e-3, rtol=0)
 
 
 def test_column_of_unknown_range_stays_a_variable():

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import compress
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -58,19 +59,35 @@ def find_column_range(design: Design, name: str) -> ColumnRange | None:
         return None
     minimum, maximum = min(x.minimum for x in ranges), max(x.maximum for x in ranges)
     digit_count = 8 - math.floor(math.log10(min(maximum - minimum, 1.0)))
-    constants = [x for item in design.variables for x in list_breakpoints(item.expression)]
-    minimum, maximum = (_round_end(x, digit_count, constants) for x in (minimum, maximum))
+    minimum, maximum = (_round_end(design, name, x, digit_count) for x in (minimum, maximum))
     lower = _find_outer_end(design, name, minimum, minimum - maximum)
     upper = _find_outer_end(design, name, maximum, maximum - minimum)
     return None if lower is None or upper is None else ColumnRange(lower, upper, ranges[0].typical)
 
 
-def _round_end(end: float, digit_count: int, constants: list[float]) -> float:
-    """Keep `end` on its side of each constant. A float32 equals its decimal, as in `x > 0.3`."""
-    if math.isclose(rounded := float(np.float32(end)), end, rel_tol=1e-12):
-        end = shorten_float32(rounded, False)
-    equal = (x for x in constants if math.isclose(x, end, rel_tol=1e-12))
-    return next(equal, round(end, digit_count)) + 0.0
+def _list_powers(design: Design, name: str) -> set[Expression]:
+    """Return the factors of the variables that read only the column `name`; see `is_separable`."""
+    powers = {x.expression for item in design.variables for x in item.powers}
+    return {x for x in powers if list_columns(x) == [name]}
+
+
+def _round_end(design: Design, name: str, end: float, digit_count: int) -> float:
+    """Keep `end` on its side of each step. A float32 equals its decimal, as in `x > 0.3`."""
+    powers = _list_powers(design, name)
+    constants = sorted(x for power in powers for x in list_breakpoints(power))
+    exact: float | np.float32 = np.float32(end)
+    if math.isclose(exact, end, rel_tol=1e-12):
+        candidates = [shorten_float32(float(exact), False), float(exact)]
+    else:
+        exact = next((x for x in constants if math.isclose(x, end, rel_tol=1e-12)), end)
+        candidates = [exact]
+    candidates.insert(0, round(candidates[0], digit_count))
+    for power in powers:
+        with suppress(EvaluationError):  # it has no curve
+            values, expected = (evaluate_on_columns(power, {name: x}) for x in (candidates, exact))
+            is_equal = np.isclose(values, expected, 1e-6, 1e-6, equal_nan=True)
+            candidates = list(compress(candidates, is_equal))
+    return [*candidates, float(exact)][0] + 0.0
 
 
 def _find_outer_end(design: Design, name: str, end: float, span: float) -> float | None:
@@ -79,8 +96,7 @@ def _find_outer_end(design: Design, name: str, end: float, span: float) -> float
     `span` is the width of the range, with the sign of the outward direction.
     """
     step = 1.0 if end % 1 == 0 and abs(span) >= 5 else choose_step(abs(span) / 100 or 1.0)
-    powers = {x.expression for item in design.variables for x in item.powers}
-    powers = {x for x in powers if list_columns(x) == [name]}  # see `is_separable`
+    powers = _list_powers(design, name)
     powers |= {x for power in powers for x in _list_remainders(power)}  # their conditions recur
 
     def is_outer_end(candidate: float, points: FloatArray, tolerance: float) -> bool:
@@ -106,6 +122,7 @@ def _find_outer_end(design: Design, name: str, end: float, span: float) -> float
         probes = (move_end(min(step, abs(end) or step) / 10**power) for power in range(3))
         return next((x for x in probes if not is_outer_end(end, np.array([x]), 0.0)), end)
     distances = sorted(abs(x - end) for x in constants.tolist() if (x - end) * span > 0)
+    distances = [x for x in distances if x < 1e12 * abs(span)]  # larger ones absorb `offsets`
     candidates = (move_end(distance + step) for distance in (0.0, *distances))
     return next((x for x in candidates if is_outer_end(x, list_outer_points(x), 1e-9)), None)
 
@@ -259,7 +276,7 @@ def is_skewed(minimum: float, maximum: float) -> bool:
 
 
 def evaluate_on_columns(expression: Expression, columns: Mapping[str, ArrayLike]) -> FloatArray:
-    arrays = {name: np.array(values, np.float64, ndmin=1) for name, values in columns.items()}
+    arrays = {name: np.array(values, ndmin=1) for name, values in columns.items()}
     row_count = len(next(iter(arrays.values())))
     with np.errstate(all="ignore"):
         inputs = {name: _create_column(array) for name, array in arrays.items()}
@@ -268,8 +285,9 @@ def evaluate_on_columns(expression: Expression, columns: Mapping[str, ArrayLike]
         return values if result.nulls is None else np.where(result.nulls, np.nan, values)
 
 
-def _create_column(values: FloatArray) -> Column:
-    """NaN stands for null."""
+def _create_column(values: NDArray[np.number]) -> Column:
+    """NaN stands for null. A float32 keeps its type, on which comparisons depend."""
+    values = values if values.dtype == np.float32 else values.astype(np.float64)
     nulls = np.isnan(values)
     return Column("float", np.where(nulls, 1.0, values), nulls=nulls if nulls.any() else None)
 

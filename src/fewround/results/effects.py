@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from scipy.sparse import csr_array
 
+from fewround.columns.operations import shorten_float32
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import EvaluationError
@@ -285,11 +286,15 @@ class FittedModel:
 
         tolerance, is_integer = INTERPOLATION_TOLERANCE, axis.name in self._integer_names
         breakpoints = _list_axis_breakpoints(expressions, axis)
+        # A float32 end equals its decimal, which may be a constant just outside the range.
+        ends = {shorten_float32(float(axis.values[index]), False) for index in (0, -1)}
+        ends &= {x for item in expressions for x in list_breakpoints(item)}
+        grid = sorted({*axis.values, *ends})
         with np.errstate(all="ignore"):
             if design.specification.link == "identity":  # the effects have the response's unit
                 curves = compute_curves(np.array(axis.values, float))
                 tolerance *= np.fmax.reduce(np.ptp(curves, 0), initial=0) or 1.0
-            return refine_values(axis.values, compute_curves, breakpoints, tolerance, is_integer)
+            return refine_values(grid, compute_curves, breakpoints, tolerance, is_integer)
 
     def _accepts_null(self, name: str) -> bool:
         point = {axis.name: axis.base for axis in self.axes.values()} | {name: NULL}
