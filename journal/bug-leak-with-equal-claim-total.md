@@ -2,13 +2,13 @@
 
 - **Found by:** the model that wrote [the rule of equal totals](bug-training-claims-refused-as-leak.md), as its cost.
 - **Showed:** After two stratified splits with different seeds, a severity model that had seen most evaluated claims was accepted.
-  So it was for two frames whose only common numeric column was the claim count.
+  So it was for two frames if the splits were stratified by each common numeric column but the amount.
 - **Cause:** The number of claims was the only evidence that two fits had the same ones.
 - **Fix:** The validation of every fit of counts or gamma also records `claim_hash_sums`: for each column that is a predictor or an
   operand of one, the sum over the claims of a 16-bit hash of its value. The sums are exact, and do not depend on the order, the
   numeric type, or whether a row has one claim or several. Equal totals no longer count if a common column's sums differ.
-- **Newly refused:** A claims dataset in which a common predictor was recoded or rounded. Give the severity model a `where` that
-  excludes the evaluated rows.
+- **Newly refused:** A claims dataset, or a frame without the frequency frame's amounts, in which a common predictor was recoded or
+  rounded. Give the severity model a `where` that excludes the evaluated rows.
 - **Cost:** On a frame of 4 million rows with 8 predictors and 3 cores, the validation takes 0.022 s instead of 0.009 s, and the fit
   4% to 13% more CPU time. Beyond the column cache, a count model reads each batch's stored head once more, and a first gamma fit
   decodes its columns for the validation. Those two were not timed.

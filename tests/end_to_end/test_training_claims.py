@@ -98,8 +98,10 @@ def test_claims_dataset_of_another_stratified_split_is_a_leak(tmp_path, term):
                     evaluate_product(severity=leaked)
 
 
-def test_frames_with_only_counts_and_text_in_common_hide_no_leak():
-    rows = create_regional_policies()[["region", "claims", "amount"]]
+@pytest.mark.parametrize("numeric_columns", [[], ["has_one_claim_at_most"]])
+def test_frames_of_another_stratified_split_differ_in_a_text_column(numeric_columns):
+    rows = create_regional_policies().eval("has_one_claim_at_most = 1 * (claims < 2)")
+    rows = rows[["region", "claims", "amount", *numeric_columns]]
     training, other = (split_policies(rows, seed) for seed in (0, 1))
     frequency = fewround.fit(training.drop(columns="amount"), "claims ~ region")
     options, test = (

@@ -37,12 +37,12 @@ def has_same_claims(frequency: FitResult, severity: FitResult, other: FitManifes
         return True
     names = own.claim_digests.keys() & other.claim_digests.keys()
     amount_names = _list_outcome_columns(severity)
-    if names <= _list_outcome_columns(frequency) and has_different_claim_hashes(own, other):
-        return False  # stratified splits have equal claim counts
     candidates = [amount_names if amount_names <= names else names]
     # A column that is positive only in claim rows may be an amount, which may have been capped.
     if attribute_names := {x for x in names if len(set(own.claim_digests[x][:2])) > 1}:
         candidates.append(attribute_names | (names & _list_outcome_columns(frequency)))
+    if has_different_claim_hashes(own, other):  # stratified splits agree in the other columns
+        candidates = [amount_names] if amount_names <= names else []
     for candidate in map(list, candidates):
         for digests in zip(*(own.claim_digests[name] for name in candidate), strict=False):
             items = zip(candidate, digests, strict=True)
