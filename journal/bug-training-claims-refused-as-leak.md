@@ -16,5 +16,6 @@
 - **Tests:** `programs/test_pure_premium_frames.py`, `end_to_end/test_pure_premium_checks.py`; each open case has an `xfail`.
 
 A second tester (a model) found four more refusals. `paid_claims_beside_an_expense_column` and `claims_dataset_with_logarithmic_offset`
-are fixed: up to eight subsets of the claims have digests, and an offset counts in `claim_total`. `row_per_claim_with_count_of_one` and
-`earlier_severity_with_compact_manifest` are open, without an attempt. `end_to_end/test_training_claims.py` has all four.
+are fixed: up to eight subsets of the claims have digests, and an offset counts in `claim_total`. So is `row_per_claim_with_count_of_one`:
+the count column is not compared if the frame has as many rows as the frequency model has claims.
+`earlier_severity_with_compact_manifest` is open. `end_to_end/test_training_claims.py` has all four.

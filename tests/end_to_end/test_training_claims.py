@@ -10,7 +10,6 @@ import fewround
 from tests.support.cluster import run_cluster
 
 MEAN_COST = {"formula": "I(amount / claims) ~ age", "family": "gamma", "weights": "claims"}
-REPLACED_COUNT = pytest.mark.xfail(strict=True, reason="Each row must keep its policy's count.")
 
 
 def create_policies(seed, row_count=4000):
@@ -26,7 +25,7 @@ def write_rows(path, rows):
     rows.to_parquet(path, index=False)
 
 
-@pytest.mark.parametrize("has_trigger", [False, pytest.param(True, marks=REPLACED_COUNT)])
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_row_per_claim_with_count_of_one(has_trigger):
     training = create_policies(1)
     claims = training.loc[training.index.repeat(training.claims)]
@@ -96,6 +95,19 @@ def test_claims_dataset_of_another_stratified_split_is_a_leak(tmp_path, term):
                 assert actual == pytest.approx(frames["test"].amount.sum())
                 with pytest.raises(fewround.RefusalError, match="do not exclude their claims"):
                     evaluate_product(severity=leaked)
+
+
+@pytest.mark.parametrize("term", ["age", "1"])
+def test_row_per_claim_of_another_stratified_split_is_a_leak(term):
+    rows = create_policies(1)
+    training, other = (split_policies(rows, seed) for seed in (0, 1))
+    claims = other.loc[other.index.repeat(other.claims)].assign(claims=1)
+    frequency, severity = (
+        fewround.fit(training, f"claims ~ {term}"),
+        fewround.fit(claims, **MEAN_COST),
+    )
+    with pytest.raises(fewround.RefusalError, match="do not exclude their claims"):
+        fewround.evaluate(frequency, rows.drop(training.index), severity=severity)
 
 
 @pytest.mark.parametrize("numeric_columns", [[], ["has_one_claim_at_most"]])
