@@ -18,4 +18,15 @@
 A second tester (a model) found four more refusals. `paid_claims_beside_an_expense_column` and `claims_dataset_with_logarithmic_offset`
 are fixed: up to eight subsets of the claims have digests, and an offset counts in `claim_total`. So is `row_per_claim_with_count_of_one`:
 the count column is not compared if the frame has as many rows as the frequency model has claims.
-`earlier_severity_with_compact_manifest` is open. `end_to_end/test_training_claims.py` has all four.
+`earlier_severity_with_compact_manifest` is fixed for one refit, whose row counts show that it kept every block of the previous
+snapshot. After more refits it needs the full manifest; a list of earlier snapshots in each result was not tried.
+`end_to_end/test_training_claims.py` has all four.
+
+## Why the open cases stay refused
+
+- **Some training claims.** The severity frame is 90% of the training claims, or those with three replaced by evaluated claims, which
+  is a leak. Both fits are made without the other's rows, and deciding from two summaries whether one set contains another takes
+  summaries that grow with the sets. So no digest of a fixed size tells the two apart.
+- **Fits of 0.4.0.** The frequency result of `claims ~ tier` depends on those two columns alone. Exchange the amounts of training and
+  test claims of one tier: that result stays the same, and a severity result of the former training claims now has evaluated ones.
+  Its only record of its rows is one hash of each whole column, which matches no part of the evaluated frame in either case.

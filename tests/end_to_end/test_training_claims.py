@@ -139,14 +139,35 @@ def test_paid_claims_beside_an_expense_column(has_trigger):
     assert result["actual"] == pytest.approx(create_policies(2).amount.sum())
 
 
-@pytest.mark.xfail(strict=True, reason="A compact manifest has no block ids.")
-def test_earlier_severity_with_compact_manifest(tmp_path):
+ONE_PREDECESSOR = pytest.mark.xfail(
+    strict=True, raises=fewround.RefusalError, reason="A refit names only the previous snapshot."
+)
+
+
+@pytest.mark.parametrize("refit_count", [1, pytest.param(2, marks=ONE_PREDECESSOR)])
+def test_earlier_severity_with_compact_manifest(tmp_path, refit_count):
     directory = tmp_path / "data/worker/motor"
     write_rows(directory / "first.parquet", create_policies(1))
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         severity = cluster.client.fit("motor", where="claims > 0", **MEAN_COST)
         frequency = cluster.client.fit("motor", "claims ~ age")
-        write_rows(directory / "second.parquet", create_policies(2))
-        frequency = cluster.client.refit(frequency, commit=True, manifest="compact")
+        for seed in range(4, 4 + refit_count):
+            write_rows(directory / f"{seed}.parquet", create_policies(seed))
+            frequency = cluster.client.refit(frequency, commit=True, manifest="compact")
     result = fewround.evaluate(frequency, create_policies(3), severity=severity)
     assert result["actual"] == pytest.approx(create_policies(3).amount.sum())
+
+
+def test_compact_manifest_hides_no_leak_through_a_removed_file(tmp_path):
+    directory = tmp_path / "data/worker/motor"
+    for seed in (1, 2):
+        write_rows(directory / f"{seed}.parquet", create_policies(seed))
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        severity = cluster.client.fit("motor", where="claims > 0", **MEAN_COST)
+        frequency = cluster.client.fit("motor", "claims ~ age")
+        (directory / "1.parquet").unlink()
+        write_rows(directory / "3.parquet", create_policies(3))
+        cluster.client.commit_dataset("motor", remove=["1.parquet"])
+        frequency = cluster.client.refit(frequency, manifest="compact")
+    with pytest.raises(fewround.RefusalError, match="do not exclude their claims"):
+        fewround.evaluate(frequency, create_policies(1), severity=severity)

@@ -12,6 +12,15 @@ def has_no_other_claims(frequency: FitResult, severity: FitResult) -> bool:
     block_ids = {block.id for block in own.blocks} - {FRAME_BLOCK_ID}
     if not other.is_compact and block_ids.issuperset(block.id for block in other.blocks):
         return True
+    previous, new_blocks = own.refit, frequency.changes and frequency.changes.new_blocks
+    if previous and new_blocks:  # a compact manifest shows by row counts that no block has left
+        retained = (
+            previous.dataset,
+            previous.snapshot,
+            own.snapshot_row_count - new_blocks.row_count,
+        )
+        if retained == (other.dataset, other.snapshot, other.snapshot_row_count):
+            return True
     return has_equal_claim_total(own, other) or has_same_claims(frequency, severity, other)
 
 
