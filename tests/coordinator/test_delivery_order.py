@@ -283,3 +283,21 @@ def test_moved_backfill_that_gains_a_later_file_follows_the_earlier_night(disk):
     time.sleep(0.05)
     disk.write_parts("backfill/late", "m5")
     assert disk.commit_list("backfill") == ["skipped_files"]
+
+
+@pytest.mark.parametrize("moved", [None, "year", "year/m2"])
+def test_backdated_directory_is_redelivered_only_if_it_returns_later(disk, moved):
+    disk.write_parts("year/m2")
+    assert not disk.commit_list("year/m2")
+    assert not disk.commit_list(remove=("year/*",))
+    disk.write_parts("m3")
+    for path in ("year/m2", "year", "."):
+        os.utime(disk.root / path, (1, 1))  # as `rsync -a` does
+    disk.restart_scanner()
+    assert not disk.commit_list("m3")
+    time.sleep(0.05)
+    if moved:
+        (disk.root / moved).rename(disk.root / "../archive").rename(disk.root / moved)
+    disk.write_parts("m4")
+    disk.restart_scanner()
+    assert disk.commit_list("m4") == ["skipped_files"] * bool(moved)
