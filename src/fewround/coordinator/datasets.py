@@ -40,7 +40,7 @@ from fewround.datasets.rules import (
 )
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.datasets.settled import SettledBlocks
-from fewround.datasets.tombstone_paths import compute_path_keys
+from fewround.datasets.tombstone_paths import compute_partition_keys, compute_path_keys
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import (
@@ -48,6 +48,7 @@ from fewround.protocol.commit import (
     Obstacle,
 )
 from fewround.protocol.datasets import Inventory, Snapshot, StoreRevision
+from fewround.store.changelog import iterate_dropped_blocks
 from fewround.store.interface import ConflictError, StoreFullError
 from fewround.store.records import DatasetRecord, HeldBlock, KeyedCommit, SnapshotRecord
 from fewround.store.repository import Repository
@@ -170,7 +171,7 @@ async def commit_dataset(
         if change.fall_back_to_text(comparison.obstacles):
             comparison = await compare_rows(difference, change)
     if not comparison.obstacles and (
-        obstacles := await asyncio.to_thread(check_partition_spellings, difference, change.schema)
+        obstacles := await _check_partitions(repository, difference, change)
     ):
         comparison = RowComparison(obstacles)
     outcome = await asyncio.to_thread(create_outcome, difference, comparison.obstacles, change)
@@ -213,6 +214,20 @@ async def record_members(
     if workers:
         with suppress(StoreFullError):  # a full store also rejects every commit
             await repository.add_members(name, workers)
+
+
+async def _check_partitions(
+    repository: Repository, difference: Difference, change: SchemaChange
+) -> list[Obstacle]:
+    """Read the change log if the result may depend on partition keys, which 0.4.0 did not save."""
+    if not await asyncio.to_thread(check_partition_spellings, difference, change.schema, None):
+        return []
+    keys = set[str]()
+    for sequence in range(1, difference.dataset.sequence + 1):
+        entry = await repository.load_changes(difference.dataset.name, sequence)
+        dropped = iterate_dropped_blocks(entry, difference.latest)
+        keys |= await asyncio.to_thread(compute_partition_keys, dropped)
+    return await asyncio.to_thread(check_partition_spellings, difference, change.schema, keys)
 
 
 async def _find_rollback(repository: Repository, difference: Difference) -> list[Obstacle]:

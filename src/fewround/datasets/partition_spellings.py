@@ -6,7 +6,7 @@ Text has no conversion that would merge two spellings, so even a key would not s
 import re
 import unicodedata
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Set
 from functools import cache
 from posixpath import dirname
 
@@ -35,8 +35,13 @@ _PADDING = re.compile(r"(?<![\d.])0+(?=\d)")
 _DECIMAL = re.compile(r"-?\d+\.\d+")
 
 
-def check_partition_spellings(difference: Difference, schema: Schema) -> list[Obstacle]:
-    """All committed blocks are visited only if a text column has a new directory name."""
+def check_partition_spellings(
+    difference: Difference, schema: Schema, former_keys: Set[str] | None = frozenset()
+) -> list[Obstacle]:
+    """All committed blocks are visited only if a text column has a new directory name.
+
+    `former_keys` are those of the partitions that have lost a block. None stands for all keys.
+    """
     names = {name for name, item in schema.items() if item.type.kind == "text"}
     globs, entries = difference.request.allow_repeats, difference.blocks.entries
 
@@ -76,7 +81,7 @@ def check_partition_spellings(difference: Difference, schema: Schema) -> list[Ob
         if len(others := spellings[compute_group_key(name, value)]) > 1
         and not is_committed(directory)
     }
-    for pair in _find_copied_directories(difference, values):
+    for pair in _find_copied_directories(difference, values, former_keys):
         for directory in delivered.keys() & pair:
             if not is_committed(directory) and all(x in delivered or is_committed(x) for x in pair):
                 conflicts.setdefault(directory, " and ".join(sorted(pair)))
@@ -102,7 +107,7 @@ def create_partition_filter(paths: Iterable[str]) -> Callable[[str], bool]:
 
 
 def _find_copied_directories(
-    difference: Difference, values: dict[str, tuple[str, str]]
+    difference: Difference, values: dict[str, tuple[str, str]], former_keys: Set[str] | None
 ) -> Iterator[tuple[str, str]]:
     """Yield each directory whose value extends another's, with that one, if it resembles a copy.
 
@@ -144,7 +149,9 @@ def _find_copied_directories(
 
     def has_earlier_version(directory: str) -> bool:
         key = compute_partition_key(directory)
-        return key in dropped_keys or key in difference.committed_ids
+        return former_keys is None or any(
+            key in keys for keys in (dropped_keys, former_keys, difference.committed_ids)
+        )
 
     # A directory that is copied within a Delta table has no live file.
     is_unconfirmed = not (

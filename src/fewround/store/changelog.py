@@ -128,6 +128,13 @@ def replay_entries(
     return blocks.apply_changes(chain.from_iterable(changes))
 
 
+def iterate_dropped_blocks(entry: bytes, latest: BlockTable) -> Iterator[HeldBlock]:
+    """Yield the blocks that the encoded `BlockChanges` list, and that `latest` lacks."""
+    for key, block in _iterate_changes(_decode_changes(entry)):
+        if block and key not in latest:
+            yield block
+
+
 def _iterate_changes(changes: BlockChanges) -> Iterator[tuple[str, HeldBlock | None]]:
     yield from ((identity, None) for identity in changes.removed)
     batches = map(_decode_batch, map(zstandard.decompress, changes.batches))

@@ -375,6 +375,10 @@ class Repository:
         """Return every identity and path key committed so far, as an immutable object."""
         return await self._load_identity_set(name)
 
+    async def load_changes(self, name: str, sequence: int) -> bytes:
+        """Return the encoded `BlockChanges` of the log entry `sequence`."""
+        return (await self._read_log(CHANGE_PREFIX, name, sequence, sequence))[0]
+
     async def load_new_ids(self, name: str, sequence: int) -> Set[str]:
         """Return the ids that the log entry `sequence` has added to the committed ids."""
         [content] = await self._read_log(IDENTITY_PREFIX, name, sequence, sequence)
