@@ -9,7 +9,6 @@
   so keeps on workers without a log. With worker-local paths the block must match too, unless `VACUUM` has deleted it.
 - **Related:** Files taken from a copy without a log made a lagging replica's version the committed one, which hid the silent
   primary's later appends (seed 275). Only an outdated log now counts as a rollback.
-- **Limit:** An uncommitted file that no log names any more, after a rebuild or an expiry, is like a plain worker's own file.
 - **Cost:** One field of format 4, of up to 10,000 hashes; with more such files, every commit must state its result. A commit of
   several tables visits all their files. Speed was not measured.
 - **Test:** `tests/coordinator/test_delta_conversions.py`, `test_copy_without_a_log_keeps_no_removed_file`.
@@ -18,3 +17,14 @@ That visit first took time proportional to workers times files (`split_shards_sl
 a model). Unchanged live files are now skipped, and rebuilt tables are found by their committed version. On synthetic inventories,
 measured once, an append to split shards on 100 workers takes 0.4 s of CPU instead of 16. With 800 workers and 40,000 files,
 expired logs take 2.7 s instead of 30, and a rebuild of all shards 10 s instead of 39.
+
+## A file that no log names
+
+- **Found by:** The developers, as a limit of that fix.
+- **Cause:** After a rebuild or an expiry, an uncommitted file on a copy without a log looks like a plain worker's own file.
+- **Fix:** Beside a table, a new plain file needs a stated result, unless a holder already has a committed file of no table.
+- **Cost:** A worker that joins a Delta dataset with plain files needs one stated result. Speed was not measured.
+- **Limit:** A worker that has both its own plain files and a copy without a log is taken for a plain shard.
+- **Test:** `test_copy_without_a_log_adds_no_file_of_a_replaced_table` and the two tests after it.
+  `test_pieces_leave_with_their_deleted_file` now states that result, and
+  `test_removed_local_path_is_unrelated_to_another_workers_file` commits its plain worker first.

@@ -273,6 +273,8 @@ def test_removed_local_path_is_unrelated_to_another_workers_file(dataset, tmp_pa
     for name in converted:
         convert_directory(workers, "long", name)
     workers.open_table().update({"x": "5"})
+    if converted == "a":
+        assert workers.commit_files("b") == 1  # shows that `b` has files of its own
     assert workers.commit_files("ab") == 2
     vacuum_table(workers)
     workers.write_month(2, 2)
@@ -376,7 +378,6 @@ def test_vacuum_of_a_replica_does_not_outdate_its_primary(dataset, tmp_path, is_
     assert workers.commit_files("ab") == 2
 
 
-@pytest.mark.xfail(strict=True, reason="a plain worker's own file leaves the same disks")
 def test_copy_without_a_log_adds_no_file_of_a_replaced_table(dataset, tmp_path):
     workers = Workers(dataset, tmp_path / "workers")
     workers.write_month(1)
@@ -384,7 +385,47 @@ def test_copy_without_a_log_adds_no_file_of_a_replaced_table(dataset, tmp_path):
     shutil.rmtree(workers.data["b"].directory / "_delta_log")
     shutil.rmtree(workers.data["a"].directory)
     workers.write_month(1, 5)
-    assert workers.commit_files("ab") != 2
+    assert workers.commit_files("ab") == {"mixed_table_versions"}
+    workers.copy_directory("a", "b")
+    assert workers.commit_files("ab") == 1
+
+
+def test_committed_copy_without_a_log_adds_no_file_that_the_log_has_forgotten(dataset, tmp_path):
+    workers = Workers(dataset, tmp_path / "workers")
+    for month in (1, 2):
+        workers.write_month(month, month)
+        workers.copy_directory("a", "b")
+        shutil.rmtree(workers.data["b"].directory / "_delta_log")
+        assert month == 2 or workers.commit_files("ab") == 1
+    retention = {"delta.deletedFileRetentionDuration": "interval 0 seconds"}
+    workers.open_table().update({"x": "5"}, predicate="month = 2")
+    vacuum_table(workers)
+    workers.open_table().alter.set_table_properties(retention)
+    expire_versions(workers)
+    assert not workers.scan_workers("a")["a"].removed_path_hashes
+    assert workers.commit_files("ab") == {"mixed_table_versions"}
+    workers.copy_directory("a", "b")
+    shutil.rmtree(workers.data["b"].directory / "_delta_log")
+    assert workers.commit_files("ab") == 2
+
+
+@pytest.mark.parametrize("is_committed_first", [False, True])
+def test_plain_shard_beside_a_table_needs_at_most_one_stated_result(
+    dataset, tmp_path, is_committed_first
+):
+    workers = Workers(dataset, tmp_path / "workers")
+    workers.data["c"] = DataDirectory(tmp_path / "c")
+    workers.data["b"].write_file("month=2/part.parquet", {"x": [2]})
+    assert not is_committed_first or workers.commit_files("b") == 1
+    workers.write_month(1)
+    assert workers.commit_files("ab", expect_rows=None if is_committed_first else 2) == 2
+    workers.data["b"].write_file("month=2/part.parquet", {"x": [3, 4]})
+    assert workers.commit_files("ab") == 3
+    workers.data["b"].write_file("month=3/part.parquet", {"x": [5]})
+    shutil.copytree(
+        workers.data["b"].directory / "month=3", workers.data["c"].directory / "month=3"
+    )
+    assert (workers.commit_files("abc"), workers.has_uncommitted_changes("abc")) == (4, False)
 
 
 def test_first_append_of_a_shard_that_was_silent_commits_with_reinstate(dataset, tmp_path):

@@ -322,7 +322,8 @@ def test_pieces_leave_with_their_deleted_file(workers, is_vacuumed):
     workers.commit_files()
     split_block(next(workers.data["a"].directory.glob("month=2/*")), 1, workers.data["b"].directory)
     workers.data["b"].write_file("month=3/plain", {"x": [3]})
-    assert workers.commit_files("ab") == 3
+    assert workers.commit_files("ab") == {"mixed_table_versions"}
+    assert workers.commit_files("ab", expect_rows=3) == 3
     workers.open_table().delete("month = 2")
     if is_vacuumed:
         workers.open_table().vacuum(0, dry_run=False, enforce_retention_duration=False)

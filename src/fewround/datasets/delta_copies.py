@@ -57,6 +57,9 @@ class TableCopies:
         removed = list(self._list_new_removals())
         if removed and not self._is_divergence_stated(list({x for _, _, x in removed})):
             yield from removed
+        elif self._table_workers and not self._is_divergence_stated([]):
+            other = min(self._tables.tables or self._table_workers)
+            yield from ((path, worker, other) for path, worker in self._list_first_plain_files())
 
     def list_next_versions(self) -> dict[str, TableVersion]:
         """Return `DatasetRecord.table_versions` after an accepted commit."""
@@ -449,6 +452,32 @@ class TableCopies:
         if (other := next(others, None)) is None or self._has_committed_rows(source):
             return None
         return None if self._is_divergence_stated([source]) else other
+
+    def _list_first_plain_files(self) -> Iterator[tuple[str, str]]:
+        """Yield the path and worker of each new file that only copies without a log may have.
+
+        After a rebuild or an expiry, no log shows that a table has removed such a file.
+        """
+        difference, replicas = self._difference, self._difference.replicas
+        workers = replicas.workers - self._table_workers - self._reset_workers
+        for block in difference.previous.values() if workers else ():
+            if block.row_count and self._table_workers.isdisjoint(block.holders):
+                workers.difference_update(block.holders)
+        workers = {x for x in workers if not self._has_committed_plain_file(x)}
+        for worker in sorted(workers):
+            for file in replicas.inventories[worker].files:
+                is_added = file.block_id in difference.added and not file.piece
+                if is_added and workers.issuperset(replicas.blocks[file.block_id].holders):
+                    yield file.path, worker
+
+    def _has_committed_plain_file(self, worker: str) -> bool:
+        """Return whether `worker` has a committed block that is in no table, and was in none."""
+        return any(
+            (block := self._difference.latest.get(file.block_id))
+            and self._table_workers.isdisjoint(block.holders)
+            and self._is_plain_block(file.block_id)
+            for file in self._tables.inventories[worker].files
+        )
 
     def _has_committed_rows(self, worker: str) -> bool:
         """Return whether the latest snapshot has a file of the table of `worker`.

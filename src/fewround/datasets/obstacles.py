@@ -71,8 +71,9 @@ _MESSAGES: dict[ObstacleCode, str] = {
     "mixed_table_versions": (
         "The copies of a Delta table differ, and no version has these files together with the "
         "others: {examples}. Finish the copy of the current table, with its _delta_log. If the "
-        "copies have become separate tables, pass a whole --files list. If all members answer "
-        "and all files are readable, --expect-rows N with the rows of all tables also suffices."
+        "copies have become separate tables, or these files belong to no table, pass a whole "
+        "--files list. If all members answer and all files are readable, --expect-rows N with the "
+        "rows of all workers' tables and plain files also suffices."
     ),
     "changed_table_files": (
         "These live files differ from their committed versions, although a Delta table never "
