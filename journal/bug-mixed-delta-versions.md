@@ -14,12 +14,15 @@
 - **Tried:** Taking `--reinstate` with a stated result for a divergence split the replicas of a rolled-back table, as
   the generator showed. Always preferring the latest copy was rejected: an overwritten copy that becomes a shard leaves
   the same disks as an overwrite that a replica lacks. Only a stated result tells them apart.
-- **Limit:** Copies of an empty table may become shards. A rebuild and its lagging replica have the logs of two shards at a
+- **Limit:** A rebuild and its lagging replica have the logs of two shards at a
   dataset's first commit, or if only new workers have the rebuild. Equal rows, a key, too few replicas or a stated result
   refuse that commit. With changed rows and none of these it passes: a second shard leaves the same disks and request.
 - **No fix is possible:** Let w1 have table A. In one history, w2 has a copy of A that no commit sees, deletes it, and writes
   table B as its correction. In the other, w2 writes the same B as a second shard. A log names no predecessor, so the disks, the
   store and the request are equal, but the right snapshots are B, and A with B.
+- **Tried:** Requiring a stated result for the first rows of every keyless table beside another. That refused the rebuild, but
+  also ordinary use: each first commit of several tables and each new shard, in nine more tests. It was kept only for tables with
+  one id (`bug-retried-delta-load-after-failover.md`).
 - **Generator:** Two of 6,000 histories broke an invariant. In seed 5201, the `--remove` and `--expect-rows` of a rollback
   also matched part of a lagging replica. A commit without a list that both drops and adds live files of one copy is now
   refused while another copy has another history or is silent (seed 685 of the shards' generator).
