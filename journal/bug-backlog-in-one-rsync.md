@@ -11,3 +11,9 @@
 - **Cost:** if the times disagree, a list with a count could pass over a night that leaves the count unchanged.
   `bug-ambiguous-order-skips-night.md` ends that.
 - **Test:** `tests/coordinator/test_delivery_order.py`.
+
+**With about 40 files, a row count no longer helps, and no fix is possible.** A prototype took an unlisted file for later if it was
+modified later and arrived between two listed ones. It passed `test_row_count_commits_a_backlog_that_arrived_in_path_order`, but skipped
+a night in `test_row_count_does_not_skip_a_rewrite_that_one_rsync_copies_with_a_backfill`, and was discarded. There, one `rsync` copies a
+correction under new names with as many rows, and the next night's backfill of older files. The backfill's list has the times and the
+request of a first night's list.

@@ -7,6 +7,8 @@
 - **Fix:** a new or unreadable file follows the submission only if its modification time and its birth time
   do too, and if the leader's last scan before the submission had no such file at its path.
 - **Limit:** where `statx` has no birth time, the directory's last change bounds it, and a new entry there hides a resumed copy.
+  A file that is first written after the submission, before a marker, then has the same times, so no rule separates the two. Refusing both
+  was not tried. The xfail is `test_resumed_copy_without_a_birth_time_precedes_a_marker`.
 - **Cost:** `rsync -a` of an older file to a stopped worker refuses a waiting fit. Pass `--snapshot`. Speed: not measured.
 - **Test:** `tests/coordinator/test_core.py` and `tests/end_to_end/test_commit_rules.py`.
 

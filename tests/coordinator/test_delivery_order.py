@@ -301,3 +301,14 @@ def test_backdated_directory_is_redelivered_only_if_it_returns_later(disk, moved
     disk.write_parts("m4")
     disk.restart_scanner()
     assert disk.commit_list("m4") == ["skipped_files"] * bool(moved)
+
+
+def test_row_count_does_not_skip_a_rewrite_that_one_rsync_copies_with_a_backfill(disk):
+    disk.write_parts("a-backfill", "m1-corrected", "z-backfill")
+    for name in ("a-backfill", "z-backfill"):
+        os.utime(disk.root / name / "part", (1, 1))
+        time.sleep(0.05)
+        if name == "a-backfill":
+            os.utime(disk.root / "m1-corrected/part")
+            time.sleep(0.05)
+    assert disk.commit_list("a-backfill", "z-backfill", expect_rows=3) == ["skipped_files"]

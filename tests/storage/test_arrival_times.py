@@ -138,3 +138,16 @@ def test_resumed_copy_was_created_before_its_last_write(tmp_path):
     pq.write_table(pa.table({"x": [1, 2]}), directory / "part")
     (file,) = Scanner(tmp_path / "data", tmp_path / "state").scan_dataset("claims").files
     assert file.created_at < resumed_at < file.changed_at
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A later file has the same times.")
+def test_resumed_copy_without_a_birth_time_precedes_a_marker(tmp_path, monkeypatch):
+    """Otherwise a fit that was submitted at `resumed_at` passes over the file."""
+    monkeypatch.setattr(scanner_module, "read_birth_time", lambda path: None)
+    write_part(directory := tmp_path / "data/claims")
+    resumed_at = time.time()
+    time.sleep(0.05)
+    pq.write_table(pa.table({"x": [1, 2]}), directory / "part")
+    (directory / "_SUCCESS").touch()
+    (file,) = Scanner(tmp_path / "data", tmp_path / "state").scan_dataset("claims").files
+    assert (file.created_at or file.modified_at) < resumed_at
