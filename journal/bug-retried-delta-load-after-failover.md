@@ -20,7 +20,6 @@ These false refusals of 37ff9a8 are therefore open again, with xfail tests:
 | Script | Cause |
 |---|---|
 | `converted_subset_refuses_append`, `respelled_conversion_refuses_all_fits` | A converted subset is saved as a replica that lags |
-| `converted_replica_refuses_fit`, `returning_converted_replica_refuses_fits` | A lagging replica is saved with its primary's version, so a fit takes its later table id for a rebuild |
 
 ## A replica that was still empty
 

@@ -299,14 +299,18 @@ def test_overlapping_table_keeps_no_file_that_another_has_replaced(dataset, tmp_
     assert workers.commit_files("ab", expect_rows=3) == 3
 
 
-@pytest.mark.parametrize("order", ["ab", "ba"])
-def test_pending_delete_of_a_separately_converted_copy_refuses_fits(dataset, tmp_path, order):
-    workers = Workers(dataset, tmp_path / "workers")
+def convert_equal_copies(workers, order):
     for name in order:
         for month in (1, 2):
             workers.data[name].write_file(f"month={month}/part.parquet", {"x": [month]})
         convert_directory(workers, "long", name)
     assert workers.commit_files("ab") == 2
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+def test_pending_delete_of_a_separately_converted_copy_refuses_fits(dataset, tmp_path, order):
+    workers = Workers(dataset, tmp_path / "workers")
+    convert_equal_copies(workers, order)
     workers.open_table().delete("month = 1")
     vacuum_table(workers)
     assert (workers.commit_files("ab"), workers.has_uncommitted_changes("ab")) == (2, True)
@@ -314,6 +318,31 @@ def test_pending_delete_of_a_separately_converted_copy_refuses_fits(dataset, tmp
     assert workers.commit_files("ab") == {"mixed_table_versions"}
     workers.copy_directory("a", "b")
     assert workers.commit_files("ab", expect_rows=1) == 1
+
+
+@pytest.mark.parametrize("names", ["ab", "a"])
+@pytest.mark.parametrize("operation", ["append", "delete", "rebuild"])
+def test_lagging_converted_copy_refuses_fits_only_if_it_changes(
+    dataset, tmp_path, names, operation
+):
+    workers = Workers(dataset, tmp_path / "workers")
+    convert_equal_copies(workers, "ab")
+    for month in (3, 4):
+        workers.write_month(month, month)
+        assert workers.commit_files(names, expect_rows=month) == month
+        assert not workers.has_uncommitted_changes("ab")
+    if operation == "append":
+        workers.write_month(3, 5, name="b")
+        assert workers.commit_files("ab") == {"outdated_table"}
+    elif operation == "delete":
+        workers.open_table("b").delete("month = 1")
+        workers.open_table("b").vacuum(0, dry_run=False, enforce_retention_duration=False)
+    else:
+        shutil.rmtree(workers.data["b"].directory / "_delta_log")
+        convert_directory(workers, "long", "b")
+    for _ in range(2):
+        assert workers.has_uncommitted_changes("ab")
+        workers.commit_files("ab")
 
 
 def test_conversion_to_double_does_not_relabel_text(dataset, tmp_path):

@@ -259,7 +259,6 @@ def test_converted_subset_accepts_an_append(cluster):
     commit_batches(cluster, "subset", 3)
 
 
-@pytest.mark.xfail(strict=False, reason="a lagging replica with a later table id refuses fits")
 def test_fit_completes_beside_a_separately_converted_replica(cluster):
     primary, replica, *_ = declare_dataset(cluster, "converted", 2)
     write_plain_file(1, primary, replica)

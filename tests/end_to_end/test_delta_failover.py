@@ -242,7 +242,6 @@ def test_retried_append_counts_once_after_a_copy_to_a_third_worker(cluster):
     check_plain_commit(cluster, "third")
 
 
-@pytest.mark.xfail(strict=False, reason="a returning converted replica counts as a rebuilt table")
 def test_fit_completes_after_a_converted_replica_returns(cluster):
     primary, _ = directories = declare_dataset(cluster, "returning", 2)
     convert_copies(cluster, "returning", directories)

@@ -92,12 +92,26 @@ class TableCopies:
         for worker, version in abandoned.items():
             if current := current_workers.get(versions[worker]):
                 versions[worker] = replace(version, is_rolled_back=True, current_worker=current)
-        versions = add_replaced_ids(versions, tables.committed)
+        versions = {
+            worker: replace(x, lagging_content_id=self._find_lagging_content(worker, x))
+            for worker, x in add_replaced_ids(versions, tables.committed).items()
+        }
         for worker in islice(versions, 1):
             versions[worker] = replace(
                 versions[worker], retained_hashes=self._hash_retained_files()
             )
         return versions
+
+    def _find_lagging_content(self, worker: str, version: TableVersion) -> tuple[int, int] | None:
+        """Return the `lagging_content_id` for the next saved `version` of `worker`."""
+        saved = self._difference.dataset.table_versions.get(worker)
+        if not saved or saved.is_rolled_back or saved.is_partial or version.is_rolled_back:
+            return None
+        table = self._tables.tables.get(worker)
+        for content_id in filter(None, (saved.lagging_content_id, saved.content_id)):
+            if content_id[0] != version.id_hash and (not table or table.content_id == content_id):
+                return content_id
+        return None
 
     def _complete_origin(self, worker: str) -> TableVersion:
         """Return the table of `worker`, with the saved origin if its log no longer has that."""

@@ -100,7 +100,7 @@ def _list_unknown_paths(inventory: Inventory, paths: Set[str]) -> set[str]:
 def _resolve_versions(versions: Mapping[str, TableVersion]) -> dict[str, TableVersion]:
     """Return by worker the version whose live files the latest snapshot has."""
     valid = {
-        worker: replace(x, retained_hashes=())
+        worker: replace(x, retained_hashes=(), lagging_content_id=None)
         for worker, x in versions.items()
         if not (x.is_rolled_back or x.is_partial)
     }

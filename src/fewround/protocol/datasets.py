@@ -108,6 +108,12 @@ class TableVersion(Struct, frozen=True, array_like=True):
     # `hash_removed_path` of the id of each block that a log has removed and the snapshot keeps on
     # workers without a log. One of a dataset's saved versions has all of them.
     retained_hashes: tuple[int, ...] = ()
+    # The `content_id` of an earlier committed table with another id, which this worker still has.
+    lagging_content_id: tuple[int, int] | None = None
+
+    @property
+    def content_id(self) -> tuple[int, int]:
+        return self.id_hash, self.paths_digest
 
     @property
     def id_hash(self) -> int:

@@ -132,6 +132,7 @@ class FileCheck:
         the snapshot's files that a Delta table has removed since its committed version.
         """
         table, committed = inventory.table, self._table_versions.get(worker)
+        is_lagging = table and committed and table.content_id == committed.lagging_content_id
         if committed and (committed.is_rolled_back or committed.is_partial):
             committed = None
         if table and not (committed and follows_version(table, committed)):
@@ -174,6 +175,7 @@ class FileCheck:
             and table
             and committed
             and has_earlier_change
+            and not is_lagging
             and _has_uncommitted_version(table, committed)
         ):
             paths.add("_delta_log")
