@@ -288,9 +288,8 @@ def test_refit_in_utc_does_not_mix_clocks(tmp_path):
             tmp_path / "data/worker/claims/1.parquet", remove_zone(frame[2000:]), uses_int96=False
         )
         cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
-        with contextlib.suppress(fewround.RefusalError):
-            deviances = [fewround.fit(x, FORMULA).deviance for x in (frame, utc_frame)]
-            assert np.isclose(cluster.client.refit(fit).deviance, deviances).any()
+        with pytest.raises(fewround.RefusalError, match="as UTC in others"):
+            cluster.client.refit(fit)
 
 
 @pytest.mark.xfail(strict=True, reason="A saved model keeps int96_writers after a redeclaration")
@@ -305,13 +304,21 @@ def test_refit_follows_redeclared_zone(tmp_path):
         assert compute_drift(cluster.client.refit(fit), frame) < 0.02
 
 
-@pytest.mark.xfail(strict=True, reason="An inferred zone records no int96_writers")
-def test_spark_extract_in_inferred_zone_has_fitted_prices(tmp_path):
-    frame, path = create_policies(), tmp_path / "data/worker/claims/1.parquet"
-    write_pandas_file(tmp_path / "data/worker/claims/0.parquet", frame[:2000], uses_int96=False)
+@pytest.mark.parametrize("name", ["0.parquet", "1.parquet"])
+def test_spark_extract_in_inferred_zone_needs_a_zone(tmp_path, name):
+    frame, path = create_policies(), tmp_path / "data/worker/claims" / name
+    write_pandas_file(path.with_name("0.parquet"), frame[:2000], uses_int96=False)
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        first = cluster.client.fit("claims", FORMULA)
+        np.testing.assert_allclose(first.predict(remove_zone(frame)), first.predict(frame))
         write_spark_file(path, frame[2000:])
         cluster.client.commit_dataset("claims")
-        fit = cluster.client.fit("claims", FORMULA)
-    with contextlib.suppress(fewround.RefusalError):
-        np.testing.assert_allclose(fit.predict(pd.read_parquet(path)), fit.predict(frame[2000:]))
+        fits = [cluster.client.refit(first)]
+        if name == "1.parquet":  # otherwise no file names a zone
+            fits.append(cluster.client.fit("claims", FORMULA))
+    copy = pd.read_parquet(path)
+    for fit in fits:
+        with pytest.raises(fewround.RefusalError, match="no time zone"):
+            fit.predict(copy)
+        instants = {"start": copy.start.dt.tz_localize("UTC")}
+        np.testing.assert_allclose(fit.predict(instants), fit.predict(frame[2000:]))

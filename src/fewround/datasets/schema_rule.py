@@ -18,7 +18,6 @@ from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import create_obstacle
 from fewround.errors import abbreviate_names, suggest_match
 from fewround.protocol.commit import Obstacle
-from fewround.protocol.rows import UTC_ZONE
 from fewround.protocol.schema import (
     ColumnDefinition,
     ColumnType,
@@ -95,7 +94,7 @@ class SchemaChange:
         # Spark's INT96 has no zone, so only a Delta table's schema shows that these are instants.
         inventories = difference.replicas.inventories.values()
         for name in self.schema.keys() & {name for x in inventories for name in x.utc_columns}:
-            if (item := self.schema[name]).type.time_zone not in (None, UTC_ZONE):
+            if (item := self.schema[name]).type.has_local_zone:
                 self.schema[name] = replace(item, type=replace(item.type, stores_utc=True))
         self._ambiguous_blocks = dict(self._record_int96_writers())
 
@@ -185,7 +184,7 @@ class SchemaChange:
         """Yield each column of Spark's INT96 with the blocks whose times may be local or UTC."""
         difference, held = self._difference, self._difference.replicas.blocks
         changed_names = sorted(self._declared.keys() | self._delivered.keys())
-        if not (names := [x for x in changed_names if self.schema[x].type.declares_local_zone]):
+        if not (names := [x for x in changed_names if self._needs_int96_writers(x)]):
             return
         keys_by_schema = defaultdict(list)
         for key in chain(difference.latest, difference.added):
@@ -199,6 +198,18 @@ class SchemaChange:
             unzoned = [key for x, keys in files if x.has_unzoned_timestamps for key in keys]
             if unzoned and "spark" in column_type.int96_writers and not column_type.stores_utc:
                 yield name, unzoned
+
+    def _needs_int96_writers(self, name: str) -> bool:
+        """A column in an inferred zone has no local timestamps, so it needs only one search."""
+        return self.schema[name].type.declares_local_zone or self._gains_spark_files(name)
+
+    def _gains_spark_files(self, name: str) -> bool:
+        """Return whether a column in a local zone receives its first INT96 of Spark."""
+        return (
+            self.schema[name].type.has_local_zone
+            and not (name in self._kept and "spark" in self._kept[name].type.int96_writers)
+            and any(item.int96_writer == "spark" for item in self._delivered.get(name, ()))
+        )
 
     def _create_zone_obstacle(self, name: str, keys: Sequence[str]) -> Obstacle:
         obstacle, time_zone = self._create_obstacle(name, keys), self.schema[name].type.time_zone

@@ -31,15 +31,19 @@ class ColumnType(Struct, frozen=True, omit_defaults=True):
     stores_utc: bool = False  # a stored timestamp without a zone is UTC, not a local time
     # Only in a model of 0.4.0 or earlier: texts to which no stored value of another kind converts.
     ambiguous_texts: tuple[str, ...] = ()
-    # Only if `declares_local_zone`: the writers of the dataset's INT96. Beside Spark's, any other
+    # Only if `has_local_zone`: the writers of the dataset's INT96. Beside Spark's, any other
     # timestamp without a zone is ambiguous, because pandas copies those instants without one.
     int96_writers: tuple[Int96Writer, ...] = ()
     # Only in an earlier model: the writers whose INT96 it reads as local times in `time_zone`.
     ignored_int96_writers: tuple[Int96Writer, ...] = ()
 
     @property
+    def has_local_zone(self) -> bool:
+        return self.time_zone not in (None, "UTC")
+
+    @property
     def declares_local_zone(self) -> bool:
-        return self.is_declared and self.time_zone not in (None, "UTC")
+        return self.is_declared and self.has_local_zone
 
     def has_same_values(self, other: "ColumnType") -> bool:
         return (self.kind, self.time_zone) == (other.kind, other.time_zone)

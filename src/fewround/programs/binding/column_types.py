@@ -62,9 +62,9 @@ def bind_column_types(
     types = {name: _choose_model_type(item, roles) for name, item in schema.items()}
     for name in (yield from _list_unzoned_columns(roles, types)):
         types[name] = ColumnType("timestamp", is_factor=types[name].is_factor)
-    if zoned := tuple(name for name, item in schema.items() if item.type.declares_local_zone):
+    kept = dict(roles.column_types)
+    if zoned := tuple(x for x in schema if _needs_file_definitions(schema[x].type, kept.get(x))):
         found = yield from run_exchange("types", FileDefinitionsRequest(zoned))
-        kept = dict(roles.column_types)
         for name, texts in found.items():
             target = kept if name in kept else types
             files = decode_definitions(texts)
@@ -98,6 +98,13 @@ def _list_unzoned_columns(roles: Roles, types: ColumnTypes) -> Steps[list[str]]:
     return [name for name in names if name not in typed or types[name].is_factor]
 
 
+def _needs_file_definitions(dataset_type: ColumnType, saved_type: ColumnType | None) -> bool:
+    """A dataset without a local zone does not record the INT96 writers that `saved_type` needs."""
+    if dataset_type.has_local_zone:
+        return dataset_type.is_declared
+    return bool(saved_type and saved_type.has_local_zone and not saved_type.ignored_int96_writers)
+
+
 def _bind_declared_zone(
     name: str, model_type: ColumnType, declared: ColumnType, files: list[ColumnDefinition]
 ) -> ColumnType:
@@ -122,7 +129,7 @@ def _bind_declared_zone(
             " --design-from."
         )
         raise RefusalError("invalid_model", message, [name])
-    if any(shifts) or model_type.time_zone in (None, UTC_ZONE):
+    if any(shifts) or not model_type.has_local_zone:
         return model_type
     return add_int96_writers(replace(model_type, ignored_int96_writers=()), files)
 
