@@ -322,3 +322,43 @@ def test_spark_extract_in_inferred_zone_needs_a_zone(tmp_path, name):
             fit.predict(copy)
         instants = {"start": copy.start.dt.tz_localize("UTC")}
         np.testing.assert_allclose(fit.predict(instants), fit.predict(frame[2000:]))
+
+
+@pytest.mark.parametrize("is_delta", [False, True])
+def test_text_copy_of_spark_file_needs_an_offset(tmp_path, is_delta):
+    frame, path = create_policies(), tmp_path / "data/worker/claims/part-0.parquet"
+    if is_delta:
+        append_delta_version(path.parent, 0, frame, uses_int96=True)
+    else:
+        write_spark_file(path, frame)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = fit_with_declared_zone(cluster)
+    copy = pd.read_parquet(path)
+    with pytest.raises(fewround.RefusalError, match="no time zone"):
+        fit.predict(copy.astype(str))
+    copy.to_csv(tmp_path / "in.csv", index=False)
+    check_file_predictions(fit, tmp_path / "in.csv", None)
+    for starts in (copy.start.dt.tz_localize("UTC"), frame.start.dt.date):
+        np.testing.assert_allclose(fit.predict({"start": starts.astype(str)}), fit.predict(frame))
+        copy.assign(start=starts).to_csv(tmp_path / "in.csv", index=False)
+        check_file_predictions(fit, tmp_path / "in.csv", fit.predict(frame))
+
+
+@pytest.mark.parametrize("starts_with_text", [False, True])
+def test_committed_text_beside_spark_file_needs_an_offset(tmp_path, starts_with_text):
+    frame, directory = create_policies(), tmp_path / "data/worker/claims"
+
+    def write_texts(time_zone):
+        copy = frame.assign(start=frame.start.dt.tz_convert(time_zone).astype(str))
+        write_pandas_file(directory / "text.parquet", copy[2000:])
+
+    writers = [lambda: write_spark_file(directory / "spark.parquet", frame[:2000])]
+    writers.insert(0 if starts_with_text else 1, lambda: write_texts(None))
+    writers[0]()
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
+        writers[1]()
+        with pytest.raises(CommitRefusedError, match=r"text\.parquet.*needs an offset"):
+            cluster.client.commit_dataset("claims")
+        write_texts("UTC")
+        assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02

@@ -128,7 +128,8 @@ class SchemaChange:
         for key, names in mistyped.items():
             for name in names:
                 is_new = key in self._difference.added and self.schema[name].type.kind != "mixed"
-                if is_new or name in self._declared or self._can_fall_back(name):
+                has_new_type = name in self._declared or self._gains_spark_files(name)
+                if is_new or has_new_type or self._can_fall_back(name):
                     keys_by_column[name].append(key)
         return [self._create_obstacle(name, keys) for name, keys in sorted(keys_by_column.items())]
 
@@ -196,7 +197,7 @@ class SchemaChange:
             column_type = add_int96_writers(self.schema[name].type, (x for x, _ in files))
             self.schema[name] = replace(self.schema[name], type=column_type)
             unzoned = [key for x, keys in files if x.has_unzoned_timestamps for key in keys]
-            if unzoned and "spark" in column_type.int96_writers and not column_type.stores_utc:
+            if unzoned and column_type.requires_file_zones:
                 yield name, unzoned
 
     def _needs_int96_writers(self, name: str) -> bool:
@@ -286,7 +287,7 @@ class SchemaChange:
             expected = "the type number, in which directories such as 1.1 and 1.10 are equal"
         else:
             expected = f"the type {_describe_definition(definition)}"
-        return create_obstacle(
+        obstacle = create_obstacle(
             "column_type",
             paths=paths,
             examples=paths,
@@ -295,6 +296,10 @@ class SchemaChange:
             expected=expected,
             found=abbreviate_names(found),
         )
+        if definition.type.requires_file_zones:
+            hint = "Beside Spark's INT96, which is UTC, text with a time of day needs an offset."
+            return replace(obstacle, message=f"{obstacle.message} {hint}")
+        return obstacle
 
     def _list_definitions(self, items: Iterable[tuple[str, HeldBlock]]) -> _FileDefinitions:
         columns: _FileDefinitions = defaultdict(lambda: defaultdict(list))

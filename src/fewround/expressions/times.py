@@ -27,6 +27,7 @@ from fewround.protocol.rows import UTC_ZONE, Column
 _OFFSET_SUFFIX = re.compile(rf".*\d:\d\d(\.\d+)?( ?{TIME_OFFSET}| UTC)$")
 # The space before the offset that BigQuery (` UTC`) and Snowflake (` +0100`) write.
 _SPACED_OFFSET = re.compile(rf"(\d:\d\d(?:\.\d+)?) (?:UTC|{TIME_OFFSET})$")
+_TIME_WITHOUT_OFFSET = re.compile(r"[-\d]{8,10}[ T][\d:.,]+$")
 _DATE_PREFIX = re.compile(
     r"\d{4}-\d\d?-\d|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d"
     r"|\d\d?[- ]?(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[- ]?\d\d"
@@ -36,6 +37,11 @@ _DATE_PREFIX = re.compile(
 def has_text_dates(column: Column) -> bool:
     """Return whether text has a date in any common form, which code points would misorder."""
     return _has_match(column, _DATE_PREFIX)
+
+
+def has_text_without_offset(column: Column) -> bool:
+    """Return whether stored text has a time of day without a UTC offset."""
+    return not column.is_partition and _has_match(column, _TIME_WITHOUT_OFFSET)
 
 
 def align_times(expression: Expression, operands: Sequence[Column]) -> list[Column]:

@@ -12,7 +12,7 @@ from fewround.protocol.schema import ColumnTypes
 HASH_LIMIT = 2**63  # row hashes are uniform below it
 MAXIMUM_COUNT = 255
 LOWEST_HASH_COUNT = 4  # of each file that is too small to have sampled rows
-HASH_FORMAT = "samples 9"  # must change with the hash of a row
+HASH_FORMAT = "samples 10"  # must change with the hash of a row
 
 Hash = Annotated[int, Meta(ge=0, le=HASH_LIMIT - 1)]
 Hashes = NDArray[np.uint64]

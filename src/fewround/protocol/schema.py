@@ -45,6 +45,11 @@ class ColumnType(Struct, frozen=True, omit_defaults=True):
     def declares_local_zone(self) -> bool:
         return self.is_declared and self.has_local_zone
 
+    @property
+    def requires_file_zones(self) -> bool:
+        """Whether a stored time of day without a zone may be either local or UTC."""
+        return "spark" in self.int96_writers and not self.stores_utc
+
     def has_same_values(self, other: "ColumnType") -> bool:
         return (self.kind, self.time_zone) == (other.kind, other.time_zone)
 

@@ -36,7 +36,11 @@ from fewround.columns.operations import (
 from fewround.columns.text import compose_column
 from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import KIND_NAMES, Array, EvaluationError, apply_function
-from fewround.expressions.times import convert_to_local_times, convert_to_timestamps
+from fewround.expressions.times import (
+    convert_to_local_times,
+    convert_to_timestamps,
+    has_text_without_offset,
+)
 from fewround.model.design.design import Roles
 from fewround.model.design.legacy_columns import restore_legacy_values
 from fewround.protocol.rows import UTC_ZONE, Column
@@ -122,8 +126,8 @@ def _convert_related(name: str, column: Column, column_type: ColumnType) -> Colu
         column = mark_nan_as_null(column)  # `fillna` and `where` read other operands in its zone
         return dataclasses.replace(column, time_zone=column_type.time_zone)
     lacks_zone = column.kind == "timestamp" and not (column.time_zone or column.stores_utc)
-    has_spark_files = "spark" in column_type.int96_writers
-    if lacks_zone and (column.is_external if column_type.stores_utc else has_spark_files):
+    needs_zone = column_type.requires_file_zones or (column_type.stores_utc and column.is_external)
+    if needs_zone and (lacks_zone or has_text_without_offset(column)):
         raise ConversionError(
             f"Column {name!r} has no time zone, so it may be in UTC, as the dataset's INT96 is,"
             f" or in {column_type.time_zone}. Give it its zone or an offset."
@@ -266,6 +270,8 @@ def _convert_to_date(column: Column, _: ColumnType) -> Column:
 
 def _convert_to_timestamp(column: Column, column_type: ColumnType) -> Column:
     """A timestamp without a zone may be a local time or UTC, unless those are the same."""
+    if column_type.requires_file_zones and has_text_without_offset(column):
+        raise ConversionError
     stores_utc = column_type.stores_utc or column.stores_utc
     if stores_utc and column.kind == "timestamp" and column.time_zone is None:
         column = dataclasses.replace(column, time_zone=UTC_ZONE)
