@@ -122,8 +122,9 @@ def _apply_type(name: str, column: Column, column_type: ColumnType | None, roles
 
 
 def _convert_related(name: str, column: Column, column_type: ColumnType) -> Column:
-    if is_entirely_null(mark_nan_as_null(column) if column_type.time_zone else column):
-        column = mark_nan_as_null(column)  # `fillna` and `where` read other operands in its zone
+    if column_type.time_zone:
+        column = mark_nan_as_null(column)
+    if is_entirely_null(column):  # `fillna` and `where` read other operands in its zone
         return dataclasses.replace(column, time_zone=column_type.time_zone)
     lacks_zone = column.kind == "timestamp" and not (column.time_zone or column.stores_utc)
     needs_zone = column_type.requires_file_zones or (column_type.stores_utc and column.is_external)
