@@ -25,5 +25,5 @@ An independent tester (a model) of the fixes to reading found these.
 |---|---|---|
 | `spark_extract_shifts_prices` | A pandas copy was priced up to 34% off, since only a declared zone recorded `int96_writers` | Fixed. A commit records them in an inferred zone too, and a refit in a saved zone that the dataset has lost. The first commit of a Spark file hashes all rows again; not measured |
 | `refit_shifts_rewritten_dataset` | If all files are shifted, the fitted ones are assumed to have been | Open |
-| `redeclared_zone_refuses_refit` | A saved fit only gains `int96_writers` | Open; a regression |
+| `redeclared_zone_refuses_refit` | A saved fit only gained `int96_writers` and `stores_utc`. The latter shifted the local times that replaced a Delta table | Fixed. A fit takes both from a dataset whose zone this release has declared. A declaration of 0.4.0 does not count, since it recorded no writers |
 | The same, with text | Only timestamps were checked for a zone | Fixed. A commit, a fit and `predict` refuse text with a time of day but no offset, since a local time has the same text. A date stays local, so a copy that prints UTC midnights as dates is not detected |

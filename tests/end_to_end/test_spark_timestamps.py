@@ -2,17 +2,23 @@
 
 import contextlib
 import json
+import shutil
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 import fewround
 from fewround.client.errors import CommitRefusedError
+from fewround.model.design.design import Roles
 from fewround.model.design.saved import load_model
 from fewround.model.design.type_conflicts import find_conflicting_columns
+from fewround.passes.binding.column_types import ColumnTypesRequest
+from fewround.programs.binding.column_types import bind_column_types
+from fewround.protocol.schema import ColumnDefinition, ColumnType
 from tests.support.cluster import run_cluster, run_command
 
 ZONE, FORMULA = "Europe/Berlin", "claims ~ C(year(start))"
@@ -57,6 +63,13 @@ def append_delta_version(directory, version, frame, uses_int96):
     lines = map(json.dumps, actions[-1:] if version else actions)
     (directory / "_delta_log").mkdir(exist_ok=True)
     (directory / "_delta_log" / f"{version:020}.json").write_text("\n".join(lines))
+
+
+def write_spark_dataset(path, frame, is_delta):
+    if is_delta:
+        append_delta_version(path.parent, 0, frame, uses_int96=True)
+    else:
+        write_spark_file(path, frame)
 
 
 def fit_with_declared_zone(cluster):
@@ -292,16 +305,40 @@ def test_refit_in_utc_does_not_mix_clocks(tmp_path):
             cluster.client.refit(fit)
 
 
-@pytest.mark.xfail(strict=True, reason="A saved model keeps int96_writers after a redeclaration")
-def test_refit_follows_redeclared_zone(tmp_path):
-    frame, path = create_policies(), tmp_path / "data/worker/claims/0.parquet"
-    write_spark_file(path, frame)
+@pytest.mark.parametrize("is_delta", [False, True])
+def test_refit_follows_redeclared_zone(tmp_path, is_delta):
+    frame, path = create_policies(), tmp_path / "data/worker/claims/part-0.parquet"
+    frame["start"] -= pd.to_timedelta(frame.id % 2, "min")  # either shift changes some years
+    write_spark_dataset(path, frame, is_delta)
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
-        fit = cluster.client.fit("claims", FORMULA)
+        fit = cluster.client.refit(fit_with_declared_zone(cluster))
+        shutil.rmtree(path.with_name("_delta_log"), ignore_errors=True)
         write_pandas_file(path, remove_zone(frame), uses_int96=False)
-        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
-        assert compute_drift(cluster.client.refit(fit), frame) < 0.02
+        cluster.client.commit_dataset(
+            "claims", column_types=COLUMN_TYPES, expect_rows=len(frame), reinstate=["*"]
+        )
+        refit = cluster.client.refit(fit, max_rate_change=0.001)
+    assert compute_drift(refit, frame) < 0.02
+    assert not refit.result.changes.exceeds_max_rate_change
+    np.testing.assert_allclose(refit.predict(remove_zone(frame)), refit.predict(frame))
+
+
+def test_zone_of_an_earlier_release_does_not_make_a_pandas_copy_local(monkeypatch):
+    """Its schema does not show that Spark wrote the files that the copy has replaced."""
+    declared = ColumnType("timestamp", ZONE, is_declared=True)
+    roles = Roles(column_types=(("start", replace(declared, int96_writers=("spark",))),))
+
+    def answer_exchange(_, request):
+        yield from ()
+        found = declared if isinstance(request, ColumnTypesRequest) else ColumnType("timestamp")
+        return ColumnTypesRequest(("start",)).create_stored_result(
+            {"start": ColumnDefinition(found)}
+        )
+
+    monkeypatch.setattr("fewround.programs.binding.column_types.run_exchange", answer_exchange)
+    with pytest.raises(StopIteration) as stop:
+        next(bind_column_types(roles, ["start"]))
+    assert stop.value.value[0] == roles
 
 
 @pytest.mark.parametrize("name", ["0.parquet", "1.parquet"])
@@ -327,10 +364,7 @@ def test_spark_extract_in_inferred_zone_needs_a_zone(tmp_path, name):
 @pytest.mark.parametrize("is_delta", [False, True])
 def test_text_copy_of_spark_file_needs_an_offset(tmp_path, is_delta):
     frame, path = create_policies(), tmp_path / "data/worker/claims/part-0.parquet"
-    if is_delta:
-        append_delta_version(path.parent, 0, frame, uses_int96=True)
-    else:
-        write_spark_file(path, frame)
+    write_spark_dataset(path, frame, is_delta)
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         fit = fit_with_declared_zone(cluster)
     copy = pd.read_parquet(path)

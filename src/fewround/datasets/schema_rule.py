@@ -82,7 +82,11 @@ class SchemaChange:
             categories = declared.categories or (kept.categories if is_text else ())
             is_unordered = is_text and kept.is_unordered and not declared.categories
             self.schema[name] = replace(
-                kept, type=declared.type, categories=categories, is_unordered=is_unordered
+                kept,
+                type=declared.type,
+                categories=categories,
+                is_unordered=is_unordered,
+                is_zone_checked=declared.type.has_local_zone,
             )
         for name, definitions in self._delivered.items():
             self.schema[name] = (
@@ -157,7 +161,11 @@ class SchemaChange:
         if difference.latest.row_count > dropped_row_count:
             return stored
         return {
-            name: ColumnDefinition(item.type, () if item.is_unordered else item.categories)
+            name: ColumnDefinition(
+                item.type,
+                () if item.is_unordered else item.categories,
+                is_zone_checked=item.is_zone_checked,
+            )
             for name, item in stored.items()
             if item.type.is_declared
         }

@@ -69,6 +69,7 @@ class ColumnDefinition(Struct, frozen=True, omit_defaults=True):
     has_only_nulls: bool = False  # unless it is declared, `type` is then arbitrary
     has_unstored_order: bool = False  # a file marks the text as ordered, but lacks its categories
     # The files are known to name no zone for these timestamps. Release 0.4.0 ignored that of INT96.
+    # With a declared zone: `type` has recorded the INT96 of every commit since the declaration.
     is_zone_checked: bool = False
     int96_writer: Int96Writer | None = None  # only of one file
 

@@ -202,6 +202,18 @@ def add_column_types(roles: Roles, types: Mapping[str, ColumnType]) -> Roles:
     )
 
 
+def copy_int96_fields(roles: Roles, types: Mapping[str, ColumnType]) -> Roles:
+    """Replace `stores_utc` and `int96_writers` of each column that has its zone in `types`."""
+    kept = dict(roles.column_types)
+    for name in kept.keys() & types.keys():
+        item, other = kept[name], types[name]
+        if item.has_same_values(other) and not item.ignored_int96_writers:
+            kept[name] = replace(
+                item, stores_utc=other.stores_utc, int96_writers=other.int96_writers
+            )
+    return replace(roles, column_types=tuple(kept.items()))
+
+
 def _extend_order(kept: ColumnType, other: ColumnType) -> ColumnType:
     labels = set(kept.order or ())
     if labels:

@@ -14,7 +14,12 @@ from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
 from fewround.expressions.orders import find_ordered_columns, find_period_separator
-from fewround.model.design.column_types import PERIOD_LABEL, add_column_types, copy_column_types
+from fewround.model.design.column_types import (
+    PERIOD_LABEL,
+    add_column_types,
+    copy_column_types,
+    copy_int96_fields,
+)
 from fewround.model.design.design import Design, Roles
 from fewround.model.design.legacy_columns import (
     find_hashed_selection_columns,
@@ -62,6 +67,9 @@ def bind_column_types(
     types = {name: _choose_model_type(item, roles) for name, item in schema.items()}
     for name in (yield from _list_unzoned_columns(roles, types)):
         types[name] = ColumnType("timestamp", is_factor=types[name].is_factor)
+    roles = copy_int96_fields(
+        roles, {key: x.type for key, x in schema.items() if x.is_zone_checked}
+    )
     kept = dict(roles.column_types)
     if zoned := tuple(x for x in schema if _needs_file_definitions(schema[x].type, kept.get(x))):
         found = yield from run_exchange("types", FileDefinitionsRequest(zoned))
