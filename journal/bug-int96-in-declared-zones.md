@@ -10,9 +10,6 @@
   An earlier fit has `ignored_int96_writers`, which conflicts only with a writer that occurs. Its refit drops them if
   no file has one. A refit that would take UTC for local time in only some files is refused. A 0.3.0 fit takes the
   dataset's zone, unless the column is INT96, categorical or hashed by its condition.
-- **No fix possible:** A 0.4.0 fit whose files are all replaced by INT96 before its first refit reads them as 0.4.0
-  did. Its first files were either INT96 of local times, for which that is right, or instants of another type. The
-  stored schema and the fit are the same in both histories.
 - **Cost:** Footers are read again after the upgrade. With a declared zone, a fit has one more exchange, which decodes
   no column, and a commit visits the schema of every file; not measured.
 - **Test:** `tests/end_to_end/test_spark_timestamps.py`.
@@ -24,6 +21,6 @@ An independent tester (a model) of the fixes to reading found these.
 | Script | Cause | State |
 |---|---|---|
 | `spark_extract_shifts_prices` | A pandas copy was priced up to 34% off, since only a declared zone recorded `int96_writers` | Fixed. A commit records them in an inferred zone too, and a refit in a saved zone that the dataset has lost. The first commit of a Spark file hashes all rows again; not measured |
-| `refit_shifts_rewritten_dataset` | If all files are shifted, the fitted ones are assumed to have been | Open |
+| `refit_shifts_rewritten_dataset` | If a refit took the UTC clock of every file for local time, the fit was assumed to have done so | `refit` and `--design-from` are refused; `evaluate` keeps the prices of `predict`. A fit of 0.4.0 or without a zone is the same whether it read local times or UTC. Adopting the zone was not tried, since it changes levels and hashed holdouts |
 | `redeclared_zone_refuses_refit` | A saved fit only gained `int96_writers` and `stores_utc`. The latter shifted the local times that replaced a Delta table | Fixed. A fit takes both from a dataset whose zone this release has declared. A declaration of 0.4.0 does not count, since it recorded no writers |
 | The same, with text | Only timestamps were checked for a zone | Fixed. A commit, a fit and `predict` refuse text with a time of day but no offset, since a local time has the same text. A date stays local, so a copy that prints UTC midnights as dates is not detected |

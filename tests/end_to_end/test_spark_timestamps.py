@@ -1,6 +1,5 @@
 """UTC instants are not read as local times, nor the reverse."""
 
-import contextlib
 import json
 import shutil
 
@@ -213,7 +212,7 @@ def test_local_times_of_spark_and_pandas_need_a_plain_timestamp(tmp_path):
 
 @pytest.mark.parametrize("starts_with_int96", [False, True])
 @pytest.mark.parametrize("write_file", [write_spark_file, write_pandas_file])
-def test_legacy_refit_shifts_all_files_or_none(tmp_path, starts_with_int96, write_file):
+def test_legacy_fit_scores_int96_but_is_not_refitted(tmp_path, starts_with_int96, write_file):
     frame, directory = create_policies(), tmp_path / "data/worker/claims"
     write_file(directory / "0.parquet", frame[:2000], starts_with_int96)
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
@@ -225,10 +224,11 @@ def test_legacy_refit_shifts_all_files_or_none(tmp_path, starts_with_int96, writ
         cluster.client.commit_dataset("claims")
         if starts_with_int96:
             shifted = frame.assign(start=frame["start"].dt.tz_convert(None))
-            assert compute_drift(cluster.client.refit(legacy), shifted) < 0.02
-        else:
-            with pytest.raises(fewround.RefusalError, match="as UTC in others"):
-                cluster.client.refit(legacy)
+            expected = fewround.evaluate(legacy, shifted[:2000])["deviance"]
+            assert cluster.client.evaluate(legacy)["deviance"] == pytest.approx(expected)
+        problem = "'start' in UTC" if starts_with_int96 else "as UTC in others"
+        with pytest.raises(fewround.RefusalError, match=problem):
+            cluster.client.refit(legacy)
         assert compute_drift(cluster.client.fit("claims", FORMULA), frame) < 0.02
 
 
@@ -262,16 +262,26 @@ def test_untyped_fit_of_dates_takes_a_declared_zone_unless_hashed(tmp_path, hold
             assert compute_drift(cluster.client.refit(fewround.Fit(document)), frame) < 0.02
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The fit does not show that it read no INT96."
-)
-def test_legacy_refit_keeps_instants_if_spark_replaces_every_file(tmp_path):
+def test_legacy_refit_is_refused_if_spark_replaces_every_file(tmp_path):
     frame, path = create_policies(), tmp_path / "data/worker/claims/0.parquet"
     write_spark_file(path, frame, uses_int96=False)
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         fit = convert_to_earlier_fit(fit_with_declared_zone(cluster))
+        assert compute_drift(cluster.client.refit(fit), frame) < 0.02
         write_spark_file(path, frame)
         cluster.client.commit_dataset("claims")
+        with pytest.raises(fewround.RefusalError, match="'start' in UTC"):
+            cluster.client.refit(fit)
+
+
+def test_legacy_refit_of_local_times_in_spark_files_needs_a_plain_timestamp(tmp_path):
+    frame = create_policies()
+    write_spark_file(tmp_path / "data/worker/claims/0.parquet", remove_zone(frame))
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = convert_to_earlier_fit(fit_with_declared_zone(cluster))
+        with pytest.raises(fewround.RefusalError, match="--column-type start=timestamp"):
+            cluster.client.refit(fit)
+        cluster.client.commit_dataset("claims", column_types={"start": "timestamp"})
         assert compute_drift(cluster.client.refit(fit), frame) < 0.02
 
 
@@ -279,16 +289,21 @@ def remove_zone(frame):
     return frame.assign(start=frame.start.dt.tz_localize(None))
 
 
-@pytest.mark.xfail(strict=True, reason="A refit may shift all files of a rewritten dataset")
-def test_refit_after_spark_rewrite_keeps_local_times(tmp_path):
+def test_fit_without_a_zone_is_not_refitted_after_a_spark_rewrite(tmp_path):
     frame, path = create_policies(), tmp_path / "data/worker/claims/0.parquet"
     write_pandas_file(path, remove_zone(frame), uses_int96=False)
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         fit = cluster.client.fit("claims", FORMULA)
+        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
+        assert compute_drift(cluster.client.refit(fit), frame) < 0.02
         write_spark_file(path, frame)
         cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
-        with contextlib.suppress(fewround.RefusalError):
-            assert compute_drift(cluster.client.refit(fit), frame) < 0.02
+        with pytest.raises(fewround.RefusalError, match="'start' in UTC"):
+            cluster.client.refit(fit)
+        with pytest.raises(fewround.RefusalError, match="'start' in UTC"):
+            cluster.client.fit("claims", FORMULA, design_from=fit)
+        assert cluster.client.fit("claims", "claims ~ id", design_from=fit).nobs == len(frame)
+        assert compute_drift(cluster.client.fit("claims", FORMULA), frame) < 0.02
 
 
 def test_refit_in_utc_does_not_mix_clocks(tmp_path):

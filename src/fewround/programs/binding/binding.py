@@ -29,7 +29,7 @@ from fewround.programs.binding.column_statistics import (
     create_typed_request,
     summarize_inputs,
 )
-from fewround.programs.binding.column_types import copy_frozen_types
+from fewround.programs.binding.column_types import check_saved_zones, copy_frozen_types
 from fewround.programs.binding.levels import (
     check_known_labels,
     check_label_types,
@@ -102,6 +102,8 @@ def bind_design(
     operands = yield from bind_operands(
         specification, model, frozen, follows_data, pending_periods, run
     )
+    if frozen:
+        yield from check_saved_zones(operands.design)
     coded_terms, parameter_names, plans = code_operands(model.terms, operands)
     design, statistics = operands.design, operands.statistics
     design = replace(design, parameter_names=tuple(parameter_names))

@@ -26,7 +26,7 @@ from fewround.model.design.legacy_columns import (
     list_legacy_columns,
     list_reading_nodes,
 )
-from fewround.model.design.selection import list_role_inputs
+from fewround.model.design.selection import ColumnPlan, list_role_inputs
 from fewround.model.formula.parser import ParsedModel, parse_model, parse_where
 from fewround.passes.binding.column_types import (
     ColumnTypesRequest,
@@ -41,7 +41,10 @@ from fewround.protocol.specification import ModelSpecification
 
 
 def bind_column_types(
-    roles: Roles, names: Iterable[str], ordered_names: Iterable[str] = ()
+    roles: Roles,
+    names: Iterable[str],
+    ordered_names: Iterable[str] = (),
+    allows_utc_reading: bool = True,
 ) -> Steps[tuple[Roles, Schema]]:
     """Return `roles` with a type for each of `names` that the rows have, and their definitions.
 
@@ -76,7 +79,9 @@ def bind_column_types(
         for name, texts in found.items():
             target = kept if name in kept else types
             files = decode_definitions(texts)
-            target[name] = _bind_declared_zone(name, target[name], schema[name].type, files)
+            target[name] = _bind_declared_zone(
+                name, target[name], schema[name].type, files, roles, allows_utc_reading
+            )
         roles = replace(roles, column_types=tuple(kept.items()))
     new_nodes = (x for x in (*roles.new_condition_nodes, *roles.new_value_nodes) if x.arguments)
     unordered = set(roles.legacy_columns).difference(
@@ -89,6 +94,27 @@ def bind_column_types(
         elif name in types and types[name].kind != "text":
             _check_ascending_order(name, schema[name])
     return add_column_types(roles, types), schema
+
+
+def check_saved_zones(design: Design) -> Steps[None]:
+    """Refuse to fit a `design` whose saved types would read a column of a local zone in UTC.
+
+    A type without a zone, or of release 0.4.0, does not record whether its fit had local times.
+    """
+    roles, components = design.roles, parse_model(design.specification).list_components()
+    used_names = ColumnPlan(roles, [item.expression for item in components]).names
+    names = [
+        name
+        for name, item in roles.column_types
+        if name in used_names and (item.ignored_int96_writers or _is_unzoned(item, roles))
+    ]
+    if names:
+        yield from bind_column_types(roles, names, allows_utc_reading=False)
+
+
+def _is_unzoned(model_type: ColumnType, roles: Roles) -> bool:
+    lacks_zone = model_type.time_zone is None or roles.ignores_logical_types
+    return model_type.kind == "timestamp" and lacks_zone
 
 
 def _list_unzoned_columns(roles: Roles, types: ColumnTypes) -> Steps[list[str]]:
@@ -108,15 +134,24 @@ def _list_unzoned_columns(roles: Roles, types: ColumnTypes) -> Steps[list[str]]:
 
 def _needs_file_definitions(dataset_type: ColumnType, saved_type: ColumnType | None) -> bool:
     """A dataset without a local zone does not record the INT96 writers that `saved_type` needs."""
+    ignores_writers = bool(saved_type and saved_type.ignored_int96_writers)
     if dataset_type.has_local_zone:
-        return dataset_type.is_declared
-    return bool(saved_type and saved_type.has_local_zone and not saved_type.ignored_int96_writers)
+        return dataset_type.is_declared or ignores_writers
+    return bool(saved_type and saved_type.has_local_zone) and not ignores_writers
 
 
 def _bind_declared_zone(
-    name: str, model_type: ColumnType, declared: ColumnType, files: list[ColumnDefinition]
+    name: str,
+    model_type: ColumnType,
+    declared: ColumnType,
+    files: list[ColumnDefinition],
+    roles: Roles,
+    allows_utc_reading: bool,
 ) -> ColumnType:
-    """Return `model_type` with the INT96 writers, or refuse if it shifts only some of `files`."""
+    """Return `model_type` with the INT96 writers, or refuse if it shifts any of `files`.
+
+    With `allows_utc_reading` it may shift all of them, as `predict` would.
+    """
     ignored = model_type.ignored_int96_writers
 
     def is_shifted(file: ColumnDefinition) -> bool:
@@ -126,15 +161,16 @@ def _bind_declared_zone(
             return is_unmarked_utc or file.int96_writer in ignored
         return is_unmarked_utc or bool(file.int96_writer) or file.type.time_zone == UTC_ZONE
 
-    is_unzoned = model_type.has_same_values(ColumnType("timestamp"))
-    shifts = set(map(is_shifted, files)) if ignored or is_unzoned else set()
+    shifts = set(map(is_shifted, files)) if ignored or _is_unzoned(model_type, roles) else set()
     if model_type.time_zone == UTC_ZONE:
         shifts = {is_shifted(x) or bool(x.type.time_zone) for x in files if not x.has_only_nulls}
-    if len(shifts) > 1:
+        allows_utc_reading = True  # the model records that it was fitted in UTC
+    if any(shifts) and not (allows_utc_reading and all(shifts)):
+        reading = "in UTC" if all(shifts) else "as local times in some files and as UTC in others"
         message = (
-            f"The saved model would read column {name!r} as local times in some files and as UTC in"
-            f" others, although the dataset declares {declared.time_zone}. Fit a new model, without"
-            " --design-from."
+            f"The saved model would read column {name!r} {reading}, although the dataset has the"
+            f" zone {declared.time_zone}. Fit a new model, without --design-from. If all files hold"
+            f" local times, commit with --column-type {name}=timestamp instead."
         )
         raise RefusalError("invalid_model", message, [name])
     if any(shifts) or not model_type.has_local_zone:
