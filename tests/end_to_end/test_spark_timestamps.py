@@ -411,3 +411,18 @@ def test_committed_text_beside_spark_file_needs_an_offset(tmp_path, starts_with_
             cluster.client.commit_dataset("claims")
         write_texts("UTC")
         assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
+
+
+EQUAL_RULES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A result does not show that no time changed."
+)
+
+
+@pytest.mark.parametrize("zone", [ZONE, "UTC", pytest.param("Europe/Paris", marks=EQUAL_RULES)])
+def test_deviance_test_needs_equal_local_times(tmp_path, zone):
+    write_spark_file(tmp_path / "data/worker/claims/0.parquet", create_policies())
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        smaller = fit_with_declared_zone(cluster)
+        cluster.client.commit_dataset("claims", column_types={"start": f"timestamp:{zone}"})
+        larger = cluster.client.fit("claims", f"{FORMULA} + id")
+    assert (smaller.compare(larger)["deviance_test"] is None) == (zone == "UTC")
