@@ -12,12 +12,14 @@ from fewround.protocol.aggregate import Label
 
 _SHORT_YEAR, _FULL_YEAR = r"(?P<year>\d\d)", r"(?P<year>(?:19|20|21)\d\d)"
 _DAY, _MONTH, _WEEK = r"(?P<day>\d\d)", r"(?P<month>\d\d)", r"(?P<week>[0-4]\d|5[0-3])"
+_TRAILING_YEAR = r"1[3-9]|[2-9]\d"  # a smaller year may be the month of 3012
+_MONTH_AND_YEAR = rf"[A-Z]?(?P<month>0?[1-9]|1[0-2])(?P<year>(?:19|20|21)\d\d|{_TRAILING_YEAR})"
 _ASCENDING_FORMATS = tuple(f"{year}{_MONTH}{_DAY}" for year in (_FULL_YEAR, _SHORT_YEAR, ""))
 _TRAILING_FORMATS = (
     *(f"{_DAY}{_MONTH}{year}" for year in (_FULL_YEAR, _SHORT_YEAR)),
     *(f"{_MONTH}{_DAY}{year}" for year in (_FULL_YEAR, _SHORT_YEAR)),
     f"{_WEEK}{_FULL_YEAR}",
-    rf"{_WEEK}(?P<year>1[3-9]|[2-9]\d)",  # a smaller year may be the month of 3012
+    f"{_WEEK}(?P<year>{_TRAILING_YEAR})",
 )
 _AMBIGUOUS_FORMAT = "(?!)"
 _FIRST_SHORT_YEAR = 1969  # as in POSIX
@@ -32,6 +34,8 @@ def infer_date_format(labels: Iterable[Label]) -> str | None:
     The pattern matches no label if another format is about as even, and gives another order.
     """
     texts = [str(label).removesuffix(".0") for label in labels]
+    if _has_leading_months(texts):
+        return _MONTH_AND_YEAR
     if not all(text.isdecimal() for text in texts) or max(map(len, texts), default=0) < len("WWYY"):
         return None
     days: dict[str | None, list[int]] = {None: list(map(int, texts))}
@@ -57,6 +61,14 @@ def infer_date_format(labels: Iterable[Label]) -> str | None:
     return best if best and (best in _TRAILING_FORMATS or _SHORT_YEAR in best) else None
 
 
+def _has_leading_months(texts: list[str]) -> bool:
+    """Years of two digits need consecutive months or quarters: 0131 and 0228 are days."""
+    dates = [day for text in texts if (day := parse_digit_date(_MONTH_AND_YEAR, text))]
+    steps = set(np.diff(sorted({12 * day.year + day.month for day in dates})))
+    has_full_year = any(re.search(rf"\d{_FULL_YEAR}$", text) for text in texts)
+    return len(dates) == len(texts) and (has_full_year or steps in ({1}, {3}))
+
+
 def _score_spacing(days: Iterable[int], is_ascending_date: bool) -> _Score:
     """Prefer even steps of up to half a year, then an ascending date format, then a short span."""
     steps = [later - earlier for earlier, later in pairwise(sorted(set(days)))] or [1]
@@ -67,7 +79,8 @@ def _score_spacing(days: Iterable[int], is_ascending_date: bool) -> _Score:
 def parse_digit_date(pattern: str, label: Label) -> date | None:
     """Return the date of `label`, or one in its week. A number lacks its leading zero."""
     text = str(label).removesuffix(".0")
-    if not (match := re.fullmatch(pattern, text.zfill(len(text) + len(text) % 2))):
+    text = text.zfill(len(text) + len(text) % 2) if text.isdecimal() else text
+    if not (match := re.fullmatch(pattern, text)):
         return None
     fields = {name: int(value) for name, value in match.groupdict().items()}
     if (year := fields.get("year", 0)) in range(100):
@@ -75,6 +88,6 @@ def parse_digit_date(pattern: str, label: Label) -> date | None:
     if "week" in fields:  # weeks 0 to 53 must stay within the year
         return date(year, 1, 1) + timedelta(fields["week"] * 364 // 53)
     try:
-        return date(year, fields["month"], fields["day"])
+        return date(year, fields["month"], fields.get("day", 1))
     except ValueError:
         return None

@@ -24,8 +24,7 @@ _TEXT_PLACEHOLDER = re.compile(r"|missing|n/?a[nt]?|none|null|other|unk(nown)?|9
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _TOKEN = re.compile(r"[0-9]+|[^\W\d_]+")
 _YEAR = re.compile(r"((?:19|20|21)\d\d)(\d{1,4})?")
-# Digits that end with the year: 012031 and 0131, and 15012031, whose month may be either field.
-_MONTH_AND_YEAR = re.compile(r"[A-Z]?(0?[1-9]|1[0-2])((?:19|20|21)\d\d|1[3-9]|[2-9]\d)")
+# Digits such as 15012031, whose month may be either field.
 _DAY_AND_YEAR = re.compile(r"(?!19|20|21)[0-3]?\d[0-3]\d(19|20|21)\d\d")
 
 # A label's position in time: its year, then its other fields. A label without a year, such as 11,
@@ -190,9 +189,6 @@ def _parse_label(factor: Factor, label: Label) -> _Key | None:
 
 
 def _parse_digits(pattern: str, label: Label) -> _Key | None:
-    if pattern == _MONTH_AND_YEAR.pattern:
-        match = _MONTH_AND_YEAR.fullmatch(str(label))
-        return (int(match[2]), int(match[1])) if match else None
     day = parse_digit_date(pattern, label)
     return (day.year, day.month, day.day) if day else None
 
@@ -201,17 +197,7 @@ def _parse_digits(pattern: str, label: Label) -> _Key | None:
 def _infer_digit_format(levels: tuple[Label, ...], missing_label: Label) -> str | None:
     """Return the pattern of `levels` if they are digits that do not begin with a full year."""
     labels = [x for x in levels if x != missing_label and not _resembles_placeholder(x)]
-    if _has_leading_months(labels):
-        return _MONTH_AND_YEAR.pattern
     return infer_date_format(labels)
-
-
-def _has_leading_months(labels: Sequence[Label]) -> bool:
-    """Years of two digits need consecutive months or quarters: 0131 and 0228 are days."""
-    keys = [key for label in labels if (key := _parse_digits(_MONTH_AND_YEAR.pattern, label))]
-    months = sorted({12 * year + month for year, month in keys})
-    is_regular = max(months, default=0) > 12 * 1900 or set(np.diff(months)) in ({1}, {3})
-    return is_regular and len(keys) == len(labels)
 
 
 def _get_cycle(factor: Factor, keys: Sequence[_Key]) -> int | None:
