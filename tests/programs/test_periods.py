@@ -250,6 +250,11 @@ def test_annual_dates_that_end_with_the_year_are_periods():
     assert map_later_periods(factor, ["31122020", "31122024"]) == {"31122024": 2}
 
 
+@pytest.mark.parametrize("label", ["01032031", "02012031"])
+def test_single_date_does_not_decide_whether_day_or_month_is_first(label):
+    assert map_later_periods(create_factor("date", ["01022031"]), [label]) == {label: 0}
+
+
 def test_terms_in_months_are_no_dates():
     assert order_periods(create_factor("month", [180, 240, 360])) == (180, 240, 360)
 
