@@ -14,6 +14,6 @@
   counted as running numbers (`annual_dates_with_trailing_year`), which is fixed.
 - **Measured:** 600 random windows for each of 16 formats, half of them with a missing period. A wrong latest period
   fell from 610 to 85 windows, and formats that begin with the year have none.
-- **No fix:** The 85 have four digits. `0205` and `0305` are also a year and a month, and `1222` and `0623` a month and a day.
+- The 85 have [four digits](bug-four-digit-periods.md).
 - **Cost:** Not measured.
 - **Tests:** `test_dates_of_digits_are_ordered_by_time`, `test_zero_precedes_the_first_period_of_a_year`.

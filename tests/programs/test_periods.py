@@ -222,7 +222,6 @@ def test_digits_that_begin_with_a_day_or_a_week_have_no_wrong_order(labels):
     assert list(order_periods(create_factor("period", labels))) in ([], labels)
 
 
-@pytest.mark.xfail(strict=True, reason="The digits are also a year and a month.")
 def test_day_and_month_without_a_year_have_no_wrong_order():
     labels = ["3001", "3101", "0102"]
     assert list(order_periods(create_factor("period", labels))) in ([], labels)
@@ -240,9 +239,44 @@ def test_next_month_with_a_short_leading_year_is_later():
     assert map_later_periods(factor, ["260901", "270101", "999999"]) == {"270101": 2}
 
 
-@pytest.mark.xfail(strict=True, reason="2701 may also be a code beyond a running number.")
 def test_january_with_a_short_leading_year_is_later():
     assert map_later_periods(create_factor("month", [2610, 2611, 2612]), [2701]) == {2701: 2}
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [
+        ["1230", "1231", "0101"],
+        ["3103", "3004", "3105"],
+        [111, 112, 101],
+        [1112, 1212, 113],
+        [1030, 1230, 131, 231],
+    ],
+)
+def test_four_digits_that_do_not_ascend_have_no_wrong_order(labels):
+    assert list(order_periods(create_factor("period", labels))) in ([], labels)
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [[2603, 2604, 2701], [2651, 2652, 2701], [2111, 2112, 2201, 2202], [1052, 1053, 1054]],
+)
+def test_four_digits_that_ascend_have_a_next_period(labels):
+    factor = create_factor("period", labels[:-1])
+    expected = {labels[-1]: len(labels) - 2}
+    assert map_later_periods(factor, [labels[0] - 1, labels[-1], 9999]) == expected
+
+
+def test_saved_numeric_order_of_ambiguous_digits_does_not_score_a_smaller_label():
+    factor = create_factor("date", ["3001", "3101", "0102"])
+    factor = msgspec.structs.replace(factor, periods=factor.levels)
+    assert map_later_periods(factor, ["0202"]) == {}
+
+
+@pytest.mark.xfail(strict=True, reason="They are also the months of 2015 without September.")
+def test_one_day_of_eleven_months_has_no_wrong_order():
+    labels = [1500 + month for month in (10, 11, 12, *range(1, 9))]
+    test_four_digits_that_do_not_ascend_have_no_wrong_order(labels)
 
 
 def test_annual_dates_that_end_with_the_year_are_periods():
@@ -394,6 +428,7 @@ def test_pure_premium_scores_a_later_period_in_both_models():
         ("C(zone)", "zone", [1, 2], 3),
         ("C(development_month)", "development_month", [22, 23], 999),
         ("C(waiting_period)", "waiting_period", [30, 90], 180),
+        ("C(miles_per_month)", "miles_per_month", [500, 1000], 1200),
     ],
 )
 def test_other_unknown_labels_are_not_scored(term, column, levels, label):

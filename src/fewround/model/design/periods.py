@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fewround.expressions.month_names import MONTHS
 from fewround.expressions.nodes import list_columns
 from fewround.model.design.design import Design, Factor, Term
-from fewround.model.design.digit_dates import infer_date_format, parse_digit_date
+from fewround.model.design.digit_dates import count_steps, infer_date_format, parse_digit_date
 from fewround.protocol.aggregate import Label
 
 # A year, alone or with a quarter, month, week or day: 2031, 203101, '2031-01-15', '2031Q1'.
@@ -105,6 +105,10 @@ def map_later_periods(factor: Factor, labels: Sequence[Label]) -> dict[Label, in
     periods, known = select_periods(factor, factor.levels), {*factor.levels, factor.missing_label}
     labels = [label for label in labels if label not in known and is_period(factor, label)]
     if (keys := _parse_labels(factor, periods)) is None:
+        order = [str(x) for x in _get_order(factor)]
+        if len(order) > 1 and all(map(str.isdecimal, order)) and order == sorted(order, key=int):
+            # Release 0.4.0 sorted ambiguous digits, so a smaller one may follow another period.
+            labels = [x for x in labels if str(x).isdecimal() and int(str(x)) >= int(order[-1])]
         return dict.fromkeys(labels, index)
     latest, cycle_length = _parse_label(factor, factor.levels[index]), _get_cycle(factor, keys)
     if len(keys) == cycle_length and any(_parse_label(factor, x) == (0, 0) for x in factor.levels):
@@ -115,9 +119,8 @@ def map_later_periods(factor: Factor, labels: Sequence[Label]) -> dict[Label, in
             return False
         if cycle_length and not 1 <= key[1] <= cycle_length:
             return False
-        if not (cycle_length or key[0]) and key[1] > max(keys)[1] + max(
-            len(keys), _MINIMUM_HORIZON
-        ):
+        horizon = max(len(keys), _MINIMUM_HORIZON)
+        if not (cycle_length or key[0]) and count_steps(max(keys)[1], key[1]) > horizon:
             return False
         default = max(keys) if cycle_length else None
         return max((other for other in keys if other < key), default=default) == latest
