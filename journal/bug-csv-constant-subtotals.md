@@ -12,5 +12,6 @@
 - **Measured:** Of 2,596 random tables with at least five subtotals, 227 were read before and none now. Of 3,302 with
   renewals, 1,596 were refused before and 134 now. No table without subtotals is newly refused.
 - **Open:** Those 134 have too few claims, or too few rows without one, to contradict the sums.
+- **Cost:** The check took 0.9 s, and 1.0 s before, for 678,013 policies with empty cells in four columns.
 - **Tests:** `test_renewals_with_two_terms_are_accepted`, `test_subtotals_of_annual_policies_are_refused` (whose helper
   required exit code 0, so that it could not pass), and the last two of `tests/tabular/test_csv_totals.py`.
