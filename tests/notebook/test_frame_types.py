@@ -145,3 +145,9 @@ def test_ordered_column_that_arrow_has_cast_compares_as_text():
     table = pa.table(YEARS.assign(zone=pd.Categorical(list("ABC"), ordered=True)))
     table = table.drop_columns("zone").append_column("zone", table["zone"].cast(pa.string()))
     assert fewround.fit(table, "y ~ 1", where="zone >= 'B'").nobs == 2
+
+
+def test_categorical_of_times_keeps_its_zone():
+    starts = pd.date_range("2024-01-01", periods=3, freq="MS", tz="Europe/Paris")
+    fit = fewround.fit(YEARS.assign(start=pd.Categorical(starts)), "y ~ C(month(start))")
+    assert list(fit.params.index[1:]) == ["C(month(start))[T.2]", "C(month(start))[T.3]"]
