@@ -5,9 +5,11 @@ import os
 import subprocess
 import sys
 
+import pandas as pd
 import pytest
 
 from fewround import Client, __version__
+from fewround.cli.input_files import read_file_list
 from fewround.cli.main import COMMANDS, main
 from fewround.cli.output import print_text
 from fewround.cli.progress import wait_with_progress
@@ -162,3 +164,12 @@ def test_repeated_option_is_a_usage_error(capsys, option):
 def test_refused_block_list_prints_an_error_object(capsys, tmp_path):
     assert main(["block", "list", str(tmp_path), "--json"]) == 3
     assert '"code": "invalid_value"' in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("name", ["10\xa0000", "10\u202f000", "a\u3000b", "a\u200db", "é"])
+def test_block_list_writes_paths_as_files_reads_them(tmp_path, name):
+    pd.DataFrame({"y": [1]}).to_parquet(tmp_path / f"{name}.parquet")
+    environment = os.environ | {"PYTHONIOENCODING": "ascii"}
+    content = subprocess.check_output([*COMMAND, "block", "list", tmp_path], env=environment)
+    (tmp_path / "list").write_bytes(content)
+    assert list(read_file_list(str(tmp_path / "list"))) == [f"{name}.parquet"]

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from fewround.cli.arguments import UsageError, parse_count
-from fewround.cli.output import print_document
+from fewround.cli.output import print_csv, print_document, print_json
 from fewround.client.text import escape_text, format_count, format_table
 from fewround.errors import RefusalError
 from fewround.protocol.datasets import FileEntry
@@ -49,8 +49,10 @@ def run_block_list(arguments: Namespace) -> int:
         "files": {file.path: file.block_id for file in inventory.files},
         "row_count": count_distinct_rows(inventory.files),
     }
-    text = "\n".join(f"{file.block_id}  {file.path}" for file in inventory.files)
-    print_document(document, text, arguments.json)
+    if arguments.json:
+        print_json(document)
+    else:
+        print_csv("".join(f"{file.block_id}  {file.path}\n" for file in inventory.files).encode())
     return 0
 
 
