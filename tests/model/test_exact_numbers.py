@@ -244,3 +244,10 @@ def test_decimal_has_the_level_of_a_widened_float32_whose_exact_value_is_short()
     columns = {"x": np.float32([1, 1048576.2] * 50).astype(np.float64), "y": [1, 3] * 50}
     fit = fewround.fit(columns, "y ~ C(x, fallback=1)")
     assert list(fit.predict({"x": [1048576.2]})) == pytest.approx([3], rel=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="arithmetic takes the stored value")
+def test_multiple_of_a_float32_has_the_band_of_its_decimal():
+    columns = {"x": [0.1, 0.7] * 50, "y": [1, 3] * 50}
+    fit = fewround.fit(columns, "y ~ cut(x * 100, [0, 10, 100])")
+    assert list(fit.predict({"x": np.float32([0.1])})) == pytest.approx([1], rel=0.01)
