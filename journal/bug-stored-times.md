@@ -7,7 +7,9 @@
 - **Cause:** Arrow's reader restores neither.
 - **Fix:** `storage/stored_times.py` restores both, for workers and for commands. A timestamp before 1900 keeps its local
   time in the zone of the key `org.apache.spark.timeZone`. Without that key, equal bytes can come from any zone, and UTC
-  is assumed, with a warning in the log.
+  is assumed, with a warning in the log. That turned Berlin's midnight of 1850-01-01 into 23:53 of 1849, so a model in a local zone
+  refuses such a row if a session in its zone would have meant another instant (`test_mean_time_needs_the_session_zone`).
+  No fix exists for a model in UTC or without a zone: a correct file from a session in UTC has the same bytes.
   Nine times in each of 603 zones were compared with Java 17: 484 zones agreed. Most of the others are links
   in Java's database, which have another mean time.
 - **Cost:** Legacy dates use the slower decoder; not measured.

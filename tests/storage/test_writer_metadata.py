@@ -299,3 +299,29 @@ def test_assumed_session_zone_is_logged_if_it_matters(data, caplog, year, zone, 
     data.read_values(data.scan_files()["a"], name)
     assert read_table(data.directory / "a")[name].to_pylist() == [None, time]
     assert caplog.text.count("does not record a known session zone") == warning_count
+
+
+@pytest.mark.parametrize(
+    ("year", "session_zone", "model_zone", "is_refused"),
+    [
+        (1850, "", "Europe/Berlin", True),
+        (1850, "Europe/Berlin", "Europe/Berlin", False),
+        (1850, "", "+01:00", False),
+        (1900, "", "Europe/Berlin", False),  # 1899 in UTC, but Berlin had its standard offset
+    ],
+)
+def test_mean_time_needs_the_session_zone(tmp_path, year, session_zone, model_zone, is_refused):
+    """A session in Berlin wrote midnight. As UTC, that instant is 23:53 of the previous year."""
+    times = pd.to_datetime([f"{year}-06-01", "2020-06-01"]).tz_localize(model_zone)
+    model = fit({"time": times, "y": [1, 3]}, "y ~ C(year(time), fallback=2020)")
+    stored = [datetime(year - 1, 12, 31, 23, tzinfo=UTC), datetime(2020, 6, 1, tzinfo=UTC)]
+    metadata = SPARK_LEGACY_METADATA | {"org.apache.spark.timeZone": session_zone}
+    pq.write_table(pa.table({"time": stored}, metadata=metadata), tmp_path / "a")
+    pq.write_table(read_table(tmp_path / "a"), tmp_path / "copy")  # as `partition` does
+    for table in map(read_table, (tmp_path / "a", tmp_path / "copy")):
+        if is_refused:
+            with pytest.raises(RefusalError, match="session zone"):
+                model.predict(table)
+        else:
+            assert list(model.predict(table)) == pytest.approx([1, 3], rel=0.02)
+        assert list(model.predict(table[1:])) == pytest.approx([3], rel=0.02)

@@ -14,6 +14,7 @@ from fewround.columns.decimals import EXACT_DIGIT_COUNT, MINIMUM_LONG_DECIMAL
 from fewround.columns.infinite_times import INFINITE_TIME, convert_to_microseconds
 from fewround.columns.logical_types import (
     INT96_KEY,
+    SESSION_ZONE_KEY,
     UTC_KEY,
     convert_extension,
     get_column_kind,
@@ -51,9 +52,12 @@ def convert_column(array: pa.Array | pa.ChunkedArray, field: pa.Field | None = N
     """Convert an Arrow array of any type. Its `field` may name an extension type."""
     extension_name = get_unknown_extension(field or pa.field("", array.type))
     column = _convert_array(array)
-    if column.time_zone and field is not None and INT96_KEY in (field.metadata or {}):
+    keys = {} if field is None else field.metadata or {}
+    if column.kind == "timestamp" and SESSION_ZONE_KEY in keys:
+        column = replace(column, lacks_session_zone=True)
+    if column.time_zone and INT96_KEY in keys:
         return replace(column, is_int96=True)
-    if column.kind == "timestamp" and field is not None and UTC_KEY in (field.metadata or {}):
+    if column.kind == "timestamp" and UTC_KEY in keys:
         return replace(column, stores_utc=True)
     return replace(column, extension_name=extension_name) if extension_name else column
 
@@ -165,6 +169,7 @@ def concatenate_columns(parts: Sequence[Column]) -> Column | None:
         time_zone=first.time_zone,
         is_int96=first.is_int96,
         stores_utc=first.stores_utc,
+        lacks_session_zone=first.lacks_session_zone,
         is_decimal_text=first.is_decimal_text,
     )
 
@@ -176,7 +181,8 @@ def _get_storage_type(column: Column) -> tuple[object, ...] | None:
     dtype = get_entries(column).dtype
     can_widen = dtype.kind in "iu" and dtype != np.uint64
     meaning = column.kind, column.is_partition, column.time_zone, column.is_decimal_text
-    return *meaning, column.is_int96, column.stores_utc, None if can_widen else dtype.str
+    time_flags = column.is_int96, column.stores_utc, column.lacks_session_zone
+    return *meaning, *time_flags, None if can_widen else dtype.str
 
 
 def count_column_bytes(column: Column) -> int:

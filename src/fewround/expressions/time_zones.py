@@ -15,6 +15,9 @@ from numpy.typing import NDArray
 
 Times = NDArray[np.int64]
 
+# 1900-01-01 in days since 1970. Before it, java.util.TimeZone has no transitions.
+FIRST_ZONED_DAY = -25_567
+
 _DAY_SECONDS = 86_400
 _SPAN_SECONDS = 1024 * _DAY_SECONDS  # the transitions of one span are found and cached together
 _CYCLE_MICROSECONDS = 146_097 * _DAY_SECONDS * 10**6  # 400 years, after which the calendar repeats
@@ -29,6 +32,12 @@ def load_time_zone(name: str) -> tzinfo | None:
         return datetime.strptime(name, "%z").tzinfo if name[0] in "+-" else ZoneInfo(name)
     except (KeyError, ValueError, OSError):
         return None
+
+
+def get_standard_offset(zone: tzinfo) -> int:
+    """Return the present UTC offset of `zone` outside summer time, in seconds."""
+    offset = min(zone.utcoffset(datetime(2037, month, 1)) or timedelta() for month in (1, 7))
+    return int(offset.total_seconds())
 
 
 def compute_local_times(instants: Times, zone: tzinfo) -> Times:

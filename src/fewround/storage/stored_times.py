@@ -2,7 +2,7 @@
 
 import logging
 import re
-from datetime import datetime, timedelta, timezone, tzinfo
+from datetime import timedelta, timezone, tzinfo
 from functools import cache
 
 import numpy as np
@@ -10,15 +10,19 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from fewround.columns.logical_types import INT96_KEY, UTC_KEY
-from fewround.expressions.time_zones import compute_instants, load_time_zone
+from fewround.columns.logical_types import INT96_KEY, SESSION_ZONE_KEY, UTC_KEY
+from fewround.expressions.time_zones import (
+    FIRST_ZONED_DAY,
+    compute_instants,
+    get_standard_offset,
+    load_time_zone,
+)
 from fewround.storage.writer_metadata import read_written_fields
 
 SPARK_KEY_PREFIX = b"org.apache.spark."
 
 # In days since 1970.
 _FIRST_GREGORIAN_DAY = -141_427  # 1582-10-15
-_FIRST_ZONED_DAY = -25_567  # 1900-01-01, before which java.util.TimeZone has no transitions
 _JULIAN_MARCH_OF_YEAR_0 = -719_470
 _JULIAN_CENTURY_DAYS = 36_525
 
@@ -47,11 +51,13 @@ def _mark_spark_instants(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Sch
         return schema
     names = {x.path for x in pq.ParquetSchema(metadata) if x.physical_type == "INT96"}
     names.difference_update(read_written_fields(metadata) or ())  # Arrow copies Spark's keys
+    julian_zones = list_julian_columns(metadata)
     for index, field in enumerate(schema):
-        if field.name in names:
-            schema = schema.set(
-                index, field.with_metadata({**(field.metadata or {}), UTC_KEY: b""})
-            )
+        keys = {UTC_KEY: b""} if field.name in names else {}
+        if pa.types.is_timestamp(field.type) and julian_zones.get(field.name) is _ASSUMED_ZONE:
+            keys[SESSION_ZONE_KEY] = b""
+        if keys:
+            schema = schema.set(index, field.with_metadata((field.metadata or {}) | keys))
     return schema
 
 
@@ -96,7 +102,7 @@ def restore_times(
         return array
     if julian_zone is _ASSUMED_ZONE and day_ticks > 1:
         chunks = (np.from_dlpack(x.drop_null().view(pa.int64())) for x in array.chunks)
-        if any((ticks < _FIRST_ZONED_DAY * day_ticks).any() for ticks in chunks):
+        if any((ticks < FIRST_ZONED_DAY * day_ticks).any() for ticks in chunks):
             _warn_of_assumed_zone(field.name)
     return pa.chunked_array(
         [_rebase_array(x, day_ticks, julian_zone) for x in array.chunks if x], field.type
@@ -121,7 +127,7 @@ def _rebase_array(array: pa.Array, day_ticks: int, zone: tzinfo) -> pa.Array:
     rebased = ticks.astype(np.int64)
     if day_ticks == 1:
         rebased += _compute_calendar_shifts(rebased)
-    elif (is_early := ticks < _FIRST_ZONED_DAY * day_ticks).any():
+    elif (is_early := ticks < FIRST_ZONED_DAY * day_ticks).any():
         rebased[is_early] = _rebase_instants(rebased[is_early], day_ticks, zone)
     buffers = [validity, pa.py_buffer(rebased.astype(ticks.dtype))]
     return pa.Array.from_buffers(array.type, len(array), buffers, offset=array.offset)
@@ -129,9 +135,8 @@ def _rebase_array(array: pa.Array, day_ticks: int, zone: tzinfo) -> pa.Array:
 
 def _rebase_instants(ticks: NDArray[np.int64], day_ticks: int, zone: tzinfo) -> NDArray[np.int64]:
     """Keep each local time. The legacy calendar has today's standard offset, not the mean time."""
-    offset = min(zone.utcoffset(datetime(2037, month, 1)) or timedelta() for month in (1, 7))
     second_ticks = day_ticks // 86_400
-    local_ticks = ticks + int(offset.total_seconds()) * second_ticks
+    local_ticks = ticks + get_standard_offset(zone) * second_ticks
     local_ticks += _compute_calendar_shifts(local_ticks // day_ticks) * day_ticks
     local_times = local_ticks // second_ticks * 10**6
     offset_seconds = (local_times - compute_instants(local_times, zone)) // 10**6

@@ -39,6 +39,7 @@ from fewround.expressions.operands import KIND_NAMES, Array, EvaluationError, ap
 from fewround.expressions.times import (
     convert_to_local_times,
     convert_to_timestamps,
+    depends_on_session_zone,
     has_text_without_offset,
 )
 from fewround.model.design.design import Roles
@@ -137,6 +138,12 @@ def _convert_related(name: str, column: Column, column_type: ColumnType) -> Colu
         column = dataclasses.replace(column, time_zone=None)
     if "spark" in column_type.ignored_int96_writers:
         column = dataclasses.replace(column, stores_utc=False)
+    elif depends_on_session_zone(column, column_type.time_zone):
+        raise ConversionError(
+            f"Column {name!r} has timestamps before 1900 in Spark's legacy calendar without a known"
+            f" session zone, so their times in {column_type.time_zone} are ambiguous. Make them"
+            " null, or rewrite the file with a current Spark in the zone that wrote it."
+        )
     try:
         return convert_to_type(column, column_type)
     except ConversionError:
