@@ -8,8 +8,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fewround.protocol.schema import decode_schema
 from fewround.storage import checked_reader
 from fewround.storage.reader import BlockUnavailableError
+from fewround.storage.records import inspect_file
 from fewround.tabular.parquet_tables import iterate_parquet_tables
 
 
@@ -150,12 +152,27 @@ def test_nested_int32_with_deltas_as_duckdb_writes_them(data, minimum):
     assert pa.concat_tables(iterate_parquet_tables(file, 100))["s"].to_pylist() == values
 
 
+def write_int128_file(path):
+    schema = pa.schema({"x": "int32", "time": pa.timestamp("us", "Europe/Paris")})
+    columns = {"x": [1], "time": [0], "id": [bytes(16)]}
+    table = pa.table(columns, schema.append(pa.field("id", pa.binary(16))))
+    content = schema.append(pa.field("id", "int64")).serialize().to_pybytes()
+    start, _, end = content.rpartition(b"\x01" + np.int32(64).tobytes())  # is_signed, bitWidth
+    content = start + b"\x01" + np.int32(128).tobytes() + end  # as Polars writes it
+    with pq.ParquetWriter(path, table.schema, store_schema=False) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({"ARROW:schema": base64.b64encode(content)})
+
+
+def test_block_with_an_int128_column_keeps_its_other_types(data):
+    write_int128_file(data.directory / "a")
+    schema = decode_schema(inspect_file(data.directory, "a").schema)
+    zones = {name: item.type.time_zone for name, item in schema.items()}
+    assert zones == {"x": None, "time": "Europe/Paris"}
+    assert data.read_values(data.scan_files()["a"], "x") == [1]
+
+
 @pytest.mark.xfail(strict=True, raises=pa.ArrowNotImplementedError, reason="Arrow has no Int128.")
 def test_unused_int128_column_is_ignored(tmp_path):
-    table = pa.table({"x": pa.array([1], "int32"), "id": pa.array([bytes(16)], pa.binary(16))})
-    schema = pa.schema({"x": "int32", "id": "int64"}).serialize().to_pybytes()
-    schema = schema.replace(np.int32(64).tobytes(), np.int32(128).tobytes())  # as Polars writes it
-    with pq.ParquetWriter(tmp_path / "a", table.schema, store_schema=False) as writer:
-        writer.write_table(table)
-        writer.add_key_value_metadata({"ARROW:schema": base64.b64encode(schema)})
+    write_int128_file(tmp_path / "a")
     assert next(iterate_parquet_tables(tmp_path / "a", 1))["x"].to_pylist() == [1]

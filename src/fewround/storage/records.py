@@ -35,6 +35,7 @@ from fewround.storage.checksums import (
     hash_file,
     open_regular_file,
 )
+from fewround.storage.int128_fields import retype_int128_fields
 from fewround.storage.null_columns import list_null_columns
 from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.pieces import read_piece_label
@@ -138,7 +139,11 @@ def read_footer(file: VerifiedFile, uses_arrow_schema: bool = True) -> pq.FileMe
         footer = footer.replace(ARROW_SCHEMA_KEY, ARROW_SCHEMA_KEY.swapcase())
     try:
         reader = pq.ParquetReader()
-        reader.open(pa.BufferReader(pa.py_buffer(footer)))
+        try:
+            reader.open(pa.BufferReader(footer))
+        except pa.ArrowNotImplementedError:
+            reader = pq.ParquetReader()
+            reader.open(pa.BufferReader(retype_int128_fields(footer)))
     except (pa.ArrowException, OSError) as error:
         raise ValueError(f"its Parquet footer is invalid ({str(error).strip()})") from error
     return reader.metadata
