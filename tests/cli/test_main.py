@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 
@@ -58,7 +59,7 @@ def test_version(capsys):
 )
 def test_usage_error_exits_with_2(words, expected, capsys):
     assert main(words) == 2
-    assert expected in capsys.readouterr().err
+    assert expected in re.sub(r"'(\d)'", r"\1", capsys.readouterr().err)  # 3.13 quotes choices
 
 
 def test_error_is_json_on_request(capsys):

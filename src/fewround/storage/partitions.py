@@ -121,7 +121,8 @@ def _is_within_period(column: Column, entries: NDArray[Any], text: str) -> bool:
         offset = datetime.fromisoformat(f"2000-01-01T00:00{match['offset'] or ''}").utcoffset()
     except ValueError:
         return True
-    bounds = np.array([period, period + 1]).astype("M8[us]") - np.timedelta64(offset or timedelta())
+    stop = period + np.timedelta64(1, np.datetime_data(period.dtype))  # type: ignore[arg-type]
+    bounds = np.array([period, stop]).astype("M8[us]") - np.timedelta64(offset or timedelta())
     if column.kind == "timestamp" and (offset is None or column.time_zone is None):
         bounds += np.array([-1, 1]) * _MAXIMUM_UTC_OFFSET  # the writer's zone is unknown
     times = entries.astype(np.int64).astype("M8[D]" if column.kind == "date" else "M8[us]")
