@@ -151,3 +151,9 @@ def test_categorical_of_times_keeps_its_zone():
     starts = pd.date_range("2024-01-01", periods=3, freq="MS", tz="Europe/Paris")
     fit = fewround.fit(YEARS.assign(start=pd.Categorical(starts)), "y ~ C(month(start))")
     assert list(fit.params.index[1:]) == ["C(month(start))[T.2]", "C(month(start))[T.3]"]
+
+
+@pytest.mark.parametrize("value", [["a", "b"], [], {"street": "a", "city": "b"}])
+def test_unused_field_does_not_repeat_a_single_row(value):
+    fit = fewround.fit(YEARS, "y ~ year")
+    assert list(fit.predict({"year": 2021, "drivers": value})) == list(fit.predict(YEARS[1:2]))

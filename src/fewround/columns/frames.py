@@ -27,7 +27,8 @@ def convert_frame(frame: Any, column_names: Collection[str]) -> pa.Table:
     # pandas would read an Arrow or Polars column through NumPy, without its zone or categories.
     items = frame.items() if isinstance(frame, dict) else ()
     arrays = {str(name): value for name, value in items if is_arrow_column(value)}
-    frame = _convert_single_row(frame) if _is_single_row(frame) else pd.DataFrame(frame)
+    is_single_row = _is_single_row(frame, column_names)
+    frame = _convert_single_row(frame) if is_single_row else pd.DataFrame(frame)
     names = list(map(str, frame.columns))
     _check_unique_names(names, column_names)
     columns = {
@@ -81,9 +82,12 @@ def _check_unique_names(names: Iterable[str], used_names: Collection[str]) -> No
         raise RefusalError("invalid_value", message, repeated)
 
 
-def _is_single_row(frame: Any) -> bool:
-    is_mapping = isinstance(frame, pd.Series | dict)
-    return is_mapping and all(pd.api.types.is_scalar(value) for _, value in frame.items())
+def _is_single_row(frame: Any, column_names: Collection[str]) -> bool:
+    """The unused values of a mapping decide only if it has no used one."""
+    if not isinstance(frame, pd.Series | dict):
+        return False
+    values = [value for name, value in frame.items() if str(name) in column_names]
+    return all(map(pd.api.types.is_scalar, values or (value for _, value in frame.items())))
 
 
 def _convert_single_row(row: Any) -> pd.DataFrame:
