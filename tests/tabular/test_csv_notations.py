@@ -70,11 +70,42 @@ def test_other_labels_stay_distinct(tmp_path, labels, row_count, options):
 
 
 @pytest.mark.parametrize(
-    "cell", ["Jan-24", "Jan 2024", "11/2024", "2024-1", "2024/01", "Feb 1, 2024"]
+    "cell", ["Jan-24", "Jan 2024", "11/2024", "2024-1", "2024/01", "Feb 1, 2024", "2024M1"]
 )
 def test_months_that_code_points_misorder_are_refused(tmp_path, cell):
     message = score_cells(tmp_path, MONTHS, "I(x >= '2024-07')", [cell], exit_code=3)
-    assert "have the form '2024-12'" in message
+    assert f"{cell!r} and '2024-07' have another order as text" in message
+
+
+def count_later_rows(labels):
+    frame = pd.DataFrame({"x": labels, "y": 1})
+    return fewround.fit(frame, "y ~ 1", where=f"x >= {labels[0]!r}").nobs
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [
+        ["2024M7", "2024M10"],
+        ["2024-W9", "2024-W10"],
+        ["07-2024", "01-2025"],
+        ["Q3 2024", "Q1 2025"],
+    ],
+)
+def test_filter_that_would_drop_a_later_period_is_refused(labels):
+    with pytest.raises(fewround.RefusalError, match="another order as text"):
+        count_later_rows(labels)
+
+
+@pytest.mark.parametrize(
+    "labels", [["2024M1", "2024M10", "2023M9"], ["07/2024", "11/2024", "01/2024"]]
+)
+def test_periods_that_code_points_order_are_compared(labels):
+    assert count_later_rows(labels) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=fewround.RefusalError, reason="saved fits compare the text")
+def test_unpadded_months_are_compared_in_time():
+    assert count_later_rows(["2024M7", "2024M10"]) == 2
 
 
 @pytest.mark.parametrize(

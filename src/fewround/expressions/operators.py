@@ -148,7 +148,7 @@ def _compare_operands(
         raise EvaluationError(problem, expression)
     elif operands[0].kind == "string":  # a group can also have numbers as labels
         if orders_text:
-            check_month_order(expression, operands)
+            check_month_order(function, expression, operands)
         return apply_function("boolean", partial(_compare_texts, function), operands)
 
     def compare(*arrays: Array) -> Array:
