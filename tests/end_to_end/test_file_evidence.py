@@ -9,6 +9,7 @@ from contextlib import suppress
 import numpy as np
 import pandas as pd
 import pytest
+import xxhash
 
 from fewround import CommitRefusedError
 from tests.support.cluster import run_cluster, wait_until
@@ -61,6 +62,32 @@ def test_list_counts_one_version_of_an_unrecorded_replica(tmp_path, has_trigger)
         with suppress(CommitRefusedError):
             client.commit_dataset("claims", files=files)
         assert client.get_dataset("claims")["row_count"] == 4000
+
+
+@pytest.mark.parametrize("remedy", ["correction", "row_count", "hashes"])
+def test_correction_of_only_a_scanned_replica_is_refused(tmp_path, remedy):
+    paths = [tmp_path / f"data/w{index}/claims/1.parquet" for index in range(2)]
+    write_rows(paths[0], 1)
+    write_rows(paths[1].with_name("0.parquet"), 0)
+    with run_cluster(tmp_path / "data", tmp_path / "state", worker_local_paths=True) as cluster:
+        write_rows(paths[1], 1)
+        cluster.client.get_dataset("claims")
+        os.truncate(paths[1], 100)
+        cluster.client.get_dataset("claims")
+        write_rows(paths[1], 1, exposure=0.8)
+        for files in (None, {"0.parquet": None, "1.parquet": None}):
+            with pytest.raises(CommitRefusedError, match="old bytes still exist: w0:1"):
+                cluster.client.commit_dataset("claims", files=files)
+        options = {"expect_rows": 6000} if remedy == "row_count" else {}
+        if remedy == "correction":
+            write_rows(paths[0], 1, exposure=0.8)
+        elif remedy == "hashes":
+            options["files"] = {
+                f"{path.parts[-3]}:{path.name}": xxhash.xxh3_128_hexdigest(path.read_bytes())
+                for path in tmp_path.glob("data/*/claims/*")
+            }
+        outcome = cluster.client.commit_dataset("claims", **options)
+        assert outcome["row_count"] == (4000 if remedy == "correction" else 6000)
 
 
 @pytest.mark.parametrize("has_trigger", [False, True])

@@ -142,12 +142,31 @@ def check_repeated_files(difference: Difference) -> Iterator[Obstacle]:
                 and 0 < block.row_count <= _MAXIMUM_COINCIDENT_ROW_COUNT
             ),
         )
+        yield from _check_overwritten_replicas(difference)
     if undecided := [key for key in difference.superseded if not _is_kept_by_list(difference, key)]:
         conflicts = find_conflicts(difference).keys()
         yield from report_blocks(
             "superseded_copies",
             (blocks[x] for x in undecided if conflicts.isdisjoint(difference.get_locations(x))),
         )
+
+
+def _check_overwritten_replicas(difference: Difference) -> Iterator[Obstacle]:
+    """Refuse blocks that stay although a new file overwrote a copy that no commit recorded."""
+    replaced_ids = {
+        file.replaced_id
+        for key in difference.added
+        for _, file in difference.replicas.iterate_files(key)
+        if file.replaced_id and file.replaced_id in difference.latest
+    }
+    listed_ids = {x.lower() for x in (difference.request.files or {}).values() if x}
+    keys = sorted(replaced_ids - difference.superseded - listed_ids)
+    blocks = filter(None, map(difference.blocks.get, keys))
+    for obstacle in report_blocks("superseded_copies", blocks):
+        hint = (
+            "Here, --files needs their hashes, and --remove needs --expect-rows or --incremental."
+        )
+        yield replace(obstacle, message=f"{obstacle.message} {hint}")
 
 
 def _is_kept_by_list(difference: Difference, key: str) -> bool:

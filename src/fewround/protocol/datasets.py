@@ -59,6 +59,7 @@ class FileEntry(Struct, frozen=True, array_like=True, gc=False):
     created_at: float | None = None  # an upper bound, if its path is older than its last write
     # Each column and other value that its partition value extends, with its id under that value.
     original_ids: tuple[tuple[str, str, BlockId], ...] = ()
+    replaced_id: BlockId | None = None  # the last other block that a scan found at its path
 
     @property
     def latest_arrival_time(self) -> float:

@@ -46,6 +46,7 @@ class _Columns(Struct, array_like=True, gc=False):
     moves: list[DirectoryMove | None]
     creation_times: list[float | None]
     original_ids: list[tuple[tuple[str, str, str], ...]]
+    replaced_ids: list[str | None]
 
 
 _encode = msgspec.msgpack.Encoder().encode

@@ -51,7 +51,7 @@ from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recen
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
 _TIMESTAMP_RESOLUTION = 0.01  # seconds by which the times of files can lag behind the clock
-_RECORD_FORMAT = "records 13"  # must change with `_Record` and `BlockFile`
+_RECORD_FORMAT = "records 14"  # must change with `_Record` and `BlockFile`
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
@@ -66,9 +66,10 @@ class _Record(Struct, frozen=True, array_like=True, gc=False):
     hidden_names: tuple[str, ...] = ()  # see `DeltaLog.list_hidden_names`
     # Its block before a conversion to Delta, if the log spells a partition value differently.
     unconverted_file: BlockFile | None = None
-    move: DirectoryMove | None = None  # this and the next two are as in `FileEntry`
+    move: DirectoryMove | None = None  # this and the next three are as in `FileEntry`
     created_at: float | None = None
     original_ids: tuple[tuple[str, str, str], ...] = ()
+    replaced_id: str | None = None
 
     def list_blocks(self) -> list[BlockFile]:
         return list(filter(None, (self.file, self.unconverted_file))) if self.file else []
@@ -162,8 +163,9 @@ class Scanner:
             move_times = find_moved_files(listing, previous.keys(), previous_time)
             mounted_paths = find_mounted_files(listing, state.listing, previous_time)
             for path in listing.files.keys() - mounted_paths:
-                if (known := previous.get(path)) and known.move:
-                    records[path] = replace(records[path], move=known.move)
+                if known := previous.get(path):
+                    replaced_id = _get_replaced_id(known, records[path])
+                    records[path] = replace(records[path], move=known.move, replaced_id=replaced_id)
                 if known and previous is state.records and _is_same_file(known, records[path]):
                     records[path] = replace(records[path], changed_at=known.changed_at)
                 _advance_time(records, path, known.changed_at if known else move_times.get(path, 0))
@@ -272,6 +274,12 @@ def _is_dataset_name(name: str) -> bool:
 def _advance_time(records: dict[str, _Record], path: str, changed_at: float) -> None:
     if records[path].changed_at < changed_at:
         records[path] = replace(records[path], changed_at=changed_at)
+
+
+def _get_replaced_id(known: _Record, record: _Record) -> str | None:
+    if known.file and not (record.file and record.file.block_id == known.file.block_id):
+        return known.file.block_id
+    return known.replaced_id
 
 
 def _is_same_file(known: _Record, record: _Record) -> bool:
@@ -491,6 +499,7 @@ def _create_inventory(
                     record.move,
                     record.created_at,
                     record.original_ids,
+                    record.replaced_id,
                 )
             )
     if unconverted:
