@@ -206,7 +206,7 @@ class _Profiler:
             if is_entirely_null(column):
                 return
         summary.kinds.add(column.kind)
-        if claims and item.expression.operator == "column":
+        if claims and item.expression.operator == "column" and index not in self._oversized:
             summary.claim_hash_sum += claims.sum_hashes(column)
         if self._family is None:
             if column.kind in ("integer", "float"):
