@@ -17,5 +17,6 @@
 - **No fix from the records:** The severity is fitted to files A and B. B is removed, and the frequency is fitted. C arrives with
   another name and row count, and is evaluated. C is either the next month of a rolling window, or most of B's rows. B's bytes are
   gone, and its record has only a hash and a row count. A refusal would leave a rolling window with an older severity model no
-  remedy, so this is accepted, and the report says that the severity model may have been fitted to the rows.
+  remedy, so this is accepted, and the report says that the severity model may have been fitted to the rows. Storing the
+  commit's sampled row hashes of each removed file would find a C with unchanged values, and was not tried.
 - **Tests:** `programs/test_pure_premium_frames.py`, `end_to_end/test_pure_premium_checks.py`.

@@ -26,4 +26,9 @@ So only refusing the write could prevent the second column.
 | Once half of them have | It changes nothing for two workers, and still breaks J2 and J3 |
 | Delay writes until the 30 s of the absent workers have expired | It stalls every job for 30 s when one of two workers fails, and does not cover the cold start |
 
+Requiring a strict majority with etcd too, as [with SQLite](bug-minority-confirms-old-store.md), was tried for the second pair. It
+refuses the old image, but a cluster with one of two workers down then never serves after its coordinators restart (J2, J10):
+`test_restart_needs_only_one_worker_that_kept_running` and one more test failed. It was reverted. Not tried: a confirmed leader could
+record the start times of the etcd processes, and half of the workers would suffice only while one of those still runs.
+
 The store answers `store_behind` as soon as a worker that saw the write connects.

@@ -9,7 +9,8 @@
   does not. Every fit records its `claim_total`, and equal totals count as the same claims in two datasets, unless the severity
   model's own dataset is evaluated. On a frame, a severity model is accepted if the frequency model's manifest lists all its blocks.
 - **Cost:** Equal totals are weaker evidence than digests. A claims dataset with other claims of exactly that total is accepted, as
-  in 0.4.0: by chance, or after two stratified splits with different seeds. The report says that the severity model may have been
+  in 0.4.0: by chance, or after two stratified splits with different seeds, [unless a common predictor
+  differs](bug-leak-with-equal-claim-total.md). The report says that the severity model may have been
   fitted to the rows. A gamma fit with an exposure reads that column instead of the commit's statistics. Time: not measured.
 - **Open:** A frame or dataset with only some training claims, and two fits of different data that 0.4.0 saved, stay refused. Their
   results cannot tell training claims from evaluated ones, since a digest or a total shows only equality.

@@ -30,6 +30,13 @@ A tester of that fix found that one outlier inside a logarithm broke every night
 lower bound absorbed the wrong values hid them (`unit_inside_clip_is_missed`). The delivery is now measured with that bound at 0.
 Values above an upper bound stay unjudged: a capped trend, such as the days since a launch, has only such values in correct deliveries.
 
+## A failed attempt for `cut` and upper bounds
+
+The column inside `cut`, `clip` or `minimum` became an operand with a recorded range. That found a mileage times 1,000 and divided
+by 1,000 in each of three terms. It also broke what these functions are for: one placeholder of 9,999,999 among 1,500 correct rows
+broke the limit, one infinite value refused the fit, and `predict` reported a capped value as outside the fitted range. It was reverted.
+A separate record that is not validated, with a rule for most of the new rows instead of the largest, was not tried.
+
 ## What no check can tell
 
 A month in miles and a month in which people drove 38% less are the same bytes. So are a file with half of its rows in

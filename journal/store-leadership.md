@@ -79,3 +79,10 @@ does that before its workers run. And an operator can confirm the store.
 
 That confirmation lasts for one term. Saved in the store, it would be in every later copy, and an old copy
 would confirm itself.
+
+## A leader with an expired certificate
+
+Of three coordinators from `init`, the leader got a certificate for 30 s. It kept its lease on its open connections to etcd. For
+the next 90 s, every new client failed with `certificate has expired` and that leader's URL. After its restart, a standby served
+within 5 s. Nothing was changed: a leader hands over only if it is paused, hung or cut off from the workers. `init` gives all
+certificates one expiry, renewal restarts every coordinator, and `CertificateExpiring` fires for 30 days for one that was left out.
