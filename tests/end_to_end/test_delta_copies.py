@@ -246,7 +246,7 @@ def test_update_counts_once_beside_a_copy_without_a_log(cluster):
     assert count_fitted_rows(cluster, "promoted") == 2 * ROW_COUNT
 
 
-@pytest.mark.xfail(strict=False, reason="a table with a subset of the files counts as a replica")
+@pytest.mark.xfail(strict=True, reason="a table with a subset of the files counts as a replica")
 def test_converted_subset_accepts_an_append(cluster):
     first, second, third, _ = declare_dataset(cluster, "subset", 3)
     write_plain_file(1, first, second)

@@ -157,7 +157,7 @@ def test_conversion_keeps_partition_values(cluster, dataset, values, partition_t
     assert list_coefficient_names() == expected_names
 
 
-@pytest.mark.xfail(strict=False, reason="a silent replica counts as a competing history")
+@pytest.mark.xfail(strict=True, reason="a silent replica counts as a competing history")
 def test_rolling_window_commits_while_a_replica_is_down(cluster):
     primary, replica = declare_dataset(cluster, "window", 2)
     append_batches(primary, 1, 2)
@@ -169,7 +169,7 @@ def test_rolling_window_commits_while_a_replica_is_down(cluster):
         cluster.client.commit_dataset("window", expect_rows=3 * ROW_COUNT, remove=["batch=1/*"])
 
 
-@pytest.mark.xfail(strict=False, reason="the other shard's committed delete counts as a new one")
+@pytest.mark.xfail(strict=True, reason="the other shard's committed delete counts as a new one")
 def test_restore_commits_on_a_split_table(cluster):
     first, second = declare_dataset(cluster, "split", 2)
     append_batches(first, 1, 2, 3)
@@ -184,7 +184,7 @@ def test_restore_commits_on_a_split_table(cluster):
     cluster.client.commit_dataset("split", reinstate=["*"])
 
 
-@pytest.mark.xfail(strict=False, reason="a table with a subset of the files counts as a replica")
+@pytest.mark.xfail(strict=True, reason="a table with a subset of the files counts as a replica")
 def test_fit_completes_after_a_respelled_conversion_of_a_subset(cluster):
     first, second = declare_dataset(cluster, "subset", 2)
     for directory, batch in ((first, 1), (first, 2), (second, 1)):
@@ -198,7 +198,7 @@ def test_fit_completes_after_a_respelled_conversion_of_a_subset(cluster):
     cluster.client.fit("subset", FORMULA, exposure="exposure")
 
 
-@pytest.mark.xfail(strict=False, reason="a tombstoned live file counts as omitted by this commit")
+@pytest.mark.xfail(strict=True, reason="a tombstoned live file counts as omitted by this commit")
 def test_row_count_confirms_a_split_after_a_removal(cluster):
     first, second = declare_dataset(cluster, "removed", 2)
     append_batches(first, 1, 2, 3)
