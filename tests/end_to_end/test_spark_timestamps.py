@@ -163,6 +163,12 @@ def convert_to_earlier_fit(fit, release="0.4.0"):
     return fewround.Fit(document)
 
 
+def convert_to_untyped_fit(fit):
+    document = json.loads(json.dumps(convert_to_earlier_fit(fit).document))
+    document["design"]["roles"]["column_types"] = []  # as release 0.3.0 saved it
+    return fewround.Fit(document)
+
+
 def write_pandas_file(path, frame, uses_int96=True):
     path.parent.mkdir(parents=True, exist_ok=True)
     frame.to_parquet(path, use_deprecated_int96_timestamps=uses_int96, index=False)
@@ -249,17 +255,15 @@ def test_untyped_fit_of_dates_takes_a_declared_zone_unless_hashed(tmp_path, hold
     frame, directory = create_policies(), tmp_path / "data/worker/claims"
     write_pandas_file(directory / "0.parquet", frame.assign(start=frame["start"].dt.date)[:2000])
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        fit = convert_to_earlier_fit(cluster.client.fit("claims", FORMULA, holdout=holdout))
-        document = json.loads(json.dumps(fit.document))
-        document["design"]["roles"]["column_types"] = []  # as release 0.3.0 saved it
+        fit = convert_to_untyped_fit(cluster.client.fit("claims", FORMULA, holdout=holdout))
         instants = frame.assign(start=frame["start"].dt.tz_convert("UTC"))
         instants[2000:].to_parquet(directory / "1.parquet")
         fit_with_declared_zone(cluster)
         if holdout:
             with pytest.raises(fewround.RefusalError, match="as UTC in others"):
-                cluster.client.refit(fewround.Fit(document))
+                cluster.client.refit(fit)
         else:
-            assert compute_drift(cluster.client.refit(fewround.Fit(document)), frame) < 0.02
+            assert compute_drift(cluster.client.refit(fit), frame) < 0.02
 
 
 def test_legacy_refit_is_refused_if_spark_replaces_every_file(tmp_path):
@@ -426,3 +430,31 @@ def test_deviance_test_needs_equal_local_times(tmp_path, zone):
         cluster.client.commit_dataset("claims", column_types={"start": f"timestamp:{zone}"})
         larger = cluster.client.fit("claims", f"{FORMULA} + id")
     assert (smaller.compare(larger)["deviance_test"] is None) == (zone == "UTC")
+
+
+@pytest.mark.parametrize("uses_arrow_type", [False, True])
+def test_pandas_partitions_keep_their_zone(tmp_path, uses_arrow_type):
+    frame, directory = create_policies(), tmp_path / "data/worker/claims"
+    dtype = pd.ArrowDtype(pa.timestamp("us", ZONE)) if uses_arrow_type else frame.start.dtype
+    frame.astype({"start": dtype}).to_parquet(directory, partition_cols=["start"])
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = cluster.client.fit("claims", FORMULA)
+    assert compute_drift(fit, frame) < 0.02
+    extract = pq.read_table(directory).sort_by("id")
+    np.testing.assert_allclose(fit.predict(extract), fit.predict(frame))
+
+
+@pytest.mark.parametrize("is_untyped", [False, True])
+def test_partitions_that_were_committed_without_a_zone_stay_in_utc(tmp_path, is_untyped):
+    frame, directory = create_policies(), tmp_path / "data/worker/claims"
+    utc_frame = frame.assign(start=frame.start.dt.tz_convert("UTC"))
+    utc_frame[:2000].to_parquet(directory, partition_cols=["start"])
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = cluster.client.fit("claims", FORMULA)
+        fit = convert_to_untyped_fit(fit) if is_untyped else fit
+        frame[2000:].to_parquet(directory, partition_cols=["start"])
+        cluster.client.commit_dataset("claims")
+        assert compute_drift(cluster.client.refit(fit), utc_frame) < 0.02
+        assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
+        with pytest.raises(fewround.RefusalError, match="would read column 'start'"):
+            cluster.client.refit(fit)

@@ -40,7 +40,7 @@ from fewround.storage.null_columns import list_null_columns
 from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.pieces import read_piece_label
 from fewround.storage.stored_times import restore_time_zones
-from fewround.storage.writer_metadata import ARROW_SCHEMA_KEY, read_pandas_columns
+from fewround.storage.writer_metadata import ARROW_SCHEMA_KEY, PandasColumn, read_pandas_columns
 
 MAXIMUM_SEGMENT_ROWS = 2**20
 MAXIMUM_SEGMENT_BYTES = 2**28  # of all the columns of a file, decoded
@@ -206,13 +206,8 @@ def _encode_file_schema(
     metadata, names = reader.metadata, arrow_schema.names
     stored = _describe_fields(arrow_schema.remove_metadata().serialize().to_pybytes())
     pandas_columns = read_pandas_columns(metadata) if partitions else {}
-    kinds = {
-        name: pandas_columns[name].get_partition_kind(text)
-        for name, text in partitions
-        if name in pandas_columns
-    }
     schema = {
-        name: describe_partition(text, kinds.get(name))
+        name: _describe_written_partition(text, pandas_columns.get(name, PandasColumn()))
         for name, text in partitions
         if text is not None and name not in names
     } | stored
@@ -238,6 +233,14 @@ def _encode_file_schema(
         if name in stored:
             schema[name] = replace(schema[name], has_only_nulls=True)
     return _intern_bytes(encode_schema(schema))
+
+
+def _describe_written_partition(text: str, column: PandasColumn) -> ColumnDefinition:
+    """Arrow writes an instant as UTC with the suffix Z, so only `column` has its zone."""
+    definition = describe_partition(text, column.get_partition_kind(text))
+    if definition.type.kind == "timestamp" and text.endswith("Z"):
+        return replace(definition, type=replace(definition.type, time_zone=column.get_local_zone()))
+    return definition
 
 
 @lru_cache(64)

@@ -51,7 +51,7 @@ from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recen
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
 _TIMESTAMP_RESOLUTION = 0.01  # seconds by which the times of files can lag behind the clock
-_RECORD_FORMAT = "records 14"  # must change with `_Record` and `BlockFile`
+_RECORD_FORMAT = "records 15"  # must change with `_Record` and `BlockFile`
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):

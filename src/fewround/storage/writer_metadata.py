@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 from functools import lru_cache
 from typing import Any
 
@@ -10,9 +11,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fewround.columns.definitions import PARTITION_NULLS
+from fewround.columns.logical_types import get_time_zone
+from fewround.protocol.rows import UTC_ZONE
 from fewround.protocol.schema import LogicalKind
 
 ARROW_SCHEMA_KEY = b"ARROW:schema"
+_ARROW_ZONE = re.compile(r"timestamp\[\w+, tz=(.+?)\]")  # in the name of a `pandas.ArrowDtype`
 
 
 class PandasColumn(msgspec.Struct):
@@ -29,6 +33,13 @@ class PandasColumn(msgspec.Struct):
         if self.pandas_type == "categorical" and text in PARTITION_NULLS:
             return "text"  # no category is null, and nulls have Hive's default directory
         return "boolean" if self.pandas_type == "bool" else None
+
+    def get_local_zone(self) -> str | None:
+        """Return the zone of a timestamp column, unless it is UTC."""
+        match = _ARROW_ZONE.match(str(self.numpy_type))
+        name = match[1] if match else (self.metadata or {}).get("timezone")
+        zone = get_time_zone(pa.timestamp("us", name)) if isinstance(name, str) else None
+        return None if zone == UTC_ZONE else zone
 
 
 class _PandasIndex(msgspec.Struct):

@@ -120,16 +120,21 @@ def _is_unzoned(model_type: ColumnType, roles: Roles) -> bool:
 def _list_unzoned_columns(roles: Roles, types: ColumnTypes) -> Steps[list[str]]:
     """Return the columns of a 0.3.0 fit whose saved values the zone in `types` would change.
 
-    That release saved every zone that it read, but read none of INT96 or of a categorical.
+    That release saved every zone that it read, but none of INT96, a partition or a categorical.
     """
     untyped = set(roles.untyped_columns).intersection(roles.legacy_columns)
     names = tuple(name for name, item in types.items() if name in untyped and item.time_zone)
     if not names or roles.ignores_logical_types:
         return []
     found = yield from run_exchange("types", FileDefinitionsRequest(names))
-    typed = {x for x in found if not any(y.int96_writer for y in decode_definitions(found[x]))}
+    typed = {x for x in found if not any(map(_has_metadata_zone, decode_definitions(found[x])))}
     typed -= find_hashed_selection_columns(roles)
     return [name for name in names if name not in typed or types[name].is_factor]
+
+
+def _has_metadata_zone(file: ColumnDefinition) -> bool:
+    """Return whether `file` has times in UTC whose zone only its writer's metadata shows."""
+    return bool(file.int96_writer) or (file.is_partition and file.type.has_local_zone)
 
 
 def _needs_file_definitions(dataset_type: ColumnType, saved_type: ColumnType | None) -> bool:
@@ -159,7 +164,7 @@ def _bind_declared_zone(
         is_unmarked_utc = declared.stores_utc and file.has_unzoned_timestamps
         if ignored:
             return is_unmarked_utc or file.int96_writer in ignored
-        return is_unmarked_utc or bool(file.int96_writer) or file.type.time_zone == UTC_ZONE
+        return is_unmarked_utc or _has_metadata_zone(file) or file.type.time_zone == UTC_ZONE
 
     shifts = set(map(is_shifted, files)) if ignored or _is_unzoned(model_type, roles) else set()
     if model_type.time_zone == UTC_ZONE:
