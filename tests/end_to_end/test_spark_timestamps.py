@@ -18,6 +18,7 @@ from fewround.model.design.type_conflicts import find_conflicting_columns
 from fewround.passes.binding.column_types import ColumnTypesRequest
 from fewround.programs.binding.column_types import bind_column_types
 from fewround.protocol.schema import ColumnDefinition, ColumnType
+from fewround.storage.split import split_block
 from tests.support.cluster import run_cluster, run_command
 
 ZONE, FORMULA = "Europe/Berlin", "claims ~ C(year(start))"
@@ -458,3 +459,21 @@ def test_partitions_that_were_committed_without_a_zone_stay_in_utc(tmp_path, is_
         assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
         with pytest.raises(fewround.RefusalError, match="would read column 'start'"):
             cluster.client.refit(fit)
+
+
+@pytest.mark.parametrize("is_legacy", [False, True])
+def test_piece_of_an_earlier_release_is_not_read_in_a_local_zone(tmp_path, monkeypatch, is_legacy):
+    """Release 0.4.0 wrote such a piece also for INT96 instants."""
+    frame, path = create_policies(), tmp_path / "original.parquet"
+    write_pandas_file(path, remove_zone(frame), uses_int96=False)
+    if is_legacy:
+        monkeypatch.setattr("fewround.storage.split.PIECE_VERSION", 0)
+    split_block(path, 2, tmp_path / "data/worker/claims")
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        assert compute_drift(cluster.client.fit("claims", FORMULA), frame) < 0.02
+        if is_legacy:
+            with pytest.raises(fewround.RefusalError, match="block split"):
+                fit_with_declared_zone(cluster)
+        else:
+            assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
+        assert cluster.client.fit("claims", "claims ~ id").nobs == len(frame)

@@ -14,6 +14,7 @@ from fewround.columns.decimals import EXACT_DIGIT_COUNT, MINIMUM_LONG_DECIMAL
 from fewround.columns.infinite_times import INFINITE_TIME, convert_to_microseconds
 from fewround.columns.logical_types import (
     INT96_KEY,
+    LEGACY_PIECE_KEY,
     SESSION_ZONE_KEY,
     UTC_KEY,
     convert_extension,
@@ -55,6 +56,8 @@ def convert_column(array: pa.Array | pa.ChunkedArray, field: pa.Field | None = N
     keys = {} if field is None else field.metadata or {}
     if column.kind == "timestamp" and SESSION_ZONE_KEY in keys:
         column = replace(column, lacks_session_zone=True)
+    if column.kind == "timestamp" and LEGACY_PIECE_KEY in keys:
+        column = replace(column, is_legacy_piece=True)
     if column.time_zone and INT96_KEY in keys:
         return replace(column, is_int96=True)
     if column.kind == "timestamp" and UTC_KEY in keys:
@@ -170,6 +173,7 @@ def concatenate_columns(parts: Sequence[Column]) -> Column | None:
         is_int96=first.is_int96,
         stores_utc=first.stores_utc,
         lacks_session_zone=first.lacks_session_zone,
+        is_legacy_piece=first.is_legacy_piece,
         is_decimal_text=first.is_decimal_text,
     )
 
@@ -181,8 +185,8 @@ def _get_storage_type(column: Column) -> tuple[object, ...] | None:
     dtype = get_entries(column).dtype
     can_widen = dtype.kind in "iu" and dtype != np.uint64
     meaning = column.kind, column.is_partition, column.time_zone, column.is_decimal_text
-    time_flags = column.is_int96, column.stores_utc, column.lacks_session_zone
-    return *meaning, *time_flags, None if can_widen else dtype.str
+    flags = column.is_int96, column.stores_utc, column.lacks_session_zone, column.is_legacy_piece
+    return *meaning, *flags, None if can_widen else dtype.str
 
 
 def count_column_bytes(column: Column) -> int:

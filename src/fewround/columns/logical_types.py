@@ -10,6 +10,7 @@ from fewround.protocol.rows import UTC_ZONE, ColumnKind
 INT96_KEY = b"fewround.int96"  # in the metadata of a field; see `Column.is_int96`
 UTC_KEY = b"fewround.utc"  # see `Column.stores_utc`
 SESSION_ZONE_KEY = b"fewround.unknown_session_zone"  # see `Column.lacks_session_zone`
+LEGACY_PIECE_KEY = b"fewround.legacy_piece"  # see `Column.is_legacy_piece`
 TIME_OFFSET = r"(Z|[+-]\d\d(:?\d\d)?)"
 ISO_TIME = re.compile(rf"\d{{4}}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d+)?)?{TIME_OFFSET}?)?")
 

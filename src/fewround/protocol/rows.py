@@ -42,6 +42,7 @@ class Column:
     is_int96: bool = False  # `time_zone` comes from the writer's metadata, not from the stored type
     stores_utc: bool = False  # the timestamps have no zone, but their writer stores UTC instants
     lacks_session_zone: bool = False  # Spark's legacy timestamps, rebased as if written in UTC
+    is_legacy_piece: bool = False  # timestamps whose zone an earlier `block split` may have dropped
     is_external: bool = False  # of a frame or of the input of `predict`, not of a dataset
     extension_name: str | None = None  # an unknown Arrow extension type, whose storage this is
     is_digest: bool = False  # the integers stand for text, in row hashes only

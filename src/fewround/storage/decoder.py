@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column, create_unsupported_column
 from fewround.columns.hashing import create_digest_column, has_byte_strings
-from fewround.columns.logical_types import UTC_KEY, get_unknown_extension
+from fewround.columns.logical_types import LEGACY_PIECE_KEY, UTC_KEY, get_unknown_extension
 from fewround.parquet.footer import ChunkLocation, list_row_groups, locate_chunks
 from fewround.parquet.page_formats import UnsupportedChunkError, ValueFormat, find_value_format
 from fewround.protocol.rows import Column
@@ -53,7 +53,8 @@ class FileSchema:
         """Return None if the column needs Arrow."""
         if name not in self.column_indices or get_unknown_extension(self.get_field(name)):
             return None
-        if name in self.julian_zones or UTC_KEY in (self.get_field(name).metadata or {}):
+        keys = self.get_field(name).metadata or {}
+        if name in self.julian_zones or UTC_KEY in keys or LEGACY_PIECE_KEY in keys:
             return None
         column = get_parquet_schema(self.metadata).column(self.column_indices[name])
         return find_value_format(column, self.get_field(name).type)

@@ -14,6 +14,7 @@ from fewround.storage.checksums import READ_BYTES, VerifiedFile, hash_file, open
 from fewround.storage.partitions import Partitions
 
 LABEL_KEY = b"fewround.piece"
+PIECE_VERSION = 1
 
 _Hash = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 _HASH_LENGTH = 32
@@ -24,6 +25,7 @@ class PieceLabel(Struct, frozen=True):
     block_id: _Hash
     partitions: Partitions
     piece: Piece
+    version: int = 0  # 0 up to release 0.4.0, whose pieces lack the metadata of the block's writer
     checksum: _Hash = "0" * _HASH_LENGTH  # of every other byte of the file; the last field
 
     def check_partitions(self, path_partitions: Partitions) -> None:

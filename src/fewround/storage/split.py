@@ -20,7 +20,7 @@ from fewround.storage.file_partitions import (
     make_absolute,
     read_file_partitions,
 )
-from fewround.storage.pieces import LABEL_KEY, PieceLabel, write_checksum
+from fewround.storage.pieces import LABEL_KEY, PIECE_VERSION, PieceLabel, write_checksum
 from fewround.storage.records import BlockFile, inspect_file, open_checked_reader, read_footer
 from fewround.storage.table_restorer import TableRestorer
 
@@ -99,7 +99,7 @@ def _write_pieces(
                 temporary_path = path.with_name(f".{path.name}.{os.getpid()}")
                 pieces[temporary_path] = WrittenPiece(str(path), source.block_id, start, stop)
                 piece = Piece(parent_row_count, start, stop)
-                label = PieceLabel(source.block_id, source.partitions, piece)
+                label = PieceLabel(source.block_id, source.partitions, piece, PIECE_VERSION)
                 tables = map(restorer.restore_table, _iterate_tables(cursor, source, piece))
                 _write_piece(temporary_path, restorer.schema, tables, label)
         for temporary_path, written in pieces.items():

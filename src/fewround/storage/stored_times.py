@@ -10,13 +10,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from fewround.columns.logical_types import INT96_KEY, SESSION_ZONE_KEY, UTC_KEY
+from fewround.columns.logical_types import INT96_KEY, LEGACY_PIECE_KEY, SESSION_ZONE_KEY, UTC_KEY
 from fewround.expressions.time_zones import (
     FIRST_ZONED_DAY,
     compute_instants,
     get_standard_offset,
     load_time_zone,
 )
+from fewround.storage.pieces import decode_piece_label
 from fewround.storage.writer_metadata import read_written_fields
 
 SPARK_KEY_PREFIX = b"org.apache.spark."
@@ -42,7 +43,18 @@ def restore_time_zones(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Schem
                 schema = schema.set(
                     index, field.with_type(pa.timestamp(field.type.unit, time_zone))
                 )
-    return _mark_spark_instants(schema, metadata)
+    return _mark_spark_instants(_mark_legacy_piece(schema, metadata), metadata)
+
+
+def _mark_legacy_piece(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Schema:
+    """A piece of version 0 stores both INT96 instants and local times without a zone."""
+    if (label := decode_piece_label(metadata)) is None or label.version:
+        return schema
+    for index, field in enumerate(schema):
+        if pa.types.is_timestamp(field.type) and field.type.tz is None:
+            keys = {**(field.metadata or {}), LEGACY_PIECE_KEY: b""}
+            schema = schema.set(index, field.with_metadata(keys))
+    return schema
 
 
 def _mark_spark_instants(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Schema:

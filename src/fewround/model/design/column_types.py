@@ -128,6 +128,13 @@ def _convert_related(name: str, column: Column, column_type: ColumnType) -> Colu
     if is_entirely_null(column):  # `fillna` and `where` read other operands in its zone
         return dataclasses.replace(column, time_zone=column_type.time_zone)
     lacks_zone = column.kind == "timestamp" and not (column.time_zone or column.stores_utc)
+    assumes_local = not (column_type.stores_utc or column_type.ignored_int96_writers)
+    if lacks_zone and column.is_legacy_piece and column_type.has_local_zone and assumes_local:
+        raise ConversionError(
+            f"Column {name!r} has no time zone in a piece that an earlier release wrote, so it may"
+            f" be in UTC or in {column_type.time_zone}. Run `block split` on the original file"
+            " again, and replace the block's piece-*.parquet files with the new ones."
+        )
     needs_zone = column_type.requires_file_zones or (column_type.stores_utc and column.is_external)
     if needs_zone and (lacks_zone or has_text_without_offset(column)):
         raise ConversionError(
