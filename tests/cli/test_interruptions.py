@@ -54,7 +54,7 @@ def test_partial_write_to_unbuffered_output_fails(tmp_path):
             preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (size_limit, size_limit)),
             check=False,
         )
-    assert process.returncode and b"too large" in process.stderr
+    assert process.returncode == 1 and b"too large" in process.stderr
 
 
 def test_resumed_synth_restores_exactly_its_files(tmp_path):
@@ -65,3 +65,10 @@ def test_resumed_synth_restores_exactly_its_files(tmp_path):
     next(tmp_path.rglob("*.parquet")).with_name(TEMPORARY_NAME.format("0")).touch()
     assert main(words) == 0
     assert set(tmp_path.rglob("*")) == paths
+
+
+def test_full_output_exits_with_1():
+    with Path("/dev/full").open("wb") as output:
+        command = [sys.executable, "-m", "fewround", "--version"]
+        process = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, check=False)
+    assert process.returncode == 1 and b"No space" in process.stderr

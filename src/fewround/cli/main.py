@@ -56,13 +56,16 @@ COMMANDS = {
 def main(words: list[str] | None = None) -> int:
     words = sys.argv[1:] if words is None else words
     try:
-        exit_code = run_command(words)
-        sys.stdout.flush()
-    except BrokenPipeError:
+        try:
+            exit_code = run_command(words)
+        except BrokenPipeError:
+            raise
+        except (KeyboardInterrupt, Exception) as error:
+            exit_code = report_error(error, "--json" in words)
+        print(end="", flush=True)
+    except OSError as error:  # of standard output
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())  # for the flush at exit
-        return EXIT_FAILURE
-    except (KeyboardInterrupt, Exception) as error:
-        return report_error(error, "--json" in words)
+        return EXIT_FAILURE if isinstance(error, BrokenPipeError) else report_error(error, False)
     finally:
         gc.freeze()  # the interpreter then exits without a last collection, which takes 4 ms
     return exit_code
