@@ -469,3 +469,48 @@ def test_float32_cluster_whose_shortest_decimal_differs_is_refused(dataset):
     dataset.commit()
     with pytest.raises(fewround.RefusalError, match="as float32"):
         dataset.client.fit(dataset.name, "claims ~ 1", cluster="x")
+
+
+def commit_partitions(dataset, labels):
+    paths = [dataset.write_column(f"x={label}/a.parquet", None) for label in labels]
+    dataset.commit(files=[f"x={label}/a.parquet" for label in labels])
+    return paths
+
+
+@pytest.mark.parametrize("value", [202402, date(2024, 2, 1), True])
+def test_predict_refuses_a_type_that_no_partition_label_has(dataset, value):
+    commit_partitions(dataset, ["2024-01", "2024-02"])
+    fit = dataset.client.fit(dataset.name, "claims ~ I(x == '2024-02')")
+    with pytest.raises(fewround.RefusalError, match="none of the saved model's labels"):
+        fit.predict({"x": [value]})
+
+
+def test_refit_refuses_a_type_that_no_partition_label_has(dataset):
+    paths = commit_partitions(dataset, ["2024-01", "2024-02"])
+    fit = dataset.client.fit(dataset.name, "claims ~ 1", where="x != '2024-02'")
+    for path in paths:
+        path.unlink()
+    commit_partitions(dataset, [202401, 202402])
+    with pytest.raises(fewround.RefusalError, match="none of the saved model's labels"):
+        dataset.client.refit(fit)
+    with pytest.raises(fewround.RefusalError, match="none of the saved model's labels"):
+        dataset.client.evaluate(fit, snapshot="latest")
+
+
+def test_numbers_match_a_text_partition_that_has_some(dataset):
+    paths = commit_partitions(dataset, [1, "A"])
+    fit = dataset.client.fit(dataset.name, "claims ~ I(x == '1')")
+    assert list(fit.predict({"x": [1, 2]})) == list(fit.predict({"x": ["1", "A"]}))
+    for path in paths:
+        path.unlink()
+    for label in (1, 2):
+        dataset.write_column(f"x={label}/b.parquet", None)
+    dataset.commit(files=["x=1/b.parquet", "x=2/b.parquet"])
+    assert (dataset.get_type(), dataset.client.refit(fit).nobs) == ("number", 1200)
+
+
+@pytest.mark.xfail(strict=True, raises=fewround.RefusalError, reason="the model has no such label")
+def test_numbers_are_scored_beside_a_label_that_is_no_number(dataset):
+    commit_partitions(dataset, [1, "A"])
+    fit = dataset.client.fit(dataset.name, "claims ~ I(x == 'A')")
+    assert list(fit.predict({"x": [1]})) == list(fit.predict({"x": ["1"]}))

@@ -70,7 +70,8 @@ def test_other_labels_stay_distinct(tmp_path, labels, row_count, options):
 
 
 @pytest.mark.parametrize(
-    "cell", ["Jan-24", "Jan 2024", "11/2024", "2024-1", "2024/01", "Feb 1, 2024", "2024M1"]
+    "cell",
+    ["Jan-24", "Jan 2024", "11/2024", "2024-1", "2024/01", "Feb 1, 2024", "202401", "2024M1"],
 )
 def test_months_that_code_points_misorder_are_refused(tmp_path, cell):
     message = score_cells(tmp_path, MONTHS, "I(x >= '2024-07')", [cell], exit_code=3)

@@ -15,6 +15,7 @@ _YEAR = r"(?:19|20)[0-9]{2}"
 _PATTERNS = (
     re.compile(rf"(?P<year>{_YEAR})(?:[-/ ]?[mw]|[-/ ])(?P<number>[0-9]{{1,2}})"),
     re.compile(rf"(?P<number>0[1-9]|1[0-2]|[1-9](?=/))[-/.](?P<year>{_YEAR})"),
+    re.compile(rf"(?P<year>{_YEAR})(?P<number>0[1-9]|1[0-2])"),
     re.compile(rf"q(?P<number>[1-4])[-/ ](?P<year>{_YEAR})"),
     re.compile(
         rf"(?P<number>{'|'.join(MONTHS)})\.?[-/ ]?(?:(?P<day>[0-9]{{1,2}}), )?"

@@ -12,14 +12,22 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column
+from fewround.columns.definitions import LOGICAL_KINDS
 from fewround.columns.logical_types import ISO_TIME
-from fewround.columns.operations import convert_to_labels, get_float_values, get_range
+from fewround.columns.operations import (
+    convert_to_labels,
+    get_float_values,
+    get_range,
+    is_entirely_null,
+    mark_nan_as_null,
+)
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.design.design import Design, EncodedBatch, Factor
 from fewround.model.design.encoding import Encoder, create_scoring_design
 from fewround.model.design.periods import find_latest_period
 from fewround.model.design.saved import add_operand_ranges, convert_to_working, load_model
+from fewround.model.design.text_labels import check_label_kind, list_converting_columns
 from fewround.model.families.families import get_family
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
@@ -54,8 +62,11 @@ class Scorer:
         if not row_count:
             return np.zeros(0)
         columns = {name: self._read_partition(name, text, row_count) for name, text in partitions}
+        converting_names = list_converting_columns(self._design)
         for name in set(self.column_names) & set(table.column_names):
             column = convert_column(table[name], table.field(name))
+            if name in converting_names and not is_entirely_null(mark_nan_as_null(column)):
+                check_label_kind(self._design, name, LOGICAL_KINDS.get(column.kind))
             columns[name] = dataclasses.replace(column, is_external=True)
         batch, errors = self._encoder.encode_batch(
             Batch("input", 0, row_count, columns, table.column_names)

@@ -41,6 +41,7 @@ from fewround.programs.binding.levels import (
 )
 from fewround.programs.binding.monotonic_levels import order_monotonic_levels
 from fewround.programs.binding.saved_comparisons import restore_band_comparisons
+from fewround.programs.binding.saved_labels import check_saved_labels
 from fewround.programs.binding.variables import (
     VariablePlan,
     factorize_expression,
@@ -99,6 +100,8 @@ def bind_design(
         model = restore_band_comparisons(model, frozen)
     else:
         model.refuse_legacy_operands()
+    if frozen:
+        yield from check_saved_labels(frozen, model)
     operands = yield from bind_operands(
         specification, model, frozen, follows_data, pending_periods, run
     )

@@ -18,6 +18,7 @@ from fewround.passes.group_totals import GroupTotals, GroupTotalsRequest, Scorin
 from fewround.passes.review.score_ranges import ScoreRangeRequest, ScoreRanges
 from fewround.programs.binding.binding import rebind_design
 from fewround.programs.binding.column_statistics import profile_inputs
+from fewround.programs.binding.saved_labels import check_saved_labels
 from fewround.programs.review.metric_groups import (
     choose_edges,
     compute_gini,
@@ -78,6 +79,8 @@ def evaluate_fit(
         design, estimate = yield from multiply_models(
             design, estimate, other, other_estimate, where, severity_block_ids
         )
+    for saved in fitted:
+        yield from check_saved_labels(saved)
     conditions = [item.expression] if (item := parse_where(where)) else []
     values = [parse_factor(text).expression for text in by]
     design = replace(design, roles=add_evaluation_nodes(design.roles, fitted, conditions, values))
