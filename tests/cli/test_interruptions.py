@@ -6,6 +6,7 @@ import resource
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
 from fewround import Client, Fit
 from fewround.cli import job_commands
