@@ -71,7 +71,18 @@ def test_other_labels_stay_distinct(tmp_path, labels, row_count, options):
 
 @pytest.mark.parametrize(
     "cell",
-    ["Jan-24", "Jan 2024", "11/2024", "2024-1", "2024/01", "Feb 1, 2024", "202401", "2024M1"],
+    [
+        "Jan-24",
+        "Jan 2024",
+        "11/2024",
+        "2024-1",
+        "2024/01",
+        "Feb 1, 2024",
+        "202401",
+        "24-Jan",
+        "2024-Jan",
+        "2024M1",
+    ],
 )
 def test_months_that_code_points_misorder_are_refused(tmp_path, cell):
     message = score_cells(tmp_path, MONTHS, "I(x >= '2024-07')", [cell], exit_code=3)
@@ -120,3 +131,23 @@ def test_unpadded_months_are_compared_in_time():
 )
 def test_sortable_months_and_codes_are_ordered_as_text(tmp_path, labels):
     score_cells(tmp_path, labels, f"I(x >= {labels[2]!r})", labels)
+
+
+@pytest.mark.parametrize(
+    ("labels", "term"),
+    [
+        ([f"{x} 00:00:00" for x in DATES], "I(x >= '2024-03-01') + I(hash(x) % 1000)"),
+        ([f"{x} 10:00:00" for x in DATES[:3]] + ["0000-00-00"], "I(x == '0000-00-00')"),
+        (["01/02/2024", "02/02/2024", "03/02/2024", "9999-12-31"], "I(x == '9999-12-31')"),
+        (["01067", "9999", "10115", "80331"], "I(x < '10000')"),
+    ],
+)
+@pytest.mark.parametrize("row_count", [3, 4])
+def test_unchanged_text_stays_text(tmp_path, labels, term, row_count):
+    score_cells(tmp_path, labels, term, labels[:row_count])
+
+
+def test_ordered_code_without_its_leading_zero_is_refused(tmp_path):
+    labels = ["01067", "09111", "10115", "80331"]
+    message = score_cells(tmp_path, labels, "I(x < '10000')", [1067, 10115], exit_code=3)
+    assert "may be the label '01067'" in message

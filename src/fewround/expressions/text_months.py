@@ -15,7 +15,8 @@ _YEAR = r"(?:19|20)[0-9]{2}"
 _PATTERNS = (
     re.compile(rf"(?P<year>{_YEAR})(?:[-/ ]?[mw]|[-/ ])(?P<number>[0-9]{{1,2}})"),
     re.compile(rf"(?P<number>0[1-9]|1[0-2]|[1-9](?=/))[-/.](?P<year>{_YEAR})"),
-    re.compile(rf"(?P<year>{_YEAR})(?P<number>0[1-9]|1[0-2])"),
+    re.compile(rf"(?P<year>{_YEAR})(?P<number>0[1-9]|1[0-2]|)"),
+    re.compile(rf"(?P<year>{_YEAR}|[0-9]{{2}})[-/ ](?P<number>{'|'.join(MONTHS)})"),
     re.compile(rf"q(?P<number>[1-4])[-/ ](?P<year>{_YEAR})"),
     re.compile(
         rf"(?P<number>{'|'.join(MONTHS)})\.?[-/ ]?(?:(?P<day>[0-9]{{1,2}}), )?"
@@ -49,6 +50,6 @@ def _rank_labels(column: Column) -> dict[str, int]:
         matches = (pattern.fullmatch(label.lower()) for pattern in _PATTERNS)
         if match := next(filter(None, matches), None):
             year = int(match["year"]) + 2000 * (len(match["year"]) == 2)
-            number = int(MONTHS.get(match["number"], match["number"]))
+            number = int(MONTHS.get(match["number"], match["number"] or "0"))
             ranks[label] = 10_000 * year + 100 * number + int(match.groupdict().get("day") or 0)
     return ranks

@@ -4,8 +4,10 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from fewround.expressions.orders import find_ordered_columns
 from fewround.model.design.design import Design
 from fewround.model.design.text_labels import find_labels
+from fewround.model.design.type_conflicts import find_hashed_columns
 from fewround.protocol.results import MergedLevel
 
 
@@ -13,6 +15,8 @@ from fewround.protocol.results import MergedLevel
 class InputLabels:
     labels: set[str] = field(default_factory=set)
     is_complete: bool = False  # the fitted rows have no other label
+    is_hashed: bool = False
+    is_ordered: bool = False  # by `<` or `>`
 
 
 def collect_input_labels(
@@ -30,4 +34,9 @@ def collect_input_labels(
             columns[str(factor.expression.constants[0])].is_complete = True
     for name, labels in pairs:
         columns[name].labels.update(label for label in labels if isinstance(label, str))
+    for expression in (item.expression for item in (*inputs, *design.factors) if item):
+        for name in find_ordered_columns(expression):
+            columns[name].is_ordered = True
+        for name in find_hashed_columns([expression]):
+            columns[name].is_hashed = True
     return columns

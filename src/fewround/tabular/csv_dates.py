@@ -22,7 +22,6 @@ TIME = (
     r"[ \x{202f}]?(?P<period>[ap]m)?)?"
 )
 ISO_LAYOUT = rf"(?P<year>\d{{4}})[-/.]{MONTH}[-/.]{DAY}"
-DATE_LABEL = r"\d{4}-\d\d-\d\d"
 LAYOUTS = (  # patterns for lowercase cells
     ISO_LAYOUT,
     rf"{DAY}\.?[-/ ]?{MONTH_NAME}[-/ ]?{YEAR}",
@@ -71,18 +70,6 @@ def convert_dates(cells: Cells, csv_format: CsvFormat) -> pa.Array | None:
             "in four digits, or pass a --date-format with %y, which means 1969 to 2068."
         )
     return create_time_array(times)
-
-
-def has_other_dates(cells: Cells, csv_format: CsvFormat) -> bool:
-    """Return whether a cell is a date in another notation than 2024-12-31."""
-    values = cells.values.take(cells.indices.unique())
-    values = values.filter(pc.invert(match_values(values, DATE_LABEL)))
-    named_format = csv_format.column_date_formats.get(cells.name)
-    formats = [named_format] if named_format else csv_format.date_formats
-    lowercase = pc.utf8_lower(values)
-    return any(match_values(lowercase, item + TIME).true_count for item in LAYOUTS) or any(
-        has_format(values[:SAMPLE_VALUE_COUNT], item) for item in formats
-    )
 
 
 def select_reading(cells: Cells, readings: Sequence[Times], expected: str) -> int | None:

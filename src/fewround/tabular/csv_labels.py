@@ -2,25 +2,46 @@
 
 import re
 from collections import defaultdict
+from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from fewround.columns.definitions import describe_partition
+from fewround.columns.logical_types import ISO_TIME
 from fewround.columns.text import compose_accents
 from fewround.results.csv_output import remove_escapes
 from fewround.results.input_labels import InputLabels
 from fewround.tabular.csv_cells import Cells, CsvFile, CsvFormat, has_only_matches
-from fewround.tabular.csv_dates import DATE_LABEL, has_other_dates
-from fewround.tabular.csv_notations import find_reformatted_labels
-from fewround.tabular.csv_types import BOOLEAN, MISSING, mark_null_labels
+from fewround.tabular.csv_dates import convert_dates
+from fewround.tabular.csv_notations import find_reformatted_labels, find_shortened_codes
+from fewround.tabular.csv_types import BOOLEAN, MISSING, mark_null_labels, replace_by_null
 
 
 def has_reformatted_dates(cells: Cells, known: InputLabels, csv_format: CsvFormat) -> bool:
-    """Return whether the labels are ISO 8601 dates, which the cells match only as dates."""
-    has_date_labels = bool(known.labels) and all(re.fullmatch(DATE_LABEL, x) for x in known.labels)
-    is_declared = cells.name in csv_format.text_columns
-    return has_date_labels and not is_declared and has_other_dates(cells, csv_format)
+    """Return whether the labels are ISO 8601 dates, and all cells dates in another notation."""
+    if known.is_hashed or cells.name in csv_format.text_columns:
+        return False
+    if not (known.labels and all(map(_is_iso_date, known.labels))):
+        return False
+    if any(map(_is_iso_date, texts := _list_texts(cells))):
+        return False
+    try:
+        dates = convert_dates(
+            replace(cells, values=replace_by_null(cells.values, MISSING)), csv_format
+        )
+    except ValueError:  # an ambiguous date matters only if it may be a label
+        return bool(find_reformatted_labels(texts, known.labels))
+    return dates is not None and pa.types.is_date(dates.type)
+
+
+def _is_iso_date(text: str) -> bool:
+    return describe_partition(text).type.kind == "date"
+
+
+def _list_texts(cells: Cells) -> list[str]:
+    return list(cells.values.take(cells.indices.unique()).to_pylist())
 
 
 def match_labels(file: CsvFile, cells: Cells, known: InputLabels, is_declared: bool) -> pa.Array:
@@ -28,8 +49,15 @@ def match_labels(file: CsvFile, cells: Cells, known: InputLabels, is_declared: b
 
     `is_declared` states that a cell such as `NA` is a label, even if the fit does not have it.
     """
-    texts = [] if is_declared else cells.values.take(cells.indices.unique()).to_pylist()
+    texts = [] if is_declared else _list_texts(cells)
     reformatted = find_reformatted_labels(texts, {_trim_label(label) for label in known.labels})
+    if known.is_ordered:  # `<` and `>` read ISO 8601 text as a time
+        reformatted = {
+            key: x
+            for key, x in reformatted.items()
+            if not (ISO_TIME.fullmatch(key) and ISO_TIME.fullmatch(x))
+        }
+        reformatted |= find_shortened_codes(texts, known.labels)
     matcher = _LabelMatcher(known, is_declared, _has_quoted_labels(file, cells), reformatted)
     arrays = (
         cells.untrimmed_values,

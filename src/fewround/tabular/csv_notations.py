@@ -41,6 +41,20 @@ def find_reformatted_labels(texts: Sequence[str], labels: set[str]) -> dict[str,
     }
 
 
+def find_shortened_codes(texts: Sequence[str], labels: set[str]) -> dict[str, str]:
+    """Map each of `texts` to its form with leading zeros, if those move it past one of `labels`."""
+    codes = [text for text in texts if text.isdecimal()]
+    if any(code.startswith("0") and len(code) > 1 for code in codes):
+        return {}
+    bounds = [label for label in labels if label.isdecimal()]
+    return {
+        code: code.zfill(len(bound))
+        for code in set(codes) - labels
+        for bound in bounds
+        if (code < bound) != (code.zfill(len(bound)) < bound)
+    }
+
+
 def _parse_values(texts: Sequence[str]) -> list[dict[str, Hashable]]:
     """Return, for each text, its value in each notation that it has."""
     values: list[dict[str, Hashable]] = [

@@ -37,13 +37,13 @@ def find_hash_conflicts(first: Roles, second: Roles, expressions: Iterable[Expre
     """Return the columns that `expressions` hash, and that the two read with different kinds."""
     kinds = {name: item.kind for name, item in first.column_types}
     names = {name for name, x in second.column_types if kinds.get(name, x.kind) != x.kind}
-    return names & _find_hashed_columns(expressions)
+    return names & find_hashed_columns(expressions)
 
 
-def _find_hashed_columns(expressions: Iterable[Expression]) -> set[str]:
+def find_hashed_columns(expressions: Iterable[Expression]) -> set[str]:
     return set[str]().union(
         *(
-            list_columns(x) if x.operator == "hash" else _find_hashed_columns(x.arguments)
+            list_columns(x) if x.operator == "hash" else find_hashed_columns(x.arguments)
             for x in expressions
         )
     )
