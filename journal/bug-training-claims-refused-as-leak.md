@@ -17,8 +17,10 @@
 - **Tests:** `programs/test_pure_premium_frames.py`, `end_to_end/test_pure_premium_checks.py`; each open case has an `xfail`.
 
 A second tester (a model) found four more refusals. `paid_claims_beside_an_expense_column` and `claims_dataset_with_logarithmic_offset`
-are fixed: up to eight subsets of the claims have digests, and an offset counts in `claim_total`. So is `row_per_claim_with_count_of_one`:
-the count column is not compared if the frame has as many rows as the frequency model has claims.
+are fixed: up to eight subsets of the claims have digests, and an offset counts in `claim_total`. `row_per_claim_with_count_of_one` is open.
+An attempt ignored the count column if the frame had as many rows as the frequency model has claims. It was reverted: a third tester
+(a model) showed that it accepted another split that is stratified by the other numeric columns
+(`test_row_per_claim_with_only_a_stratum_in_common_is_a_leak`).
 `earlier_severity_with_compact_manifest` is fixed for one refit, whose row counts show that it kept every block of the previous
 snapshot. After more refits it needs the full manifest; a list of earlier snapshots in each result was not tried.
 `end_to_end/test_training_claims.py` has all four.

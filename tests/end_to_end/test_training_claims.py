@@ -10,6 +10,7 @@ import fewround
 from tests.support.cluster import run_cluster
 
 MEAN_COST = {"formula": "I(amount / claims) ~ age", "family": "gamma", "weights": "claims"}
+REPLACED_COUNT = pytest.mark.xfail(strict=True, reason="Each row must keep its policy's count.")
 
 
 def create_policies(seed, row_count=4000):
@@ -25,7 +26,7 @@ def write_rows(path, rows):
     rows.to_parquet(path, index=False)
 
 
-@pytest.mark.parametrize("has_trigger", [False, True])
+@pytest.mark.parametrize("has_trigger", [False, pytest.param(True, marks=REPLACED_COUNT)])
 def test_row_per_claim_with_count_of_one(has_trigger):
     training = create_policies(1)
     claims = training.loc[training.index.repeat(training.claims)]
@@ -106,6 +107,16 @@ def test_row_per_claim_of_another_stratified_split_is_a_leak(term):
         fewround.fit(training, f"claims ~ {term}"),
         fewround.fit(claims, **MEAN_COST),
     )
+    with pytest.raises(fewround.RefusalError, match="do not exclude their claims"):
+        fewround.evaluate(frequency, rows.drop(training.index), severity=severity)
+
+
+def test_row_per_claim_with_only_a_stratum_in_common_is_a_leak():
+    rows = create_policies(1).eval("age = age // 20")
+    strata = rows.groupby(["claims", "age"])
+    training, other = (strata.sample(frac=0.8, random_state=seed) for seed in (0, 1))
+    claims = other.loc[other.index.repeat(other.claims)].assign(claims=1)
+    frequency, severity = fewround.fit(training, "claims ~ age"), fewround.fit(claims, **MEAN_COST)
     with pytest.raises(fewround.RefusalError, match="do not exclude their claims"):
         fewround.evaluate(frequency, rows.drop(training.index), severity=severity)
 

@@ -50,8 +50,6 @@ def has_same_claims(frequency: FitResult, severity: FitResult, other: FitManifes
     # A column that is positive only in claim rows may be an amount, which may have been capped.
     if attribute_names := {x for x in names if len(set(own.claim_digests[x][:2])) > 1}:
         candidates.append(attribute_names | (names & _list_outcome_columns(frequency)))
-        if own.claim_total == other.snapshot_row_count:  # a row for each claim may count just 1
-            candidates.append(attribute_names)
     if has_different_claim_hashes(own, other):  # stratified splits agree in the other columns
         candidates = [amount_names] if amount_names <= names else []
     for candidate in map(list, candidates):
