@@ -7,6 +7,10 @@
 - **Fix:** The validation of every fit of counts or gamma also records `claim_hash_sums`: for each column that is a predictor or an
   operand of one, the sum over the claims of a 16-bit hash of its value. The sums are exact, and do not depend on the order, the
   numeric type, or whether a row has one claim or several. Equal totals no longer count if a common column's sums differ.
+- **Regressions:** An independent tester (a model) of this fix found the same claims refused (`same_claims_refused_by_hash_sums`).
+  The time that these corrections take was not measured.
+  - One dataset stored a predictor as float32. Numbers are now hashed as float32, except a factor's whole numbers. So a column with
+    values beyond 2**24 can still differ if only one model makes it a factor.
 - **Newly refused:** A claims dataset, or a frame without the frequency frame's amounts, in which a common predictor was recoded or
   rounded. Give the severity model a `where` that excludes the evaluated rows.
 - **Cost:** On a frame of 4 million rows with 8 predictors and 3 cores, the validation takes 0.022 s instead of 0.009 s, and the fit

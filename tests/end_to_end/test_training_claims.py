@@ -98,6 +98,36 @@ def test_claims_dataset_of_another_stratified_split_is_a_leak(tmp_path, term):
                     evaluate_product(severity=leaked)
 
 
+def assert_only_other_split_is_refused(tmp_path, rows, term, convert_claims):
+    """Each severity dataset has a row per claim, and both models have the weights `decay`."""
+    training, other = (split_policies(rows, seed) for seed in (0, 1))
+    frames = {"training": training, "test": rows.drop(training.index).assign(decay=1.0)}
+    for name, split in [("own", training), ("other", other)]:
+        claims = split.loc[split.index.repeat(split.claims)].eval("amount = amount / claims")
+        frames[name] = convert_claims(claims.assign(claims=1))
+    for name, frame in frames.items():
+        write_rows(tmp_path / "data/worker" / name / "part.parquet", frame)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        client, formula = cluster.client, f"I(amount / claims) ~ {term}"
+        frequency = client.fit("training", f"claims ~ {term}", weights="decay")
+        own, leaked = (
+            client.fit(name, formula, family="gamma", weights="claims * decay")
+            for name in ("own", "other")
+        )
+        result = client.evaluate(frequency, dataset="test", severity=own)
+        assert result["actual"] == pytest.approx(frames["test"].amount.sum())
+        with pytest.raises(fewround.RefusalError, match="do not exclude their claims"):
+            client.evaluate(frequency, dataset="test", severity=leaked)
+
+
+@pytest.mark.parametrize("term", ["age + log(value)", "C(code)"])
+def test_claims_dataset_with_float32_predictors(tmp_path, term):
+    rows = create_regional_policies(40_000).eval("code = band + 10000000000")
+    rows = rows.assign(decay=1.0, value=(rows.age * 1e6).astype(int))
+    types = {"age": "float32", "value": "float32", "code": "float64"}
+    assert_only_other_split_is_refused(tmp_path, rows, term, lambda x: x.astype(types))
+
+
 @pytest.mark.parametrize("term", ["age", "1"])
 def test_row_per_claim_of_another_stratified_split_is_a_leak(term):
     rows = create_policies(1)

@@ -1,6 +1,6 @@
 """The claims that a model counts, from which `FitManifest` records a total and hash sums."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -9,6 +9,7 @@ from fewround.columns.operations import (
     NUMERIC_KINDS,
     RowIndices,
     find_nonzero_rows,
+    get_entries,
     get_values,
     select_rows,
 )
@@ -27,12 +28,31 @@ class ClaimRows:
     indices: RowIndices
     counts: FloatArray
 
-    def sum_hashes(self, column: Column) -> float:
+    def sum_hashes(self, column: Column, is_factor: bool) -> float:
         """Add the hash of a row's value once for each of its claims. A null adds nothing."""
         if column.kind not in _HASHED_KINDS:
             return 0.0
-        hashes = sum_column_hashes({"": select_rows(column, self.indices)}, len(self.indices), 0)
+        column = _round_to_float32(select_rows(column, self.indices), is_factor)
+        hashes = sum_column_hashes({"": column}, len(self.indices), 0)
         return float((self.counts.round() * (hashes >> np.uint64(64 - _HASH_BIT_COUNT))).sum())
+
+
+def _round_to_float32(column: Column, is_factor: bool) -> Column:
+    """Another dataset may store `column` as float32. A factor's whole numbers are exact codes."""
+    entries = get_entries(column)
+    if column.kind == "string" or np.can_cast(entries.dtype, np.float32):
+        return column
+    with np.errstate(over="ignore"):
+        rounded = entries.astype(np.float32)
+    if is_factor:
+        if column.kind != "float":
+            return column
+        rounded = np.where(entries == np.floor(entries), entries, rounded)
+    if column.dictionary is None:
+        return replace(column, values=rounded)
+    return replace(
+        column, dictionary=rounded, exact_texts=column.exact_texts if is_factor else None
+    )
 
 
 def find_claim_rows(batch: EncodedBatch, family: Family) -> ClaimRows | None:

@@ -207,7 +207,7 @@ class _Profiler:
                 return
         summary.kinds.add(column.kind)
         if claims and item.expression.operator == "column" and index not in self._oversized:
-            summary.claim_hash_sum += claims.sum_hashes(column)
+            summary.claim_hash_sum += claims.sum_hashes(column, query.kind == "factor")
         if self._family is None:
             if column.kind in ("integer", "float"):
                 summary.extremes.extend(*find_finite_range(column))
