@@ -128,6 +128,37 @@ def test_claims_dataset_with_float32_predictors(tmp_path, term):
     assert_only_other_split_is_refused(tmp_path, rows, term, lambda x: x.astype(types))
 
 
+@pytest.mark.parametrize("decay", [0.7, 0.01])
+def test_row_per_claim_with_fractional_weights(tmp_path, decay):
+    rows = create_regional_policies(40_000).assign(decay=decay)
+    assert_only_other_split_is_refused(tmp_path, rows, "age", lambda x: x)
+
+
+@pytest.mark.parametrize(("name", "label"), [("region", "NA"), ("band", -1)])
+def test_claims_dataset_stores_the_missing_label(tmp_path, name, label):
+    rows = create_regional_policies(40_000).assign(decay=1.0)
+    rows[name] = rows[name].mask(rows.age > 60)
+    term = f"C({name}, missing={label!r})"
+    assert_only_other_split_is_refused(tmp_path, rows, term, lambda x: x.fillna({name: label}))
+
+
+RECODED_PREDICTOR = pytest.mark.xfail(
+    strict=True, raises=fewround.RefusalError, reason="Its hash sums differ, as in another split."
+)
+
+
+@pytest.mark.parametrize("label", ["A", pytest.param("B", marks=RECODED_PREDICTOR)])
+def test_claims_frame_with_other_labels(label):
+    rows = create_regional_policies()
+    rows["region"] = rows.region.mask(rows.age > 60)
+    training, test = rows[:3000], rows[3000:]
+    frequency = fewround.fit(training.drop(columns="amount"), "claims ~ C(region, missing='NA')")
+    claims = training.query("claims > 0").replace({"region": {"A": label}})
+    formula = "I(amount / claims) ~ C(region, missing='unknown')"
+    severity = fewround.fit(claims, **MEAN_COST | {"formula": formula})
+    assert fewround.evaluate(frequency, test, severity=severity)["row_count"] == len(test)
+
+
 @pytest.mark.parametrize("term", ["age", "1"])
 def test_row_per_claim_of_another_stratified_split_is_a_leak(term):
     rows = create_policies(1)

@@ -205,7 +205,7 @@ class FitManifest(Manifest, kw_only=True):
     expected_jump: ExpectedJump | None = None
     claim_total: float | None = None  # of the fitted rows, rounded to an integer; see `RowTotals`
     # By "text:COLUMN" or "number:COLUMN" of a predictor; see `ClaimRows.sum_hashes`.
-    claim_hash_sums: dict[str, float] | None = None
+    claim_hash_sums: dict[str, tuple[float, ...]] | None = None
 
 
 class Result(Record, kw_only=True, tag_field="kind"):

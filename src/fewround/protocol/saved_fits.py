@@ -43,7 +43,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     pearson_dispersion: float | None = None
     operand_ranges: list[dict[str, Any]] = []  # see `FitResult`
     claim_total: float | None = None  # see `FitManifest`
-    claim_hash_sums: dict[str, float] | None = None
+    claim_hash_sums: dict[str, tuple[float, ...]] | None = None
 
 
 def extract_saved_fit(fit: FitResult) -> SavedFit:
@@ -85,8 +85,13 @@ def has_different_claim_hashes(
 ) -> bool:
     """Return whether two fits have equally many claims, which differ in a common predictor."""
     own, other = first.claim_hash_sums or {}, second.claim_hash_sums or {}
-    is_different = any(own[key] != other[key] for key in own.keys() & other.keys())
+    is_different = not all(_has_equal_variant(own[x], other[x]) for x in own.keys() & other.keys())
     return is_different and first.claim_total == second.claim_total
+
+
+def _has_equal_variant(first: tuple[float, ...], second: tuple[float, ...]) -> bool:
+    """A sum is zero if all counts were rounded to zero. The tolerance covers float32 weights."""
+    return any(abs(x - y) < 1e-7 * x for x, y in zip(first, second, strict=False))
 
 
 def _list_approved_levels(fit: FitResult) -> dict[str, list[Label]]:

@@ -15,9 +15,10 @@ from fewround.columns.operations import (
 )
 from fewround.model.design.design import EncodedBatch
 from fewround.model.families.families import Family
-from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.rows import Column
 
+HASH_SUM_COUNT = 4
 _MAXIMUM_LOG_COUNT = 100.0  # keeps `claim_total` finite
 _HASH_BIT_COUNT = 16  # float64 adds the hashes of up to 2**37 claims exactly
 _HASHED_KINDS = (*NUMERIC_KINDS, "string")  # a time depends on its type and zone
@@ -28,13 +29,32 @@ class ClaimRows:
     indices: RowIndices
     counts: FloatArray
 
-    def sum_hashes(self, column: Column, is_factor: bool) -> float:
-        """Add the hash of a row's value once for each of its claims. A null adds nothing."""
-        if column.kind not in _HASHED_KINDS:
-            return 0.0
-        column = _round_to_float32(select_rows(column, self.indices), is_factor)
-        hashes = sum_column_hashes({"": column}, len(self.indices), 0)
-        return float((self.counts.round() * (hashes >> np.uint64(64 - _HASH_BIT_COUNT))).sum())
+    def sum_hashes(self, column: Column, is_factor: bool, missing_label: Label) -> list[float]:
+        """Add the hash of a row's value once for each of its claims, in `HASH_SUM_COUNT` variants.
+
+        A null adds nothing, or the hash of `missing_label`, which another dataset may store. Counts
+        are rounded, for a stored claim rate, or not, for fractional weights on a row per claim.
+        """
+        column = select_rows(column, self.indices)
+        hashes, counts = _hash_values(column, is_factor), (self.counts.round(), self.counts)
+        sums = [float((x * hashes).sum()) for x in counts]
+        if column.nulls is None or missing_label is None:
+            return sums * 2
+        hashes[column.nulls] = _hash_values(_create_label_column(missing_label), is_factor)[0]
+        return sums + [float((x * hashes).sum()) for x in counts]
+
+
+def _create_label_column(label: Label) -> Column:
+    if isinstance(label, str):
+        return Column("string", np.zeros(1, np.uint8), np.array([label], object))
+    return Column("float", np.array([label], np.float64))
+
+
+def _hash_values(column: Column, is_factor: bool) -> FloatArray:
+    if column.kind not in _HASHED_KINDS:
+        return np.zeros(len(column.values))
+    hashes = sum_column_hashes({"": _round_to_float32(column, is_factor)}, len(column.values), 0)
+    return (hashes >> np.uint64(64 - _HASH_BIT_COUNT)).astype(np.float64)
 
 
 def _round_to_float32(column: Column, is_factor: bool) -> Column:

@@ -28,7 +28,7 @@ from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import EncodedBatch, Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import Family, get_family
-from fewround.passes.binding.claim_rows import ClaimRows, find_claim_rows
+from fewround.passes.binding.claim_rows import HASH_SUM_COUNT, ClaimRows, find_claim_rows
 from fewround.passes.contract import ColumnRequest, DesignRequest
 from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import DataError, FloatArray, Label, Range
@@ -49,6 +49,7 @@ class InputQuery(Struct, frozen=True):
     unknown_labels: tuple[Label, ...] = ()  # of a factor; their rows are errors
     unknown_label_hint: str = ""  # a sentence for their message
     level_limit: int | None = None  # a task stops evaluating the input once it has more levels
+    missing_label: Label = None  # of a factor, for `InputSummary.claim_hash_sums`
 
 
 def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
@@ -68,7 +69,8 @@ class InputSummary:
     total: float = 0.0  # this and `square_total` are estimates
     square_total: float = 0.0
     float32_labels: set[Label] = field(default_factory=set)  # see `Factor`
-    claim_hash_sum: float = 0.0  # of a plain column; see `ClaimRows.sum_hashes`
+    # Of a plain column; see `ClaimRows.sum_hashes`.
+    claim_hash_sums: tuple[float, ...] = (0.0,) * HASH_SUM_COUNT
 
 
 @dataclass(slots=True)
@@ -201,13 +203,14 @@ class _Profiler:
         if column is None:
             summary.kinds.add("invalid")
             return
+        if claims and item.expression.operator == "column" and index not in self._oversized:
+            sums = claims.sum_hashes(column, query.kind == "factor", query.missing_label)
+            summary.claim_hash_sums = tuple(np.add(summary.claim_hash_sums, sums).tolist())
         if column.nulls is not None:
             summary.levels.add(None)
             if is_entirely_null(column):
                 return
         summary.kinds.add(column.kind)
-        if claims and item.expression.operator == "column" and index not in self._oversized:
-            summary.claim_hash_sum += claims.sum_hashes(column, query.kind == "factor")
         if self._family is None:
             if column.kind in ("integer", "float"):
                 summary.extremes.extend(*find_finite_range(column))

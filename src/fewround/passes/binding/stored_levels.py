@@ -182,7 +182,7 @@ def _summarize_part(
 def _summarize_stored_queries(
     statistics: BatchStatistics, part: StoredPart, request: LevelsRequest
 ) -> LevelsResult | None:
-    """Add each `claim_hash_sum` from the commit's head, or return None if it needs the rows."""
+    """Add `claim_hash_sums` from the commit's head, or return None if it needs the rows."""
     assert request.specification is not None
     if (family := get_family(request.specification)).name == "gamma":  # every row has claims
         return None
@@ -195,7 +195,7 @@ def _summarize_stored_queries(
         Batch("", 0, len(x.is_drawn), x.columns, statistics.column_names) for x in heads
     )
     for summary, item in zip(result.summaries, claims.summaries, strict=True):
-        summary.claim_hash_sum = item.claim_hash_sum
+        summary.claim_hash_sums = item.claim_hash_sums
     return None if claims.errors else result
 
 

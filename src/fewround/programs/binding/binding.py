@@ -68,7 +68,7 @@ class BoundDesign:
     totals: RowTotals
     merged_levels: list[MergedLevel]
     operand_ranges: tuple[Variable, ...] = ()  # see `FitResult`
-    claim_hash_sums: dict[str, float] | None = None  # see `FitManifest`
+    claim_hash_sums: dict[str, tuple[float, ...]] | None = None  # see `FitManifest`
 
 
 @dataclass(frozen=True, slots=True)
@@ -310,7 +310,8 @@ def _list_queries(components: Sequence[Component]) -> list[InputQuery]:
     for component in components:
         item = Input(component.name, component.expression)
         if component.kind == "factor":
-            queries.append(InputQuery(item, "factor", component.missing_label is not None))
+            label = component.missing_label
+            queries.append(InputQuery(item, "factor", label is not None, missing_label=label))
         else:
             queries.append(
                 InputQuery(item, "inferred" if component.kind == "inferred" else "number")
