@@ -5,7 +5,9 @@ from msgspec.structs import replace
 from fewround.coordinator.datasets import ReplicaCache
 from fewround.coordinator.descriptions import find_missing_files
 from tests.support.commits import RESTATED_X, X, Y, Z, create_inventories
-from tests.support.stores import create_file
+from tests.support.stores import create_file, create_piece
+
+FIRST_PIECE, SECOND_PIECE = create_piece("p0", Y, 0, 4), create_piece("p1", Y, 4, Y.row_count)
 
 
 def list_missing(dataset, worker, disks):
@@ -85,3 +87,14 @@ def test_missed_correction_is_listed_for_a_worker_that_shares_no_other_file(data
     corrected = {"a": [RESTATED_X, Y], "c": [Y, Z]}
     dataset.commit(corrected, files={x.path: x.block_id for x in (RESTATED_X, Y, Z)})
     assert list_missing(dataset, "b", disks | corrected) == [("a", X.path)]
+
+
+def test_lost_piece_is_listed_after_a_later_commit(dataset):
+    dataset.create_and_commit({"a": [Y], "b": [Y]}, replica_count=2)
+    disks = {"a": [FIRST_PIECE], "b": [FIRST_PIECE], "c": [SECOND_PIECE], "d": [SECOND_PIECE]}
+    dataset.commit(disks, "unchanged")
+    assert list_missing(dataset, "new", disks | {"new": []}) == []
+    disks |= {"a": [FIRST_PIECE, X], "b": [FIRST_PIECE, X], "d": []}
+    assert list_missing(dataset, "new", disks | {"new": []}) == []
+    dataset.commit(disks, expect_rows=Y.row_count + X.row_count)
+    assert list_missing(dataset, "d", disks) == [("c", SECOND_PIECE.path)]

@@ -112,7 +112,9 @@ class _Target:
         if self._worker in holders or self._worker in block.holders:
             return self._worker not in holders
         holders |= self._members.intersection(block.holders)
-        if self._replicas.has_local_paths or len(holders) >= self._replicas.dataset.replica_count:
+        absent_holders = holders.difference(name for name, _ in self._replicas.iterate_files(key))
+        copy_count = self._replicas.count_replicas(key) + len(absent_holders)
+        if self._replicas.has_local_paths or copy_count >= self._replicas.dataset.replica_count:
             return False
         if self._worker not in self._peers or not self._members.issuperset(block.holders):
             return True
