@@ -10,9 +10,9 @@ from tests.support.stores import create_file, create_piece
 FIRST_PIECE, SECOND_PIECE = create_piece("p0", Y, 0, 4), create_piece("p1", Y, 4, Y.row_count)
 
 
-def list_missing(dataset, worker, disks):
+def list_missing(dataset, worker, disks, field="files"):
     arguments = (dataset.open_repository(), "claims", worker, create_inventories(disks))
-    files = dataset.run(find_missing_files(*arguments, ReplicaCache())).files
+    files = getattr(dataset.run(find_missing_files(*arguments, ReplicaCache())), field)
     return [(file.holder, file.path) for file in files]
 
 
@@ -98,3 +98,32 @@ def test_lost_piece_is_listed_after_a_later_commit(dataset):
     assert list_missing(dataset, "new", disks | {"new": []}) == []
     dataset.commit(disks, expect_rows=Y.row_count + X.row_count)
     assert list_missing(dataset, "d", disks) == [("c", SECOND_PIECE.path)]
+
+
+def test_holder_of_a_piece_gets_no_worker_local_path_of_another_worker(dataset):
+    other = create_file(Y.path, "other")
+    disks = {"a": [Y], "b": [FIRST_PIECE], "c": [SECOND_PIECE, other], "d": [other]}
+    dataset.create_and_commit(disks, replica_count=2, worker_local_paths=True)
+    disks["c"] = []
+    assert list_missing(dataset, "c", disks) == [("d", Y.path)]
+    assert list_missing(dataset, "c", disks, "path_mismatches") == [("a", Y.path)]
+    disks["a"] = [FIRST_PIECE, SECOND_PIECE]
+    assert list_missing(dataset, "c", disks) == [("a", SECOND_PIECE.path), ("d", Y.path)]
+
+
+def test_source_has_the_worker_local_path_of_the_lost_copy(dataset):
+    copy = replace(X, path="replica/x")
+    disks = {"a": [X], "b": [copy], "c": [copy]}
+    dataset.create_and_commit({x: [Y] for x in disks}, replica_count=3, worker_local_paths=True)
+    dataset.commit(disks, files={f"a:{X.path}": X.block_id})
+    assert list_missing(dataset, "a", disks | {"a": []}) == []
+    assert list_missing(dataset, "b", disks | {"b": []}) == [("c", copy.path)]
+    assert list_missing(dataset, "c", disks | {"c": []}) == [("b", copy.path)]
+
+
+def test_worker_local_path_follows_a_missed_rename(dataset):
+    dataset.create_and_commit({"a": [X], "b": [X]}, replica_count=2, worker_local_paths=True)
+    disks = {"a": [replace(X, path="archive"), Y]}
+    assert list_missing(dataset, "b", disks) == [("a", "archive")]
+    dataset.commit(disks, files={f"a:{file.path}": file.block_id for file in disks["a"]})
+    assert list_missing(dataset, "b", disks) == [("a", "archive")]

@@ -67,3 +67,15 @@ def test_unchanged_list_commits_after_one_holder_splits(local_cluster, block_id,
         path.unlink()
     files = {f"{worker}:1.parquet": block_id for worker in WORKERS}
     assert local_cluster.client.commit_dataset("claims", files=files)["row_count"] == ROW_COUNT
+
+
+def test_copy_at_another_path_is_reported_with_a_remedy(local_cluster):
+    source, path = (local_cluster.data_root / worker / "claims/1.parquet" for worker in WORKERS)
+    path = path.rename(path.with_name("replica.parquet"))
+    local_cluster.client.commit_dataset("claims", expect_rows=ROW_COUNT)
+    path.unlink()
+    process = local_cluster.run_command("dataset", "missing", "claims", "w1", exit_code=1)
+    assert process.stdout == "" and "w0:1.parquet" in process.stderr
+    path.write_bytes(source.read_bytes())
+    assert local_cluster.run_command("dataset", "missing", "claims", "w1").stdout == ""
+    assert local_cluster.client.commit_dataset("claims")["under_replicated_count"] == 0

@@ -217,7 +217,14 @@ def run_dataset_missing(arguments: Namespace) -> int:
             "damaged: move it away"
         )
         print_notice("\n".join(format_section(title, blocked)))
-    return EXIT_FAILURE if lost or blocked else 0
+    if mismatches := [f"{x['holder']}:{x['path']}" for x in document.get("path_mismatches", ())]:
+        title = (
+            f"Not listed, because {arguments.worker} held these as pieces or at other worker-local "
+            "paths. Copy each to the producer's current path for it on that worker, or else to the "
+            "same directory under a name that no delivery uses. Then commit with --expect-rows"
+        )
+        print_notice("\n".join(format_section(title, mismatches)))
+    return EXIT_FAILURE if lost or blocked or mismatches else 0
 
 
 def print_description(description: dict[str, Any], arguments: Namespace) -> int:

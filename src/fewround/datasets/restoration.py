@@ -9,7 +9,7 @@ from functools import cached_property
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.replication import iterate_incomplete
-from fewround.datasets.settled import SettledBlocks
+from fewround.datasets.settled import SettledBlocks, list_worker_locations
 from fewround.datasets.truncation import TruncatedList
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import MissingFile, MissingFiles
@@ -23,13 +23,18 @@ _JOB_PART_NAME = re.compile(r"part-\d+-tid-(\d+)-")  # see `storage.job_markers`
 def list_missing_files(
     worker: str, blocks: PackedBlocks[HeldBlock], replicas: ReplicaIndex, settled: SettledBlocks
 ) -> MissingFiles:
-    """Return the files to copy to `worker`, and those whose path has a file that must stay."""
+    """Return the files to copy to `worker`, and those that cannot go to their holder's path."""
     target = _Target(worker, blocks, replicas, settled)
-    files, blocked = (TruncatedList[MissingFile](lambda x: f"{x.path}\0{x.id}") for _ in range(2))
+    files, blocked, mismatches = (
+        TruncatedList[MissingFile](lambda x: f"{x.path}\0{x.id}") for _ in range(3)
+    )
     companions: dict[str, MissingFile] = {}  # by path; several files can need the same one
     listed_paths = set()
     for key in iterate_incomplete(blocks, replicas, settled):
-        for source in target.select_sources(key):
+        for source, is_path_usable in target.select_sources(key):
+            if not is_path_usable:
+                mismatches.add_item(source)
+                continue
             if (moved := target.list_moved_files(source)) is None:
                 blocked.add_item(source)
                 continue
@@ -37,7 +42,9 @@ def list_missing_files(
             listed_paths.add(source.path)
             companions |= {x.path: x for x in (*moved, *target.list_markers(source))}
     files.add_items(file for path, file in companions.items() if path not in listed_paths)
-    return MissingFiles(files.list_items(), files.omitted_count, blocked.list_items())
+    return MissingFiles(
+        files.list_items(), files.omitted_count, blocked.list_items(), mismatches.list_items()
+    )
 
 
 class _Target:
@@ -55,23 +62,34 @@ class _Target:
         self._members = set(replicas.dataset.members)
         self._temporary_paths = set(replicas.inventories.get(worker, Inventory()).temporary_paths)
 
-    def select_sources(self, key: str) -> Iterator[MissingFile]:
-        """Yield a whole copy, or else each piece that has too few holders."""
+    def select_sources(self, key: str) -> Iterator[tuple[MissingFile, bool]]:
+        """Yield a whole copy, or else each piece that has too few holders.
+
+        The flag is False for a worker-local path at which the worker did not hold the block: its
+        own files may use that path. The name of a piece contains the block id.
+        """
         block, replicas = self._blocks[key], self._replicas
         if not self._is_assigned(key):
             return
         if not replicas.count_replicas(key):
-            yield MissingFile(block.path, block.id, None)
+            yield MissingFile(block.path, block.id, None), True
             return
         paths_by_piece: defaultdict[object, dict[str, str]] = defaultdict(dict)  # then by holder
         for holder, file in replicas.iterate_files(key):
             if holder not in paths_by_piece[file.piece] or file.path == block.path:
                 paths_by_piece[file.piece][holder] = file.path
+        is_local = replicas.has_local_paths and None in paths_by_piece
         for paths in [paths_by_piece[None]] if None in paths_by_piece else paths_by_piece.values():
             if self._worker not in paths and len(paths) < replicas.dataset.replica_count:
+                usable_holders = [
+                    holder
+                    for holder, path in paths.items()
+                    if not is_local or self._is_own_path(block, holder, path)
+                ]
+                holders = sorted(usable_holders or paths)
                 # It depends on this block alone, so a request during the copying gives it again.
-                holder = sorted(paths)[int(block.id, 16) % len(paths)]
-                yield MissingFile(paths[holder], block.id, holder)
+                holder = holders[int(block.id, 16) % len(holders)]
+                yield MissingFile(paths[holder], block.id, holder), bool(usable_holders)
 
     def list_moved_files(self, source: MissingFile) -> list[MissingFile] | None:
         """Return the renamed blocks that `source` displaces, at their committed paths.
@@ -101,6 +119,12 @@ class _Target:
         paths = [posixpath.join(directory, x + match[1]) for x in ("_committed_", "_started_")]
         is_finished = self._temporary_paths.isdisjoint(paths)
         return [] if is_finished else [MissingFile(paths[0], source.id, source.holder)]
+
+    def _is_own_path(self, block: HeldBlock, holder: str, path: str) -> bool:
+        """Return whether the worker held `block` at `path`, or at one that `holder` has renamed."""
+        locations = {f"{holder}:{path}", *block.locations, *block.former_locations}
+        own_paths = map(self._replicas.get_path, list_worker_locations(block, [self._worker]))
+        return any(f"{holder}:{own_path}" in locations for own_path in own_paths)
 
     def _is_assigned(self, key: str) -> bool:
         """A block with too few holders among the members goes to their peers, or a new worker.

@@ -134,6 +134,8 @@ class MissingFiles(Struct, frozen=True):
     files: list[MissingFile]
     omitted_count: int
     blocked: list[MissingFile] = []  # each would overwrite a file that may be needed
+    # Each has a worker-local path at which this worker did not hold the block.
+    path_mismatches: list[MissingFile] = []
 
 
 class DatasetDescription(Struct, frozen=True, kw_only=True):
