@@ -173,6 +173,35 @@ def test_delayed_round_resumes_on_pieces_of_a_lost_block():
     assert pieces == [(0, 400), (400, 600), (600, 1000)]
 
 
+@pytest.mark.parametrize("is_piece_readable", [True, False])
+def test_failure_on_a_split_block_excludes_only_a_holder_of_the_failed_rows(is_piece_readable):
+    scenario = Scenario(first="d", second="abc", third="")
+
+    def fail_task():
+        task = scenario.tasks["first"][-1]
+        failure = TaskFailure(task.token, task.index, "d", "no such file")
+        scenario.handle_event(events.MessageReceived("first", failure))
+        scenario.advance_time(0.3)
+
+    scenario.open_job(delay_timeout=0)
+    scenario.start_exchange()  # on the inventories that precede the split
+    for worker, start in (("first", 0), ("third", 500)):
+        piece = FileEntry("piece", "d", 500, piece=Piece(ROW_COUNT, start, start + 500))
+        scenario.inventories[worker] = Inventory((piece,))
+    scenario.handle_event(events.InventoriesRequested("scan", "claims"))
+    scenario.outputs.clear()
+    fail_task()
+    assert not scenario.outputs
+    if is_piece_readable:
+        for worker in scenario.tasks:
+            scenario.complete_task(worker)
+        assert ("first", "d", 0, 500) in scenario.get_coverage()
+    else:
+        fail_task()
+        assert len(scenario.tasks["first"]) == 2
+        assert [output.reason.code for output in scenario.outputs] == ["unreachable_blocks"]
+
+
 @pytest.mark.parametrize("accepts_quorum", [True, False])
 def test_only_the_pilot_closes_on_a_quorum(accepts_quorum):
     scenario = Scenario(first="abc", second="d")

@@ -79,6 +79,8 @@ class ExchangeRun:
         self._hedged: list[Assignment] = []  # those with `hedges`
         # By worker and block id (None for every block), when it may be tried again.
         self._exclusions: dict[tuple[str, str | None], float] = {}
+        # By worker and block id of an exclusion, the failed task's ranges of that block.
+        self._failed_ranges: dict[tuple[str, str | None], list[RowRange]] = {}
         self._failure_counts: Counter[str] = Counter()
         self._has_overlaps = False  # a reply may invalidate another task
         self._has_deferred_rows = False  # `_schedule_rows` has left some to its next call
@@ -177,7 +179,9 @@ class ExchangeRun:
     def record_failure(self, worker: str, message: TaskFailure) -> None:
         if not self.coverage.is_current(message.token) or not self._is_assigned(worker, message):
             return
-        if self.outstanding.pop(message.index, None):
+        if entry := self.outstanding.pop(message.index, None):
+            if block_id := message.block_id:
+                self._failed_ranges[worker, block_id] = entry.part.find_ranges(block_id)
             self.failure_messages[worker] = message.message
             self._failure_counts[worker] += message.block_id is None
             if self._failure_counts[worker] < _MAXIMUM_FAILURE_COUNT:
@@ -219,6 +223,7 @@ class ExchangeRun:
             self._exclusions = {key: at for key, at in self._exclusions.items() if at > now}
             self._scheduled_version = None
         if self._scheduled_version != self._registry.version:
+            self._remove_obsolete_exclusions()
             instructions += self._cancel_overlapping_tasks() + self._schedule_rows()
         return instructions + self._start_hedges()
 
@@ -342,6 +347,13 @@ class ExchangeRun:
     def _is_assigned(self, worker: str, message: Contribution | TaskFailure) -> bool:
         is_known = 0 <= message.index < len(self._assignments)
         return is_known and self._assignments[message.index].worker == worker
+
+    def _remove_obsolete_exclusions(self) -> None:
+        """A worker whose inventory lacks rows of its failed task can still read its pieces."""
+        for key in list(self._exclusions):
+            candidates = self._locations.find_holders(self._failed_ranges.get(key, ()))
+            if any(key[0] not in holders for _, holders in candidates):
+                del self._exclusions[key]
 
     def _cancel_overlapping_tasks(self) -> list[Send]:
         return self.cancel_tasks(
