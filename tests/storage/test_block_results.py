@@ -91,13 +91,18 @@ def test_purpose_keeps_its_latest_keys(tmp_path):
 
 def test_unused_results_do_not_evict_those_of_a_refit(tmp_path):
     current, upcoming = add_directory(tmp_path, 0, 0, True), add_directory(tmp_path, 0, 1, False)
-    for purpose in range(1, 40):
+    for purpose in range(1, 88):
         add_directory(tmp_path, purpose, 0, False)
     assert load_contents(upcoming, ROWS)
-    assert len(list(tmp_path.iterdir())) == 19
+    assert len(list(tmp_path.iterdir())) == 67
     for key in range(2, 10):
         add_directory(tmp_path, 0, key, False)
     assert load_contents(current, ROWS)
+
+
+def test_prepared_results_of_twenty_fits_are_kept(tmp_path):
+    stores = [add_directory(tmp_path, fit, key, False) for fit in range(20) for key in range(3)]
+    assert all(load_contents(results, ROWS) for results in stores)
 
 
 def test_nearly_full_disk_saves_nothing_and_is_logged(tmp_path, monkeypatch):

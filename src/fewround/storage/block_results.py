@@ -36,7 +36,7 @@ _MAXIMUM_PREFETCH_BYTES = 2**27  # that `prefetch_store` reads at a worker's sta
 # prepared are counted apart, so that exploratory fits do not evict the sums of a nightly refit.
 _MAXIMUM_SPACE_SHARE = 0.25  # of the free space and the store's own
 _MAXIMUM_USED_COUNT = 256
-_MAXIMUM_UNUSED_COUNT = 16
+_MAXIMUM_UNUSED_COUNT = 64  # a fit prepares up to 3; each eviction lists the files of all
 _MAXIMUM_PURPOSE_COUNT = 4
 _LIBRARIES = ("numpy", "pyarrow", "scipy", "numba")  # Python's version covers that of Unicode
 _USED_MARKER, _PREPARED_MARKER = ".used", ".prepared"
