@@ -4,6 +4,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from tests.support.cluster import run_cluster, run_command
 
@@ -60,4 +61,14 @@ def test_subtotals_of_annual_policies_are_refused(tmp_path):
     frame.loc[::23, "claims"] = 1
     totals = frame[240:].groupby("id", as_index=False)[["exposure", "claims"]].sum()
     frame = pd.concat([frame, totals]).sort_values("id", kind="stable")
+    assert partition_csv(tmp_path, frame).returncode == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they equal a year of renewals")
+def test_constant_subtotals_with_their_own_code_are_refused(tmp_path):
+    frame = pd.DataFrame({"id": range(1000, 1300), "year": 2024, "exposure": 1.0, "claims": 0})
+    frame = pd.concat([frame[:240], split_exposures(frame[240:])], ignore_index=True)
+    frame.loc[:239:23, "claims"] = 1
+    totals = frame[240:].groupby("id", as_index=False)[["exposure", "claims"]].sum()
+    frame = pd.concat([frame.assign(cover="a"), totals.assign(year=9999)])
     assert partition_csv(tmp_path, frame).returncode == 3

@@ -501,3 +501,9 @@ def test_second_factor_of_a_column_does_not_inherit_the_saved_levels():
         formula = f"claims ~ {first} + {second}:age"
         fit = fit_with_design(fit_claims(frame, first), frame, formula)
         assert fit["deviance"] == pytest.approx(fit_locally(frame, formula)["deviance"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The digits have several orders.")
+def test_next_day_without_a_year_is_later():
+    factor = create_factor("date", ["0129", "0130", "0131"])
+    assert map_later_periods(factor, ["0201"]) == {"0201": 2}
