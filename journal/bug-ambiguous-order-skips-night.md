@@ -25,7 +25,7 @@ if each night wrote markers. A second version counted changes of directories too
 and skipped a night in `test_later_delivery_does_not_hide_the_move_of_a_backfill`, because a possible move also makes an
 unlisted file count as later.
 
-Another independent tester (a model) found five false refusals, of which this fix causes the first four. Those stay, because
+Another independent tester (a model) found five false refusals, of which this fix causes the first four. They stay, because
 each has the evidence of a history that loses rows. Their xfail tests are in `tests/end_to_end/test_file_evidence.py`.
 
 | Script | History with the same evidence | Remedy |
@@ -34,4 +34,4 @@ each has the evidence of a history that loses rows. Their xfail tests are in `te
 | `ordered_backlog_refused` | The first night's directory is moved in last | A whole list |
 | `marker_redelivers_removed_file` | The removed directory is moved back, and gets a marker | Delete the file |
 | `marker_makes_correction_unconfirmed` | A version from before the commit returns on one holder | List its hash |
-| `catch_up_rsync_redelivers_removed_month` | None in plain use | [Fixed](bug-rsync-redelivers-removed-file.md) |
+| `catch_up_rsync_redelivers_removed_month` | The removed directory is moved back | Delete the file; [a fix failed](bug-rsync-redelivers-removed-file.md) |

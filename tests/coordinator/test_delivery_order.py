@@ -285,24 +285,6 @@ def test_moved_backfill_that_gains_a_later_file_follows_the_earlier_night(disk):
     assert disk.commit_list("backfill") == ["skipped_files"]
 
 
-@pytest.mark.parametrize("moved", [None, "year", "year/m2"])
-def test_backdated_directory_is_redelivered_only_if_it_returns_later(disk, moved):
-    disk.write_parts("year/m2")
-    assert not disk.commit_list("year/m2")
-    assert not disk.commit_list(remove=("year/*",))
-    disk.write_parts("m3")
-    for path in ("year/m2", "year", "."):
-        os.utime(disk.root / path, (1, 1))  # as `rsync -a` does
-    disk.restart_scanner()
-    assert not disk.commit_list("m3")
-    time.sleep(0.05)
-    if moved:
-        (disk.root / moved).rename(disk.root / "../archive").rename(disk.root / moved)
-    disk.write_parts("m4")
-    disk.restart_scanner()
-    assert disk.commit_list("m4") == ["skipped_files"] * bool(moved)
-
-
 def test_row_count_does_not_skip_a_rewrite_that_one_rsync_copies_with_a_backfill(disk):
     disk.write_parts("a-backfill", "m1-corrected", "z-backfill")
     for name in ("a-backfill", "z-backfill"):
@@ -312,3 +294,25 @@ def test_row_count_does_not_skip_a_rewrite_that_one_rsync_copies_with_a_backfill
             os.utime(disk.root / "m1-corrected/part")
             time.sleep(0.05)
     assert disk.commit_list("a-backfill", "z-backfill", expect_rows=3) == ["skipped_files"]
+
+
+UNDATED_SWAP = pytest.mark.xfail(strict=True, reason="A running worker uses the file's own time.")
+
+
+@pytest.mark.parametrize("restarts", [True, pytest.param(False, marks=UNDATED_SWAP)])
+def test_earlier_copy_of_a_removed_directory_is_redelivered(disk, restarts):
+    disk.write_parts("m2")
+    assert not disk.commit_list("m2")
+    (staging := disk.directory / "staging").mkdir()
+    shutil.copy(disk.root / "m2/part", staging)
+    time.sleep(0.05)
+    disk.write_parts("m3")
+    assert not disk.commit_list("m3", remove=("m2/*",))
+    time.sleep(0.05)
+    shutil.rmtree(disk.root / "m2")
+    staging.rename(disk.root / "m2")
+    time.sleep(0.05)
+    disk.write_parts("m4")
+    if restarts:
+        disk.restart_scanner()
+    assert disk.commit_list("m4") == ["skipped_files"]

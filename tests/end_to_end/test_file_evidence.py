@@ -184,7 +184,7 @@ def test_overwrite_after_submission_does_not_refuse_a_fit(tmp_path, has_trigger)
     assert result["status"] == "complete", result["reason"]
 
 
-@pytest.mark.parametrize("has_trigger", [False, True])
+@mark_open("After a restart, a directory whose times `rsync -a` has set counts as renamed")
 def test_directory_times_do_not_redeliver_a_removed_file(tmp_path, has_trigger):
     directory = tmp_path / "data/w0/claims"
     for month in (1, 2):

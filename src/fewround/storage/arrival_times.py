@@ -1,8 +1,7 @@
 """When files have entered a dataset with their directory, whose rename keeps their own times."""
 
 import math
-from collections.abc import Iterable, Iterator, Mapping, Set
-from dataclasses import replace
+from collections.abc import Iterable, Iterator, Set
 from itertools import accumulate, pairwise
 from posixpath import join
 
@@ -10,21 +9,6 @@ from fewround.protocol.datasets import DirectoryMove
 from fewround.storage.directories import Listing
 
 _MAXIMUM_RENAME_INTERVAL = 0.1  # seconds between two renames of one command
-
-
-def omit_backdated_directories(
-    listing: Listing, modification_times: Mapping[str, float], listed_at: float
-) -> Listing:
-    """Omit the times of directories that `rsync -a` has dated before the scan at `listed_at`.
-
-    That scan saw `modification_times`, which a rename keeps and a new entry advances.
-    """
-    times = {
-        directory: (changed_at, modified_at)
-        for directory, (changed_at, modified_at) in listing.directory_times.items()
-        if modified_at >= listed_at or modification_times.get(directory) in (None, modified_at)
-    }
-    return replace(listing, directory_times=times)
 
 
 def find_renamed_files(

@@ -10,7 +10,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 from msgspec import Struct
@@ -34,7 +34,6 @@ from fewround.storage.arrival_times import (
     find_renamed_files,
     find_returned_files,
     keep_temporary_times,
-    omit_backdated_directories,
 )
 from fewround.storage.birth_times import read_birth_time
 from fewround.storage.checksums import FileChangedError, Signature, get_signature
@@ -51,7 +50,7 @@ from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recen
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
 _TIMESTAMP_RESOLUTION = 0.01  # seconds by which the times of files can lag behind the clock
-_RECORD_FORMAT = "records 15"  # must change with `_Record` and `BlockFile`
+_RECORD_FORMAT = "records 16"  # must change with `_Record` and `BlockFile`
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
@@ -78,12 +77,6 @@ class _Record(Struct, frozen=True, array_like=True, gc=False):
     def was_live(self) -> bool:
         """Whether a scan has found it live. The log may have lost its partition types since."""
         return bool(self.is_live) or (self.is_live is False and self.changed_at > 0)
-
-
-class _SavedScan(NamedTuple):
-    listed_at: float  # as in `_DatasetState`
-    records: dict[str, _Record]
-    modification_times: dict[str, float]  # by directory
 
 
 @dataclass(slots=True)
@@ -129,9 +122,8 @@ class Scanner:
         with state.lock:
             directory = self.data_directory / dataset
             previous, signatures = state.records, state.signatures
-            saved_times: dict[str, float] = {}
             if not previous:  # the first scan, or the volume was not mounted
-                state.listed_at, previous, saved_times = self._load_records(dataset)
+                state.listed_at, previous = self._load_records(dataset)
                 signatures = {path: record.signature for path, record in previous.items()}
             # The log is read first, so that its files exist in the walk.
             log = read_delta_log(directory, state.log, state.record_step)
@@ -171,8 +163,7 @@ class Scanner:
                 _advance_time(records, path, known.changed_at if known else move_times.get(path, 0))
             # Records of another format are not lost ones.
             if previous or not os.path.lexists(self._records_directory / dataset):
-                candidates = omit_backdated_directories(listing, saved_times, previous_time)
-                arguments = candidates, previous.keys(), previous_time
+                arguments = listing, previous.keys(), previous_time
                 has_previous_scan = previous is state.records  # that is known, and was not empty
                 for path, renamed_at in () if has_previous_scan else find_renamed_files(*arguments):
                     _advance_time(records, path, renamed_at)
@@ -187,7 +178,7 @@ class Scanner:
                 _apply_decoding_problems(records, state.decoding_problems)
             # A commit records `latest_rename_time`, so the saved `listed_at` must not be earlier.
             if records and (records != previous or listing.latest_rename_time > previous_time):
-                self._save_records(dataset, records, listing)
+                self._save_records(dataset, records)
             inventory = _create_inventory(records, listing, log, state.inventory.schemas)
             state.set_records(records)
             state.listing, state.log, state.is_outdated = others, log, False
@@ -232,21 +223,22 @@ class Scanner:
             raise ValueError(f"{dataset!r} is not a valid dataset name.")
         return self._states.get(dataset) or self._states.setdefault(dataset, _DatasetState())
 
-    def _load_records(self, dataset: str) -> _SavedScan:
+    def _load_records(self, dataset: str) -> tuple[float, dict[str, _Record]]:
+        """Return `_DatasetState.listed_at` and the records."""
         path = self._records_directory / dataset
-        saved = load_cached_value(path, _RECORD_FORMAT, _SavedScan) or _SavedScan(0.0, {}, {})
+        saved = load_cached_value(path, _RECORD_FORMAT, tuple[float, dict[str, _Record]])
+        listed_at, records = saved or (0.0, {})
         shared: dict[object, Any] = {}  # most files have the same columns
-        for file in (record.file for record in saved.records.values() if record.file):
+        for file in (record.file for record in records.values() if record.file):
             force_setattr(file, "schema", shared.setdefault(file.schema, file.schema))
             names = shared.setdefault(file.column_names, file.column_names)
             force_setattr(file, "column_names", names)
-        return saved
+        return listed_at, records
 
-    def _save_records(self, dataset: str, records: dict[str, _Record], listing: Listing) -> None:
+    def _save_records(self, dataset: str, records: dict[str, _Record]) -> None:
         """Save the readable files. A torn or failed write only makes a restart hash them again."""
         readable = {path: record for path, record in records.items() if record.file}
-        modification_times = {path: times[1] for path, times in listing.directory_times.items()}
-        saved = self._get_state(dataset).listed_at, readable, modification_times
+        saved = self._get_state(dataset).listed_at, readable
         save_cached_value(self._records_directory / dataset, _RECORD_FORMAT, saved)
 
 
