@@ -1,18 +1,21 @@
-# One skipped night refused all later nights of a model
+# One skipped night refuses all later nights of a model
 
 - **Found by.** An independent tester (a model), on [the base of a night](bug-base-refuses-timely-nights.md).
 - **Showed.** Two models share files that each delivery replaces, and state no hashes. After B missed a night, each later night of B
   was `stale_parent`. Conversely, B's delayed run of an unchanged night published the next correction
   (`unchanged_night_publishes_later_correction`, `skipped_night_publishes_later_correction`).
 - **Cause.** A request did not say which night it was, so the base advanced only with the model's own commits.
-- **Fix.** `nightly.sh` ends each commit's key with `@NIGHT`. The base is then the latest snapshot of any model's earlier night, and the
-  snapshot of another model's same night is compared even if it was unchanged. Names count only if they differ in numbers alone, have
-  the order of their snapshots, and agree on every common night since the model's second-last snapshot, of which there must be one.
-  Otherwise the rule is as before. A first night is also compared with the snapshot of another model's night of its name, and
-  with all later ones, so an unrelated night of that name can refuse it.
-- **Cost.** A model that skipped a night now has the limit of one that ran it: if no model has committed its delayed night or a later
-  one, it takes the files on the disks. Names that agreed and then diverge, such as counters of each model's runs, misplace a night.
-  A correction between two models' runs of one unchanged night refuses the second run. Each commit with a base reads the dataset's
+- **Fix, of the delayed run only.** `nightly.sh` ends each commit's key with `@NIGHT`, unless the name has other characters than ASCII letters,
+  digits and `._:+=-`. The base itself is compared too if another model got it for this night, or has committed only a later night. Names count
+  only if they differ in numbers alone, have the order of their snapshots, and agree on every common night since the model's second-last
+  snapshot, of which there must be one. A first night is also compared with the snapshot of another model's night of its name, and with all
+  later ones. Names only add refusals.
+- **Reverted.** The base also advanced to the latest snapshot of any model's earlier night, which ended the refusals after a skipped night.
+  Another independent tester (a model) showed that names with an offset can agree on an unchanged night, after which a delayed night published
+  the next delivery (`offset_night_names_publish_later_delivery`). So did a delayed night that no model had committed, even with equal names.
+  The refusals after a skipped night therefore remain, with any name (`night_name_with_space_disables_ordering`,
+  `skipped_night_after_corrected_night_refuses_all_later_nights`). Their tests have the mark `SKIPPED_NIGHT`.
+- **Cost.** A correction between two models' runs of one unchanged night refuses the second run. Each commit with a base reads the dataset's
   keys from memory; not measured. No stored format changes.
 - **Tests.** `coordinator/test_commit_base.py` and `end_to_end/test_night_bases.py`.
 

@@ -11,6 +11,7 @@ from tests.support.stores import create_file
 
 M1, M2, M3, M4 = (create_file(f"m{x}") for x in range(1, 5))  # 100 rows each
 CORRECTED_M3 = create_file("m3", "corrected")
+SKIPPED_NIGHT = pytest.mark.xfail(strict=True, reason="A skipped night's snapshot is compared too.")
 
 
 @pytest.fixture
@@ -153,11 +154,13 @@ def run_nights(dataset, schedule):
 @pytest.mark.parametrize("is_committed", [False, True])
 @pytest.mark.parametrize("night", [2, 3, 4])
 @pytest.mark.parametrize("changes", list(product([0, 1], repeat=3)), ids=str)
-def test_named_night_gets_exactly_its_own_version(dataset, changes, night, is_committed):
+def test_named_night_gets_exactly_its_own_version(dataset, request, changes, night, is_committed):
     versions = {x: 1 + sum(changes[: x - 1]) for x in (2, 3, 4)}
     steps = [f"a{x}v{versions[x]}" for x in range(2, 4 + is_committed)]
     steps.append(f"b{night}v{versions[4]}")
     expected = [] if versions[night] == versions[4] else steps[-1:]
+    if not expected and versions[4] > 2:
+        request.applymarker(SKIPPED_NIGHT)
     assert run_nights(dataset, " ".join(["a1v1 b1v1", *steps])) == expected
 
 
@@ -170,6 +173,8 @@ def test_named_night_gets_exactly_its_own_version(dataset, changes, night, is_co
         pytest.param("a1v1 b1v1 a3v2 b2v2", id="skipped by the other model"),
         pytest.param("a1v1 b1v1 a2v2 m3v3 b3v4", id="manual commit"),
         pytest.param("b1v1 m3v2 b2v3 b3v4", id="backlog across a delivery"),
+        pytest.param("a1v1 b2v1 a2v1 a3v2 a4v3 b4v3", id="offset names agree on one night"),
+        pytest.param("a1v1 b1v1 a2v2 b3v4", id="no model committed version 3"),
     ],
 )
 def test_names_do_not_excuse_a_delayed_night(dataset, schedule):
@@ -181,8 +186,10 @@ def test_names_do_not_excuse_a_delayed_night(dataset, schedule):
     [
         pytest.param("a1v1 b2v1 a2v2 b3v2 a3v2 b4v2 a4v3 b5v3", id="names differ by one"),
         pytest.param("a1v1 b1v1 a2v2 b2v2 a2v3 b2v3 a3v4 b3v4", id="both correct a night"),
-        pytest.param("a1v1 b1v1 a2v2 b2v2 a2v3 b3v4", id="one corrects a night"),
-        pytest.param("a1v1 b1v1 a2v2 b3v3 a4v4 b5v5", id="alternating"),
+        pytest.param(
+            "a1v1 b1v1 a2v2 b2v2 a2v3 b3v4", id="one corrects a night", marks=SKIPPED_NIGHT
+        ),
+        pytest.param("a1v1 b1v1 a2v2 b3v3 a4v4 b5v5", id="alternating", marks=SKIPPED_NIGHT),
     ],
 )
 def test_names_do_not_refuse_timely_nights(dataset, schedule):
@@ -192,8 +199,8 @@ def test_names_do_not_refuse_timely_nights(dataset, schedule):
 @pytest.mark.parametrize(
     "schedule",
     [
-        "a1v1 b1v1 a2v2 b2v3 b3v4 a3v4",
-        "a1v1 b1v1 a2v2 a3v3 b2v3 b3v3 b4v4",
+        pytest.param("a1v1 b1v1 a2v2 b2v3 b3v4 a3v4", marks=SKIPPED_NIGHT),
+        pytest.param("a1v1 b1v1 a2v2 a3v3 b2v3 b3v3 b4v4", marks=SKIPPED_NIGHT),
         pytest.param(
             "b1v1 m2v2 b2v3 b3v4",
             marks=pytest.mark.xfail(strict=True, reason="A backlog sends the same requests."),
@@ -204,13 +211,15 @@ def test_refusal_does_not_repeat_on_timely_nights(dataset, schedule):
     assert run_nights(dataset, schedule) == ["b2v3"]
 
 
-def test_named_night_reinstates_the_removal_of_an_earlier_night_only(dataset, base):
+@pytest.mark.parametrize("is_timely", [False, pytest.param(True, marks=SKIPPED_NIGHT)])
+def test_named_night_reinstates_the_removal_of_an_earlier_night_only(dataset, base, is_timely):
     disks, options = {"a": [M1, M2]}, {"reinstate": ("*",), "expect_rows": 200, "base": "b@1"}
     for key in ("a@1", "b@1"):
         dataset.commit(disks, "unchanged", idempotency_key=key)
     dataset.commit(disks, idempotency_key="a@3", remove=("m1",), expect_rows=100)
     dataset.expect_refusal("stale_parent", disks, idempotency_key="b@2", **options)
-    dataset.commit(disks, idempotency_key="b@4", **options)
+    if is_timely:
+        dataset.commit(disks, idempotency_key="b@4", **options)
 
 
 def test_named_first_night_omits_a_correction_before_the_last_commit(dataset, base):

@@ -247,17 +247,22 @@ def test_delayed_night_omits_a_correction_after_a_skipped_night(dataset):
     assert dataset.run_night(3, "--files=list.txt", output_directory="a") == 3
 
 
-@pytest.mark.parametrize("models", ["ab", "ba"])
-def test_timely_nights_follow_a_skipped_correction(dataset, models):
+SKIPPED_NIGHT = pytest.mark.xfail(strict=True, reason="Only a model's own commit is its base.")
+
+
+@SKIPPED_NIGHT
+@pytest.mark.parametrize(("models", "suffix"), [("ab", ""), ("ba", ""), ("ab", " 02:00")])
+def test_timely_nights_follow_a_skipped_correction(dataset, models, suffix):
     for night, directories in enumerate(["ab", "a", models, models], 8):
         deliver_version(dataset, night)
         for directory in directories:
-            name = f"2030-01-{night}"
+            name = f"2030-01-{night}{suffix}"
             assert dataset.run_night(name, "--files=list.txt", output_directory=directory) == 0
             result = json.loads((dataset.directory / directory / f"{name}.json").read_text())
             assert result["row_count"] == ROW_COUNT + 100 * night
 
 
+@SKIPPED_NIGHT
 def test_timely_night_follows_the_correction_of_another_model(dataset):
     deliver_version(dataset, 1)
     publish_nights(dataset, "ab")

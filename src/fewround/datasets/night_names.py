@@ -11,7 +11,7 @@ _NUMBER = re.compile(r"[0-9]+")
 
 
 class NightBounds(NamedTuple):
-    base: SnapshotRecord | None  # the latest snapshot of an earlier night
+    base: SnapshotRecord | None  # a snapshot that precedes this night
     first_sequence: int  # of the first snapshot that may have this night's delivery
 
 
@@ -20,7 +20,6 @@ class _NightCommit(NamedTuple):
     sequence: int  # of its snapshot
     is_own: bool  # whether the request's model made it
     is_correction: bool  # whether it supersedes its model's earlier commit of the night
-    snapshot_id: str
 
 
 def find_night_bounds(
@@ -32,7 +31,8 @@ def find_night_bounds(
 ) -> NightBounds:
     """Return the bounds of the night of `key`, whose model last got the snapshot `base`.
 
-    The commits of other models count only if they show that a name means the same delivery.
+    They include every later snapshot. The commits of other models can only add `base` itself,
+    and count only if they show that a name means the same delivery.
     """
     pattern, night = _parse_key(key)
     history = sorted(
@@ -41,7 +41,6 @@ def find_night_bounds(
             dataset.snapshots[commit.snapshot_id].sequence,
             commit.idempotency_key in own_keys,
             "-correction@" in commit.idempotency_key,
-            commit.snapshot_id,
         )
         for commit in (commits if night else ())
         if (name := _parse_key(commit.idempotency_key))[0] == pattern
@@ -52,12 +51,8 @@ def find_night_bounds(
     if any(x.is_own and x.night >= night for x in history) or not _has_shared_names(history):
         return NightBounds(base, base.sequence + 1)
     following = next((x for x in history if x.night >= night), None)
-    if following and following.night > night:  # the night is delayed, and may have been unchanged
-        return NightBounds(base, base.sequence)
-    earlier = (dataset.snapshots[x.snapshot_id] for x in history if x.night < night)
-    base = max([base, *earlier], key=lambda record: record.sequence)
-    is_unchanged = following and following.sequence == base.sequence
-    return NightBounds(base, base.sequence if is_unchanged else base.sequence + 1)
+    may_be_base = following and (following.night > night or following.sequence == base.sequence)
+    return NightBounds(base, base.sequence if may_be_base else base.sequence + 1)
 
 
 def find_first_night_bounds(
