@@ -15,7 +15,8 @@
   the next delivery (`offset_night_names_publish_later_delivery`). So did a delayed night that no model had committed, even with equal names.
   The refusals after a skipped night therefore remain, with any name (`night_name_with_space_disables_ordering`,
   `skipped_night_after_corrected_night_refuses_all_later_nights`). Their tests have the mark `SKIPPED_NIGHT`.
-- **Cost.** A correction between two models' runs of one unchanged night refuses the second run. Each commit with a base reads the dataset's
+- **Cost.** A correction between two models' runs of one unchanged night refuses the second run, until the first model commits it
+  (`timely_night_refused_after_other_model_corrects_unchanged_night`: a superseded commit counted too). Each commit with a base reads the dataset's
   keys from memory; not measured. No stored format changes.
 - **Tests.** `coordinator/test_commit_base.py` and `end_to_end/test_night_bases.py`.
 

@@ -175,6 +175,7 @@ def test_named_night_gets_exactly_its_own_version(dataset, request, changes, nig
         pytest.param("b1v1 m3v2 b2v3 b3v4", id="backlog across a delivery"),
         pytest.param("a1v1 b2v1 a2v1 a3v2 a4v3 b4v3", id="offset names agree on one night"),
         pytest.param("a1v1 b1v1 a2v2 b3v4", id="no model committed version 3"),
+        pytest.param("a1v1 b1v1 a2v1 a2v2 b2v3", id="delivery after a corrected unchanged night"),
     ],
 )
 def test_names_do_not_excuse_a_delayed_night(dataset, schedule):
@@ -186,6 +187,12 @@ def test_names_do_not_excuse_a_delayed_night(dataset, schedule):
     [
         pytest.param("a1v1 b2v1 a2v2 b3v2 a3v2 b4v2 a4v3 b5v3", id="names differ by one"),
         pytest.param("a1v1 b1v1 a2v2 b2v2 a2v3 b2v3 a3v4 b3v4", id="both correct a night"),
+        pytest.param("a1v1 b1v1 a2v2 b2v2 a3v2 a3v3 b3v3", id="corrected unchanged night"),
+        pytest.param(
+            "a1v1 b1v1 a2v1 b2v2 a2v2",
+            id="correction that the other model commits later",
+            marks=pytest.mark.xfail(strict=True, reason="A delayed night has the same request."),
+        ),
         pytest.param(
             "a1v1 b1v1 a2v2 b2v2 a2v3 b3v4", id="one corrects a night", marks=SKIPPED_NIGHT
         ),

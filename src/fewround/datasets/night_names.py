@@ -50,7 +50,8 @@ def find_night_bounds(
     history = [x for x in history if x.sequence >= start]
     if any(x.is_own and x.night >= night for x in history) or not _has_shared_names(history):
         return NightBounds(base, base.sequence + 1)
-    following = next((x for x in history if x.night >= night), None)
+    corrections = [x for x in history if x.night == night and x.is_correction]
+    following = next((x for x in corrections[-1:] or history if x.night >= night), None)
     may_be_base = following and (following.night > night or following.sequence == base.sequence)
     return NightBounds(base, base.sequence if may_be_base else base.sequence + 1)
 
