@@ -8,7 +8,8 @@
 - **Fix, of the delayed run only.** `nightly.sh` ends each commit's key with `@NIGHT`, unless the name has other characters than ASCII letters,
   digits and `._:+=-`. The base itself is compared too if another model got it for this night, or has committed only a later night. Names count
   only if they differ in numbers alone, have the order of their snapshots, and agree on every common night since the model's second-last
-  snapshot, of which there must be one. A first night is also compared with the snapshot of another model's night of its name, and with all
+  snapshot, of which there must be one. On a corrected night, any shared snapshot agrees; comparing first attempts alone disabled the names
+  (`delayed_night_publishes_later_rows_after_corrected_night`). A first night is also compared with the snapshot of another model's night of its name, and with all
   later ones. Names only add refusals.
 - **Reverted.** The base also advanced to the latest snapshot of any model's earlier night, which ended the refusals after a skipped night.
   Another independent tester (a model) showed that names with an offset can agree on an unchanged night, after which a delayed night published

@@ -175,6 +175,7 @@ def test_named_night_gets_exactly_its_own_version(dataset, request, changes, nig
         pytest.param("b1v1 m3v2 b2v3 b3v4", id="backlog across a delivery"),
         pytest.param("a1v1 b2v1 a2v1 a3v2 a4v3 b4v3", id="offset names agree on one night"),
         pytest.param("a1v1 b1v1 a2v2 b3v4", id="no model committed version 3"),
+        pytest.param("a1v1 b1v1 a2v1 a2v2 b2v2 a3v2 a4v3 b3v3", id="common night was corrected"),
         pytest.param("a1v1 b1v1 a2v1 a2v2 b2v3", id="delivery after a corrected unchanged night"),
     ],
 )

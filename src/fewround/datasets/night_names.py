@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Container, Iterable
-from itertools import pairwise
+from itertools import groupby, pairwise
 from typing import NamedTuple
 
 from fewround.store.records import DatasetRecord, KeyedCommit, SnapshotRecord
@@ -81,9 +81,15 @@ def _parse_key(key: str) -> tuple[list[str], tuple[int, ...]]:
 def _has_shared_names(history: list[_NightCommit]) -> bool:
     """Return whether nights and snapshots have one order, and each common night one snapshot.
 
-    `history` is sorted. Without a common night, the result is False.
+    A corrected night has several, of which the models must share one. `history` is sorted.
+    Without a common night, the result is False.
     """
-    originals = [x for x in history if not x.is_correction]
-    own = {x.night: x.sequence for x in originals if x.is_own}
-    matches = {own[x.night] == x.sequence for x in originals if not x.is_own and x.night in own}
+    matches = set[bool]()
+    for _, group in groupby(history, key=lambda commit: commit.night):
+        commits = list(group)
+        own = {x.sequence for x in commits if x.is_own}
+        others = {x.sequence for x in commits if not x.is_own}
+        if own and others:
+            is_corrected = any(x.is_correction for x in commits)
+            matches.add(bool(own & others) if is_corrected else own == others)
     return matches == {True} and all(x.sequence <= y.sequence for x, y in pairwise(history))
