@@ -10,7 +10,7 @@
   only if they differ in numbers alone, have the order of their snapshots, and agree on every common night since the model's second-last
   snapshot, of which there must be one. On a corrected night, any shared snapshot agrees; comparing first attempts alone disabled the names
   (`delayed_night_publishes_later_rows_after_corrected_night`). A first night is also compared with the snapshot of another model's night of its name, and with all
-  later ones. Names only add refusals.
+  later ones. Its base precedes that night's first attempt (`first_night_publishes_later_rotation_after_corrected_night`). Names only add refusals.
 - **Reverted.** The base also advanced to the latest snapshot of any model's earlier night, which ended the refusals after a skipped night.
   Another independent tester (a model) showed that names with an offset can agree on an unchanged night, after which a delayed night published
   the next delivery (`offset_night_names_publish_later_delivery`). So did a delayed night that no model had committed, even with equal names.

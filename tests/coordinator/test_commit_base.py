@@ -237,3 +237,16 @@ def test_named_first_night_omits_a_correction_before_the_last_commit(dataset, ba
     options = {"base": "none", "expect_rows": 200}
     dataset.expect_refusal("stale_parent", disks, idempotency_key="b@1", **options)
     dataset.commit(disks, "unchanged", idempotency_key="b@3", **options)
+
+
+def test_named_first_night_omits_a_rotation_after_its_correction(dataset):
+    def create_disks(previous, current):
+        return {"a": [create_file("current", current), create_file("previous", previous)]}
+
+    dataset.create_and_commit(create_disks("1", "2"))
+    options = {"remove": ("previous",), "expect_rows": 200}
+    dataset.commit(create_disks("2", "3"), idempotency_key="a@2", **options)
+    dataset.commit(create_disks("2", "4"), idempotency_key="a-correction@2", expect_rows=200)
+    disks = create_disks("4", "5")
+    dataset.expect_refusal("stale_parent", disks, idempotency_key="b@2", base="none", **options)
+    dataset.commit(disks, idempotency_key="b@3", base="none", **options)

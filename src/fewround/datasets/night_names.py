@@ -66,9 +66,9 @@ def find_first_night_bounds(
     """
     records, name = list(dataset.snapshots.values()), key.partition("@")[2]
     ids = {x.snapshot_id for x in commits if name and x.idempotency_key.endswith(f"@{name}")}
-    named = [record for record in records if record.summary.id in ids][-1:]
+    named = [record for record in records if record.summary.id in ids]
     earlier = [record for record in records if named and record.sequence < named[0].sequence]
-    first_sequence = min((record.sequence for record in (*named, *records[-2:])), default=0)
+    first_sequence = min((record.sequence for record in (*named[-1:], *records[-2:])), default=0)
     return NightBounds(earlier[-1] if earlier else None, first_sequence)
 
 
