@@ -19,6 +19,8 @@
 - **Cost.** A correction between two models' runs of one unchanged night refuses the second run, until the first model commits it
   (`timely_night_refused_after_other_model_corrects_unchanged_night`: a superseded commit counted too). Each commit with a base reads the dataset's
   keys from memory; not measured. No stored format changes.
+- **Kept refusal.** If each model counts its own runs, a timely first night "1" has the store, disks and request of a delayed night 1, and is
+  refused (`timely_first_night_refused_with_run_counters`). Accepting it would publish a later delivery as the delayed night.
 - **Tests.** `coordinator/test_commit_base.py` and `end_to_end/test_night_bases.py`.
 
 ## A commit without a name still refuses later nights

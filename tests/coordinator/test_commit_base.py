@@ -250,3 +250,14 @@ def test_named_first_night_omits_a_rotation_after_its_correction(dataset):
     disks = create_disks("4", "5")
     dataset.expect_refusal("stale_parent", disks, idempotency_key="b@2", base="none", **options)
     dataset.commit(disks, idempotency_key="b@3", base="none", **options)
+
+
+@pytest.mark.xfail(strict=True, reason="A delayed first night has the same request.")
+def test_timely_first_night_ignores_the_run_counter_of_another_model(dataset, base):
+    for night, files in enumerate([[M1, M2, M3], [M1, M2], [M1, M2, M4, create_file("m5")]], 1):
+        options = {"idempotency_key": f"a@{night}", "files": [file.path for file in files]}
+        dataset.commit(
+            {"a": files}, expect_rows=100 * len(files), remove=("m3",) * (night == 2), **options
+        )
+    dataset.commit(disks := {"a": [M1, M2, M4]}, idempotency_key="a@4", remove=("m5",))
+    dataset.commit(disks, "unchanged", idempotency_key="b@1", base="none", expect_rows=300)
