@@ -14,7 +14,9 @@
 - **Limit:** a correction that reaches only an unrecorded holder, before any scan saw its copy, leaves the disks, store and request of that
   worker's own new file. A worker also forgets that copy if it loses its state, or if a scan finds the path absent or with a third version.
 - **Limit:** an earlier release's record lacks a silent holder's locations until a commit that the holder answers.
-- **Cost:** a worker's own new file that overwrites such a copy needs the same confirmation. A coordinator keeps one more byte for each
+- **Regression:** the last rule also refused a recorded holder that had rotated the old block to its committed path, as another independent tester
+  (a model) found (`rotated_backlog_list_refused_with_local_paths`). It now applies only to unrecorded holders.
+- **Cost:** a worker's own new file at the path of such a copy needs the same confirmation. A coordinator keeps one more byte for each
   file, and 34 for an overwritten one. Speed: not measured.
 - **Test:** `tests/end_to_end/test_local_replicas.py` and `test_file_evidence.py`.
 

@@ -211,3 +211,19 @@ def test_marker_does_not_make_a_correction_unconfirmed(tmp_path, has_trigger):
         cluster.kill("w1")
         (tmp_path / "correction.parquet").replace(directories[0] / "part.parquet")
         cluster.client.commit_dataset("claims", expect_rows=2100)
+
+
+@pytest.mark.parametrize("is_incremental", [False, True])
+def test_list_follows_a_rotated_backlog_with_local_paths(tmp_path, is_incremental):
+    write_rows(path := tmp_path / "data/w0/claims/current.parquet", 1)
+    write_rows(tmp_path / "data/w1/claims/0.parquet", 0)
+    with run_cluster(tmp_path / "data", tmp_path / "state", worker_local_paths=True) as cluster:
+        for index in (1, 2):
+            path.rename(path.with_stem(str(index)))
+            write_rows(path, index + 1)
+            cluster.client.get_dataset("claims")
+        files = dict.fromkeys(f"{index}.parquet" for index in range(3))
+        cluster.client.commit_dataset("claims", files=files)
+        files = {path.name: None} | ({} if is_incremental else files)
+        outcome = cluster.client.commit_dataset("claims", files=files, incremental=is_incremental)
+        assert outcome["row_count"] == 8000

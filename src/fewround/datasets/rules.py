@@ -156,8 +156,10 @@ def _check_overwritten_replicas(difference: Difference) -> Iterator[Obstacle]:
     replaced_ids = {
         file.replaced_id
         for key in difference.added
-        for _, file in difference.replicas.iterate_files(key)
-        if file.replaced_id and file.replaced_id in difference.latest
+        for worker, file in difference.replicas.iterate_files(key)
+        if file.replaced_id
+        and (block := difference.latest.get(file.replaced_id))
+        and worker not in block.holders
     }
     listed_ids = {x.lower() for x in (difference.request.files or {}).values() if x}
     keys = sorted(replaced_ids - difference.superseded - listed_ids)
