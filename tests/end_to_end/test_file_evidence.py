@@ -15,8 +15,9 @@ from fewround import CommitRefusedError
 from tests.support.cluster import run_cluster, wait_until
 
 
-def mark_open(reason):
-    trigger = pytest.param(True, marks=pytest.mark.xfail(strict=False, reason=reason), id="trigger")
+def mark_open(reason, is_strict=False):
+    mark = pytest.mark.xfail(strict=is_strict, reason=reason)
+    trigger = pytest.param(True, marks=mark, id="trigger")
     return pytest.mark.parametrize("has_trigger", [pytest.param(False, id="control"), trigger])
 
 
@@ -184,7 +185,9 @@ def test_overwrite_after_submission_does_not_refuse_a_fit(tmp_path, has_trigger)
     assert result["status"] == "complete", result["reason"]
 
 
-@mark_open("After a restart, a directory whose times `rsync -a` has set counts as renamed")
+@mark_open(
+    "After a restart, a directory whose times `rsync -a` has set counts as renamed", is_strict=True
+)
 def test_directory_times_do_not_redeliver_a_removed_file(tmp_path, has_trigger):
     directory = tmp_path / "data/w0/claims"
     for month in (1, 2):
