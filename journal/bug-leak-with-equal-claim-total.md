@@ -18,7 +18,8 @@
   equal numeric digests and different hash sums are also what another split records if it is stratified by the numeric columns.
 - **Cost:** On a frame of 4 million rows with 8 predictors and 3 cores, the validation takes 0.022 s instead of 0.009 s, and the fit
   4% to 13% more CPU time. Beyond the column cache, a count model reads each batch's stored head once more, and a first gamma fit
-  decodes its columns for the validation. Those two were not timed.
+  decodes its columns for the validation. On 12 million rows, the tester measured 0.58 s instead of 0.38 s for a first gamma fit
+  within the cache, and 0.93 s instead of 0.62 s beyond it (medians of 3). Poisson fits were unchanged.
 - **Open:** Models without a common predictor, and splits that are also stratified by all common ones. Their results record nothing
   else about the same columns. Hashing every column in every fit, or reading the frequency model's snapshot in an evaluation, could
   tell them apart, and was not tried.

@@ -59,6 +59,24 @@ def test_claims_dataset_with_logarithmic_offset(tmp_path, formula, options):
         assert result["actual"] == pytest.approx(create_policies(2).amount.sum())
 
 
+GAMMA_ONLY = pytest.mark.xfail(
+    strict=True, raises=fewround.RefusalError, reason="Only a gamma severity has a `claim_total`."
+)
+
+
+@pytest.mark.parametrize("family", ["gamma", pytest.param("tweedie", marks=GAMMA_ONLY)])
+def test_claims_dataset_with_another_family(tmp_path, family):
+    training, directory = create_policies(1), tmp_path / "data/worker"
+    write_rows(directory / "training/part.parquet", training)
+    write_rows(directory / "claims/part.parquet", training.query("claims > 0"))
+    options = MEAN_COST | ({"family": family, "power": 1.5} if family == "tweedie" else {})
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        severity = cluster.client.fit("claims", **options)
+        frequency = cluster.client.fit("training", "claims ~ age")
+    result = fewround.evaluate(frequency, create_policies(2), severity=severity)
+    assert result["actual"] == pytest.approx(create_policies(2).amount.sum())
+
+
 def split_policies(rows, seed):
     """Return training rows whose claim counts, but not whose claims, are the same for each seed."""
     return rows.groupby("claims").sample(frac=0.99, random_state=seed)
