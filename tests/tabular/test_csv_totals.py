@@ -164,3 +164,16 @@ def test_policy_years_with_other_claims_than_their_renewals_are_read(tmp_path, o
     table = pd.concat([first.assign(year=2023), second[second["policy"] < 1050]])
     table.sort_values(order).to_csv(tmp_path / "a.csv", index=False)
     assert len(read_table(tmp_path / "a.csv")) == 160
+
+
+@pytest.mark.parametrize("policy_count", [200, 600])
+def test_column_that_is_no_sum_does_not_hide_varying_subtotals(tmp_path, policy_count):
+    generator = np.random.default_rng(0)
+    rows = pd.DataFrame({"policy": np.r_[:policy_count, :200] + 1000, "cover": "a"})
+    rows["premium"] = generator.uniform(100, 900, len(rows)).round(2)
+    totals = rows[rows.policy < 1200].groupby("policy", as_index=False).premium.sum()
+    frame = pd.concat([rows, totals]).sort_values("policy", kind="stable")
+    frame["discount"] = 10 * (generator.random(len(frame)) < 0.15)
+    frame.drop(columns=["policy"] * (policy_count == 200)).to_csv(tmp_path / "a.csv", index=False)
+    with pytest.raises(RefusalError, match="subtotals"):
+        read_table(tmp_path / "a.csv")

@@ -231,8 +231,6 @@ def list_grouped_sums(
         return not counts[codes[name][rows] >= 0].all()
 
     sums = {name: sum_groups(values) for name, values in numbers.items()}
-    if any(contradicts_sums(numbers[name][rows], sums[name]) for name in numbers):
-        return []
     summed = [x for x in numbers if np.allclose(sums[x], numbers[x][rows], ROUNDING_TOLERANCE, 0)]
     term_counts = {}
     for name in summed:
@@ -242,15 +240,24 @@ def list_grouped_sums(
             term_counts[name] = counts[is_tested].sum()
     if sum(term_counts.values()) < CONCLUSIVE_TERM_COUNT:
         return []
+    is_split = sum_groups(is_term) > 1
+    if any(has_many_values(sums[name][is_split]) for name in term_counts):
+        return list(term_counts)
+    if any(contradicts_sums(numbers[name][rows], sums[name]) for name in numbers):
+        return []
     # A constant, such as the exposure 1 of a policy year, is the sum of its parts in any year.
     # It needs a second summed column, or the absence of a column such as the year.
-    is_split = sum_groups(is_term) > 1
     is_conclusive = (
         any(np.ptp(numbers[name][rows]) for name in term_counts)
         or sum(np.count_nonzero(sums[name][is_split]) > 1 for name in summed) > 1
         or not any(is_outside_group(x) for x in codes if x not in summed)
     )
     return list(term_counts) if is_conclusive else []
+
+
+def has_many_values(sums: NDArray[np.float64]) -> bool:
+    """Return whether so many different `sums` match that no other column can outweigh them."""
+    return len(np.unique(sums.astype(np.float32))) >= CONCLUSIVE_TERM_COUNT
 
 
 def contradicts_sums(values: NDArray[np.float64], sums: NDArray[np.float64]) -> bool:
@@ -287,7 +294,7 @@ def find_subtotal(
 ) -> int | None:
     """Return the first subtotal, if most of `rows` are the sum of the values between them.
 
-    With a `minimum_term_count`, no column of `numbers` may contradict those sums.
+    With a `minimum_term_count`, no column of `numbers` may contradict sums with few values.
     """
 
     def extract_terms(column: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -316,7 +323,10 @@ def find_subtotal(
                 )
                 if not minimum_term_count or (
                     count_independent_terms(*matches) >= minimum_term_count
-                    and not any(contradicts_sums(x[is_match], y[is_match]) for x, y in pairs)
+                    and (
+                        has_many_values(sums[groups][is_sum])
+                        or not any(contradicts_sums(x[is_match], y[is_match]) for x, y in pairs)
+                    )
                 ):
                     return int(rows[is_sum][0])
     return None
