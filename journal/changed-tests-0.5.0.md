@@ -151,3 +151,14 @@ assertions, lost an `xfail` mark or moved. The tests after "Now" are the reviewe
 
 The case of `test_delivery_parts.py` whose fix had been undone has lost its `xfail` mark again. Each
 expected failure that this review added was run without its mark, and fails with its refusal.
+
+## After c8cc60b
+
+The independent testers (models) of each fix judged these by reading.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `test_delayed_unchanged_delivery_omits_a_later_correction[True]`, and two tests of a converted Delta subset | They are expected failures, since their fixes were undone | **No.** The README lists them |
+| `partition_csv` in `end_to_end/test_zone_changes_and_subtotals.py` | Its callers assert the exit code | Yes. It had required 0, so the test of a refusal could not pass |
+| `test_a_commit_spares_the_first_fit_a_decode` | A gamma fit decodes once; a Gaussian case is new | As exact, but it promises less. The changelog has the cost |
+| Four tests of new Delta shards and pieces | They require a refusal, and then commit with a row count | Yes, but their correct input now needs a stated result |
