@@ -7,7 +7,7 @@
   so a subset was saved as the replica of another table.
 - **Fix:** a worker compares the values in the log and in the directory names. If any differ, the commit needs a confirmation.
   The fix of the second script is undone (`bug-retried-delta-load-after-failover.md`).
-- **Cost:** local times that become Delta's `timestamp` need `--reinstate`, even without a declared zone. Speed: not measured.
+- **Cost:** local times that become Delta's `timestamp` need `--reinstate`. Speed: not measured.
 - **Test:** `test_conversion_keeps_partition_values`, `test_fit_completes_after_a_respelled_conversion_of_a_subset`.
 
 ## Copied files
@@ -21,3 +21,12 @@
   a conversion. Speed: not measured.
 - **Test:** `test_conversion_of_copied_files_keeps_partition_values`,
   `test_conversion_of_a_later_copy_needs_a_confirmation_only_if_values_change`.
+
+## Lossless booleans and times
+
+- **Found by:** an independent tester (a model), on the fix for copied files, of which it is a regression.
+- **Script:** `lossless_conversion_of_copied_files_is_refused`.
+- **Cause:** `True` was unequal to `true`, and a time without an offset to the same time in UTC.
+- **Fix:** the worker compares them as equal. The coordinator, which has the column's type, refuses such a time in a local zone.
+- **Cost:** not measured.
+- **Test:** `test_conversion_of_booleans_and_times_commits_only_if_it_is_lossless`.

@@ -25,6 +25,11 @@ def convert_directory(workers, partition_type, name="a"):
     )
 
 
+def wait_for_later_log_time(dataset):
+    commit_time = dataset.open_repository().datasets["claims"].get_commit_time("a")
+    wait_until(lambda: time.time() > commit_time + 0.001)  # a log's times are in milliseconds
+
+
 def convert_months(workers, months, partition_type, **options):
     """Return the hashes that were committed before the conversion."""
     for month in months:
@@ -236,8 +241,7 @@ def test_respelled_partition_is_no_other_version_of_its_file(dataset, tmp_path, 
     path = workers.data["a"].write_file("month=1.50/part.parquet", {"x": [1]})
     os.utime(path, ns=(modified_ns, modified_ns))
     assert workers.commit_files() == 1
-    commit_time = dataset.open_repository().datasets["claims"].get_commit_time("a")
-    wait_until(lambda: time.time() > commit_time + 0.001)  # a log's times are in milliseconds
+    wait_for_later_log_time(dataset)
     convert_directory(workers, "double")
     assert (workers.commit_files(), workers.has_uncommitted_changes()) == (1, False)
 
@@ -490,3 +494,45 @@ def test_row_count_confirms_a_new_table_while_an_unrelated_replica_is_silent(
     shutil.rmtree(workers.data["b"].directory)
     workers.write_month(2, name="b")
     assert workers.commit_files(names, expect_rows=3) == 3
+
+
+MIDNIGHT = "2024-01-01 00%3A00%3A00"
+LOCAL_TIMESTAMP = "timestamp:America/New_York"
+
+
+def commit_partition(workers, month, column_type=None):
+    """Commit two files whose modification times are whole seconds, and return their paths."""
+    paths = [workers.data["a"].write_file(f"month={month}/{x}.parquet", {"x": [x]}) for x in (1, 2)]
+    for path in paths:
+        os.utime(path, (10**9, 10**9))
+    assert workers.commit_files(column_types={"month": column_type} if column_type else {}) == 2
+    wait_for_later_log_time(workers.dataset)
+    return paths
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+@pytest.mark.parametrize(
+    ("month", "column_type", "partition_type", "is_lossless"),
+    [
+        ("True", None, "boolean", True),
+        ("True", "boolean", "boolean", True),
+        ("True", "text", "boolean", False),
+        (MIDNIGHT, None, "timestamp", True),
+        (MIDNIGHT, "timestamp", "timestamp", True),
+        (MIDNIGHT, "timestamp:UTC", "timestamp", True),
+        (MIDNIGHT, "text", "timestamp", False),
+        (MIDNIGHT, LOCAL_TIMESTAMP, "timestamp", False),
+        (MIDNIGHT + "%2B01%3A00", LOCAL_TIMESTAMP, "timestamp", True),
+    ],
+)
+def test_conversion_of_booleans_and_times_commits_only_if_it_is_lossless(
+    dataset, tmp_path, month, column_type, partition_type, is_lossless, is_copied
+):
+    workers = Workers(dataset, tmp_path / "workers")
+    for path in commit_partition(workers, month, column_type):
+        if is_copied:
+            path.touch()
+    convert_directory(workers, partition_type)
+    if month == MIDNIGHT:
+        assert workers.commit_files(column_types={"month": LOCAL_TIMESTAMP}) != 2
+    assert (workers.commit_files(expect_rows=2) == 2) == is_lossless

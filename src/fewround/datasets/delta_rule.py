@@ -15,9 +15,10 @@ from fewround.datasets.globs import list_committed_names, match_globs
 from fewround.datasets.obstacles import create_file_obstacle, report_blocks
 from fewround.errors import abbreviate_names
 from fewround.protocol.commit import Obstacle
-from fewround.protocol.datasets import UNCONVERTED_PREFIX, TableVersion
+from fewround.protocol.datasets import UNCONVERTED_PREFIX, FileEntry, Inventory, TableVersion
 from fewround.protocol.file_table import find_file
-from fewround.protocol.schema import decode_schema
+from fewround.protocol.schema import decode_schema, parse_definition
+from fewround.storage.partitions import list_unzoned_times
 from fewround.store.records import HeldBlock
 
 
@@ -99,10 +100,7 @@ def is_converted_block(difference: Difference, key: str) -> bool:
         (table := replicas.inventories[worker].table)
         and (entry := find_file(replicas.copies.files[worker], UNCONVERTED_PREFIX + file.path))
         and entry.block_id == old.id
-        and not replicas.inventories[worker].has_lossy_conversion
-        and not _may_relabel_text(
-            difference, replicas.inventories[worker].schemas[file.schema_index]
-        )
+        and not _may_change_values(difference, replicas.inventories[worker], file)
         and (file.modified_at != old.modified_at or table.created_at > commit_time)
         for worker, file in replicas.iterate_files(key)
     ) and dataset.table_versions.keys().isdisjoint(old.holders)
@@ -115,6 +113,7 @@ def _list_lossy_conversions(difference: Difference) -> Iterator[tuple[str, str]]
         if not inventory.table or not (
             inventory.has_lossy_conversion
             or any(_may_relabel_text(difference, x) for x in inventory.schemas if x)
+            or any(_list_local_instants(difference, x) for x in inventory.schemas if x)
         ):
             continue
         for file in inventory.files:
@@ -123,6 +122,7 @@ def _list_lossy_conversions(difference: Difference) -> Iterator[tuple[str, str]]
                 and (key := file.block_id) in difference.added
                 and (old := find_file(inventory.files, UNCONVERTED_PREFIX + file.path))
                 and old.block_id in difference.latest
+                and _may_change_values(difference, inventory, file)
                 and not _is_confirmed(difference, key, replicas.blocks[key])
             ):
                 yield file.path, worker
@@ -138,6 +138,28 @@ def _check_conversions(difference: Difference) -> Iterator[Obstacle]:
             "--reinstate GLOB, and --column-type NAME=TYPE for a column that was text."
         )
         yield replace(obstacle, message=message)
+
+
+def _may_change_values(difference: Difference, inventory: Inventory, file: FileEntry) -> bool:
+    """Return whether the log and the path of a converted `file` may give different values."""
+    file_schema = inventory.schemas[file.schema_index]
+    if inventory.has_lossy_conversion or _may_relabel_text(difference, file_schema):
+        return True
+    names = _list_local_instants(difference, file_schema)
+    return bool(names) and not names.isdisjoint(list_unzoned_times(file.path))
+
+
+def _list_local_instants(difference: Difference, file_schema: bytes) -> set[str]:
+    """Return the partition columns that are UTC in the log, and in a local zone in the dataset."""
+    stored = difference.dataset.get_schema(difference.dataset.latest_snapshot) or {}
+    declared = difference.request.column_types
+    return {
+        name
+        for name, new in decode_schema(file_schema).items()
+        if new.is_partition and new.type.time_zone
+        if stored.get(name, new).type.has_local_zone
+        or (name in declared and parse_definition(declared[name]).type.has_local_zone)
+    }
 
 
 def _may_relabel_text(difference: Difference, file_schema: bytes) -> bool:
