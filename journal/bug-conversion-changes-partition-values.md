@@ -30,3 +30,11 @@
 - **Fix:** the worker compares them as equal. The coordinator, which has the column's type, refuses such a time in a local zone.
 - **Cost:** not measured.
 - **Test:** `test_conversion_of_booleans_and_times_commits_only_if_it_is_lossless`.
+
+## Modification times in whole seconds
+
+- **Script:** `reinstate_does_not_accept_a_conversion_with_whole_second_times`, from the same tester.
+- **Cause:** the log's time equals the committed one, so the block counted as damage, which `--reinstate` does not accept.
+- **Fix:** a confirmed block with its predecessor's bytes counts as converted. Other bytes remain damage.
+- **Cost:** not measured.
+- **Test:** `test_reinstate_accepts_a_conversion_with_equal_times_and_bytes`.

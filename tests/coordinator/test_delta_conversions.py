@@ -536,3 +536,22 @@ def test_conversion_of_booleans_and_times_commits_only_if_it_is_lossless(
     if month == MIDNIGHT:
         assert workers.commit_files(column_types={"month": LOCAL_TIMESTAMP}) != 2
     assert (workers.commit_files(expect_rows=2) == 2) == is_lossless
+
+
+LOSSY_CONVERSIONS = [("20240103", None, "float"), (MIDNIGHT, LOCAL_TIMESTAMP, "timestamp")]
+
+
+@pytest.mark.parametrize(("month", "column_type", "partition_type"), LOSSY_CONVERSIONS)
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_reinstate_accepts_a_conversion_with_equal_times_and_bytes(
+    dataset, tmp_path, month, column_type, partition_type, is_damaged
+):
+    workers = Workers(dataset, tmp_path / "workers")
+    commit_partition(workers, month, column_type)
+    if is_damaged:
+        path = workers.data["a"].write_file(f"month={month}/1.parquet", {"x": [7]})
+        os.utime(path, (10**9, 10**9))
+    convert_directory(workers, partition_type)
+    assert "changed_table_files" in workers.commit_files(reinstate=("*/1.parquet",))
+    expected = {"changed_table_files", "damaged_files"} if is_damaged else 2
+    assert workers.commit_files(reinstate=("*",)) == expected

@@ -91,6 +91,7 @@ def is_removed_by_later_version(difference: Difference, key: str) -> bool:
 def is_converted_block(difference: Difference, key: str) -> bool:
     """Return whether a block has its predecessor's bytes, and a new log respells its partitions.
 
+    Other values need a confirmation.
     An equal time may instead be that of a damaged log whose version 0.4.0 did not save.
     """
     replicas, dataset = difference.replicas, difference.dataset
@@ -100,7 +101,10 @@ def is_converted_block(difference: Difference, key: str) -> bool:
         (table := replicas.inventories[worker].table)
         and (entry := find_file(replicas.copies.files[worker], UNCONVERTED_PREFIX + file.path))
         and entry.block_id == old.id
-        and not _may_change_values(difference, replicas.inventories[worker], file)
+        and (
+            not _may_change_values(difference, replicas.inventories[worker], file)
+            or _is_confirmed(difference, key, replicas.blocks[key])
+        )
         and (file.modified_at != old.modified_at or table.created_at > commit_time)
         for worker, file in replicas.iterate_files(key)
     ) and dataset.table_versions.keys().isdisjoint(old.holders)
