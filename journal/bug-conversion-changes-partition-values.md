@@ -38,3 +38,13 @@
 - **Fix:** a confirmed block with its predecessor's bytes counts as converted. Other bytes remain damage.
 - **Cost:** not measured.
 - **Test:** `test_reinstate_accepts_a_conversion_with_equal_times_and_bytes`.
+
+## A compaction or a second conversion
+
+- **Script:** `lossy_conversion_passes_after_a_compaction_or_reconversion`, from the same tester.
+- **Cause:** the rule examined only live files that were committed under their directories' values.
+- **Fix:** it also examines a converted file that replaces a committed one. If the log has removed a converted file that the
+  commit drops, all new files of that table need the confirmation.
+- **Cost:** with a lossy partition type, an append beside such a delete needs `--reinstate` once. Speed: not measured.
+- **Open:** after a `VACUUM` before the commit, the worker has no converted file to compare. No fix was attempted.
+- **Test:** `test_compaction_does_not_hide_a_lossy_conversion`, `test_second_conversion_keeps_partition_values`.

@@ -555,3 +555,54 @@ def test_reinstate_accepts_a_conversion_with_equal_times_and_bytes(
     assert "changed_table_files" in workers.commit_files(reinstate=("*/1.parquet",))
     expected = {"changed_table_files", "damaged_files"} if is_damaged else 2
     assert workers.commit_files(reinstate=("*",)) == expected
+
+
+VACUUMED = pytest.mark.xfail(strict=True, reason="no file has the values before the conversion")
+
+
+@pytest.mark.parametrize(
+    ("month", "column_type", "partition_type", "is_vacuumed"),
+    [
+        *((*conversion, False) for conversion in LOSSY_CONVERSIONS),
+        ("1", "text", "double", False),
+        pytest.param(*LOSSY_CONVERSIONS[0], True, marks=VACUUMED),
+    ],
+)
+def test_compaction_does_not_hide_a_lossy_conversion(
+    dataset, tmp_path, month, column_type, partition_type, is_vacuumed
+):
+    workers = Workers(dataset, tmp_path / "workers")
+    commit_partition(workers, month, column_type)
+    convert_directory(workers, partition_type)
+    workers.open_table().optimize.compact()
+    if is_vacuumed:
+        vacuum_table(workers)
+    assert workers.commit_files(expect_rows=2) == {"changed_table_files"}
+    assert workers.commit_files(files=list_hashes(workers), expect_rows=2, dry_run=True) == 2
+    assert workers.commit_files(expect_rows=2, reinstate=("*",)) == 2
+    assert (workers.commit_files(), workers.has_uncommitted_changes()) == (2, False)
+
+
+@pytest.mark.parametrize(("month", "partition_type"), [("1.50", "double"), (MIDNIGHT, "timestamp")])
+def test_compaction_commits_after_a_lossless_conversion(dataset, tmp_path, month, partition_type):
+    workers = Workers(dataset, tmp_path / "workers")
+    commit_partition(workers, month)
+    convert_directory(workers, partition_type)
+    workers.open_table().optimize.compact()
+    assert workers.commit_files(expect_rows=2) == 2
+
+
+@pytest.mark.parametrize(
+    ("partition_type", "expected"), [("float", {"changed_table_files"}), ("long", 2)]
+)
+def test_second_conversion_keeps_partition_values(dataset, tmp_path, partition_type, expected):
+    workers = Workers(dataset, tmp_path / "workers")
+    path = workers.data["a"].write_file("month=20240103/part.parquet", {"x": [1, 2]})
+    os.utime(path, (10**9, 10**9))
+    convert_directory(workers, "double")
+    assert workers.commit_files() == 2
+    shutil.rmtree(workers.data["a"].directory / "_delta_log")
+    path.touch()
+    convert_directory(workers, partition_type)
+    assert workers.commit_files(expect_rows=2) == expected
+    assert workers.commit_files(expect_rows=2, reinstate=("*",)) == 2

@@ -111,22 +111,31 @@ def is_converted_block(difference: Difference, key: str) -> bool:
 
 
 def _list_lossy_conversions(difference: Difference) -> Iterator[tuple[str, str]]:
-    """Yield the path and worker of each committed file whose partition values a new log changes."""
+    """Yield the path and worker of each new block that may change committed partition values."""
     replicas = difference.replicas
     for worker, inventory in replicas.inventories.items():
         if not inventory.table or not (
             inventory.has_lossy_conversion
             or any(_may_relabel_text(difference, x) for x in inventory.schemas if x)
-            or any(_list_local_instants(difference, x) for x in inventory.schemas if x)
+            or _list_local_instants(difference, inventory)
         ):
             continue
-        for file in inventory.files:
+        converted = [
+            file
+            for file in inventory.files
+            if (old := find_file(inventory.files, UNCONVERTED_PREFIX + file.path))
+            and (
+                old.block_id in difference.latest or file.block_id in difference.predecessors
+                if file.is_live
+                else old.block_id in difference.dropped
+            )
+            and _may_change_values(difference, inventory, file)
+        ]
+        # After a compaction, any new file may have the rows of a removed one.
+        for file in converted if all(x.is_live for x in converted) else inventory.files:
             if (
                 file.is_live
                 and (key := file.block_id) in difference.added
-                and (old := find_file(inventory.files, UNCONVERTED_PREFIX + file.path))
-                and old.block_id in difference.latest
-                and _may_change_values(difference, inventory, file)
                 and not _is_confirmed(difference, key, replicas.blocks[key])
             ):
                 yield file.path, worker
@@ -137,8 +146,8 @@ def _check_conversions(difference: Difference) -> Iterator[Obstacle]:
         obstacle = create_file_obstacle("changed_table_files", files)
         message = (
             "A conversion to Delta may have rounded, shifted or relabeled the partition values of "
-            f"these committed files: {abbreviate_names(obstacle.paths)}. Convert them again, with "
-            "partition types that keep the values. To accept the log's values, pass "
+            f"committed rows in {abbreviate_names(obstacle.paths)}. Convert the original files "
+            "with partition types that keep the values. To accept the log's values, pass "
             "--reinstate GLOB, and --column-type NAME=TYPE for a column that was text."
         )
         yield replace(obstacle, message=message)
@@ -149,16 +158,17 @@ def _may_change_values(difference: Difference, inventory: Inventory, file: FileE
     file_schema = inventory.schemas[file.schema_index]
     if inventory.has_lossy_conversion or _may_relabel_text(difference, file_schema):
         return True
-    names = _list_local_instants(difference, file_schema)
+    names = _list_local_instants(difference, inventory)
     return bool(names) and not names.isdisjoint(list_unzoned_times(file.path))
 
 
-def _list_local_instants(difference: Difference, file_schema: bytes) -> set[str]:
+def _list_local_instants(difference: Difference, inventory: Inventory) -> set[str]:
     """Return the partition columns that are UTC in the log, and in a local zone in the dataset."""
     stored = difference.dataset.get_schema(difference.dataset.latest_snapshot) or {}
     declared = difference.request.column_types
     return {
         name
+        for file_schema in filter(None, inventory.schemas)
         for name, new in decode_schema(file_schema).items()
         if new.is_partition and new.type.time_zone
         if stored.get(name, new).type.has_local_zone
