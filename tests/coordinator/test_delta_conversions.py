@@ -9,6 +9,7 @@ import pytest
 from deltalake import DeltaTable, Field, Schema, convert_to_deltalake
 
 from fewround.storage.scanner import Scanner, scan_directory
+from fewround.storage.split import split_block
 from tests.coordinator.test_scanned_commits import Workers, expire_versions, vacuum_table
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.cluster import wait_until
@@ -606,3 +607,17 @@ def test_second_conversion_keeps_partition_values(dataset, tmp_path, partition_t
     convert_directory(workers, partition_type)
     assert workers.commit_files(expect_rows=2) == expected
     assert workers.commit_files(expect_rows=2, reinstate=("*",)) == 2
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_pieces_add_no_file_of_a_replaced_table(dataset, tmp_path, is_rebuilt):
+    workers = Workers(dataset, tmp_path / "workers")
+    workers.write_month(1)
+    split_block(next(workers.data["a"].directory.glob("month=1/*")), 1, workers.data["b"].directory)
+    if is_rebuilt:
+        shutil.rmtree(workers.data["a"].directory)
+        workers.write_month(1, 5)
+    assert workers.commit_files("ab") == ({"mixed_table_versions"} if is_rebuilt else 1)
+    assert workers.commit_files("ab", expect_rows=1 + is_rebuilt) == 1 + is_rebuilt
+    workers.write_month(2, 2)
+    assert workers.commit_files("ab") == 2 + is_rebuilt

@@ -480,17 +480,17 @@ class TableCopies:
         workers = {x for x in workers if not self._has_committed_plain_file(x)}
         for worker in sorted(workers):
             for file in replicas.inventories[worker].files:
-                is_added = file.block_id in difference.added and not file.piece
-                if is_added and workers.issuperset(replicas.blocks[file.block_id].holders):
+                key = get_file_identity(file)
+                if key in difference.added and workers.issuperset(replicas.blocks[key].holders):
                     yield file.path, worker
 
     def _has_committed_plain_file(self, worker: str) -> bool:
         """Return whether `worker` has a committed block that is in no table, and was in none."""
         return any(
-            (block := self._difference.latest.get(file.block_id))
+            (block := self._difference.latest.get(key))
             and self._table_workers.isdisjoint(block.holders)
-            and self._is_plain_block(file.block_id)
-            for file in self._tables.inventories[worker].files
+            and self._is_plain_block(key)
+            for key in map(get_file_identity, self._tables.inventories[worker].files)
         )
 
     def _has_committed_rows(self, worker: str) -> bool:
