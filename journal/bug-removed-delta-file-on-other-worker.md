@@ -24,7 +24,8 @@ expired logs take 2.7 s instead of 30, and a rebuild of all shards 10 s instead 
 - **Cause:** After a rebuild or an expiry, an uncommitted file on a copy without a log looks like a plain worker's own file.
 - **Fix:** Beside a table, a new plain file needs a stated result, unless a holder already has a committed file of no table.
 - **Cost:** A worker that joins a Delta dataset with plain files needs one stated result. Speed was not measured.
-- **Limit:** A worker that has both its own plain files and a copy without a log is taken for a plain shard.
+- **Limit:** A worker that has both its own plain files and a copy without a log is taken for a plain shard
+  (`test_copy_without_a_log_on_a_plain_shard_adds_no_file_of_a_replaced_table`).
 - **Test:** `test_copy_without_a_log_adds_no_file_of_a_replaced_table` and the two tests after it.
   `test_pieces_leave_with_their_deleted_file` now states that result, and
   `test_removed_local_path_is_unrelated_to_another_workers_file` commits its plain worker first.

@@ -29,7 +29,8 @@ These false refusals of 37ff9a8 are therefore open again, with xfail tests:
 - **Fix:** without a key, a table's first rows need a stated result if a diverged copy, or the table that replaced it, has rows.
   The snapshot's files show whether they are the first: a commit also saves the version of a table that its list omits.
 - **Cost:** shards that begin as copies of one empty table need one stated result. Speed: not measured.
-- **Limit:** a replica that had no log yet gets a table of another id, like any new shard (`bug-mixed-delta-versions.md`).
+- **Limit:** a replica that had no log yet, or ran its own `CREATE TABLE`, has a table of another id, like any new shard
+  (`bug-mixed-delta-versions.md`, `test_retried_first_load_counts_once_on_a_separately_created_table`).
 - **Test:** `test_repeated_first_load_counts_once_on_an_empty_replica`,
   `test_second_first_load_is_refused_until_the_copy_is_finished`. Three tests that committed such a shard without a statement now
   expect the refusal, and then the same rows with `--expect-rows`: `test_copies_of_an_empty_table_may_diverge`,

@@ -19,6 +19,7 @@
 - **Cause:** A lagging replica is saved with its primary's version, so a fit took its later table id for a rebuild.
 - **Fix:** The commit also saves the id and the digest of live paths that an earlier commit accepted from that replica. A fit
   does not count exactly that table as a change. No commit rule reads them, so a retried load stays refused.
-- **Limit:** A copy that lagged at the first commit after the conversions has no such record.
+- **Limit:** A copy that lagged at the first commit after the conversions has no such record, nor has its copy on a new
+  worker (`test_lagging_converted_copy_without_a_saved_version_allows_fits`).
 - **Cost:** One field with a default. Speed was not measured.
 - **Test:** `test_lagging_converted_copy_refuses_fits_only_if_it_changes`, `test_fit_completes_after_a_converted_replica_returns`.

@@ -621,3 +621,48 @@ def test_pieces_add_no_file_of_a_replaced_table(dataset, tmp_path, is_rebuilt):
     assert workers.commit_files("ab", expect_rows=1 + is_rebuilt) == 1 + is_rebuilt
     workers.write_month(2, 2)
     assert workers.commit_files("ab") == 2 + is_rebuilt
+
+
+@pytest.mark.xfail(strict=True, reason="a new shard's first load leaves the same disks")
+def test_retried_first_load_counts_once_on_a_separately_created_table(dataset, tmp_path):
+    workers = copy_empty_table(dataset, tmp_path)
+    shutil.rmtree(workers.data["b"].directory)
+    schema = workers.open_table().schema()
+    DeltaTable.create(workers.data["b"].directory, schema, partition_by=["month"])
+    workers.write_month(1)
+    assert workers.commit_files("ab", expect_rows=1) == 1
+    workers.write_month(1, 5, name="b")
+    assert workers.commit_files("ab") != 2
+
+
+@pytest.mark.xfail(strict=True, reason="a plain shard's new file leaves the same disks")
+def test_copy_without_a_log_on_a_plain_shard_adds_no_file_of_a_replaced_table(dataset, tmp_path):
+    workers = Workers(dataset, tmp_path / "workers")
+    workers.data["b"].write_file("month=2/part.parquet", {"x": [2]})
+    assert workers.commit_files("ab") == 1
+    workers.write_month(1)
+    shutil.move(workers.data["a"].directory / "month=1", workers.data["b"].directory)
+    shutil.rmtree(workers.data["a"].directory)
+    workers.write_month(1, 5)
+    assert workers.commit_files("ab") != 3
+
+
+@pytest.mark.xfail(strict=True, reason="no commit has saved the lagging worker's own table")
+@pytest.mark.parametrize("is_replacement", [False, True])
+def test_lagging_converted_copy_without_a_saved_version_allows_fits(
+    dataset, tmp_path, is_replacement
+):
+    workers = Workers(dataset, tmp_path / "workers")
+    workers.data["c"] = DataDirectory(tmp_path / "c")
+    workers.data["a"].write_file("month=1/part.parquet", {"x": [1]})
+    workers.copy_directory("a", "b")
+    assert workers.commit_files("abc") == 1
+    for name in "ab":
+        convert_directory(workers, "long", name)
+    assert not is_replacement or workers.commit_files("abc") == 1
+    workers.write_month(2, 2)
+    assert workers.commit_files("abc", expect_rows=2) == 2
+    if is_replacement:
+        workers.copy_directory("b", "c")
+    assert workers.commit_files("abc", expect_rows=2) == 2
+    assert not workers.has_uncommitted_changes("abc")
