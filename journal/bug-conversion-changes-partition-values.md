@@ -48,3 +48,12 @@
 - **Cost:** with a lossy partition type, an append beside such a delete needs `--reinstate` once. Speed: not measured.
 - **Open:** after a `VACUUM` before the commit, the worker has no converted file to compare. No fix was attempted.
 - **Test:** `test_compaction_does_not_hide_a_lossy_conversion`, `test_second_conversion_keeps_partition_values`.
+
+## Only padded labels
+
+- **Script:** `conversion_relabels_partitions_if_all_are_padded`, from the same tester. Release 0.4.0 refused it.
+- **Showed:** `region=01` to `09` became integers without any option, so `y ~ region` had a slope instead of a factor.
+- **Cause:** every block id changed, so the commit discarded the stored types, as if it had replaced every file.
+- **Fix:** a commit that drops a converted block keeps the types of text partitions, and `column_type` refuses the numbers.
+- **Cost:** undeclared `True` and `False` are text too, so their conversion to booleans needs `--column-type`. Speed: not measured.
+- **Test:** `test_integer_partition_does_not_relabel_text_that_is_all_padded`.

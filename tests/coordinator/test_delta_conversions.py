@@ -515,7 +515,7 @@ def commit_partition(workers, month, column_type=None):
 @pytest.mark.parametrize(
     ("month", "column_type", "partition_type", "is_lossless"),
     [
-        ("True", None, "boolean", True),
+        ("True", None, "boolean", False),  # inferred as text
         ("True", "boolean", "boolean", True),
         ("True", "text", "boolean", False),
         (MIDNIGHT, None, "timestamp", True),
@@ -666,3 +666,20 @@ def test_lagging_converted_copy_without_a_saved_version_allows_fits(
         workers.copy_directory("b", "c")
     assert workers.commit_files("abc", expect_rows=2) == 2
     assert not workers.has_uncommitted_changes("abc")
+
+
+@pytest.mark.parametrize("column_type", [None, "text"])
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_integer_partition_does_not_relabel_text_that_is_all_padded(
+    dataset, tmp_path, column_type, is_compacted
+):
+    workers = Workers(dataset, tmp_path / "workers")
+    commit_partition(workers, "01", column_type)
+    convert_directory(workers, "long")
+    if is_compacted:
+        workers.open_table().optimize.compact()
+    for files in (None, list_hashes(workers)):
+        assert workers.commit_files(files=files, expect_rows=2) == {"column_type"}
+    assert workers.commit_files(expect_rows=2, column_types={"month": "number"}) == 2
+    workers.write_month(2)
+    assert workers.commit_files() == 3

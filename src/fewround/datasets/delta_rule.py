@@ -110,6 +110,16 @@ def is_converted_block(difference: Difference, key: str) -> bool:
     ) and dataset.table_versions.keys().isdisjoint(old.holders)
 
 
+def drops_converted_block(difference: Difference) -> bool:
+    """Return whether a table has the file of a dropped block, with respelled partition values."""
+    return bool(difference.dropped) and any(
+        file.path.startswith(UNCONVERTED_PREFIX) and file.block_id in difference.dropped
+        for inventory in difference.replicas.inventories.values()
+        if inventory.table
+        for file in inventory.files
+    )
+
+
 def _list_lossy_conversions(difference: Difference) -> Iterator[tuple[str, str]]:
     """Yield the path and worker of each new block that may change committed partition values."""
     replicas = difference.replicas

@@ -14,6 +14,7 @@ from fewround.columns.definitions import (
     infer_definition,
     restore_zone,
 )
+from fewround.datasets.delta_rule import drops_converted_block
 from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import create_obstacle
 from fewround.errors import abbreviate_names, suggest_match
@@ -160,7 +161,9 @@ class SchemaChange:
         dropped_row_count = sum(difference.previous[key].row_count for key in difference.dropped)
         if difference.latest.row_count > dropped_row_count:
             return stored
-        return {
+        # A conversion to Delta may change every block id, although it replaces no file.
+        texts = {name: x for name, x in stored.items() if x.is_partition and x.type.kind == "text"}
+        return (texts if texts and drops_converted_block(difference) else {}) | {
             name: ColumnDefinition(
                 item.type,
                 () if item.is_unordered else item.categories,
@@ -252,7 +255,7 @@ class SchemaChange:
     def _list_relabelled_blocks(self, name: str) -> list[str]:
         """Return the new files whose Delta table has a type for a text column with labels like 01.
 
-        A typed value loses that spelling. A declared type accepts it, except at a committed path.
+        A typed value loses that spelling. A declared type accepts it, except for committed rows.
         """
         difference, column_type = self._difference, self.schema[name].type
         stored = (self._stored or {}).get(name) or self._kept.get(name)
@@ -265,7 +268,8 @@ class SchemaChange:
         }
         if not (has_spelling and schemas and column_type.kind == "text"):
             return []
-        keys = difference.predecessors.keys() if column_type.is_declared else difference.added
+        accepts_new_paths = column_type.is_declared and not drops_converted_block(difference)
+        keys = difference.predecessors.keys() if accepts_new_paths else difference.added
         return [
             key
             for key, block in difference.replicas.blocks.select_items(keys)
