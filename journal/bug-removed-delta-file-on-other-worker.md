@@ -28,7 +28,8 @@ expired logs take 2.7 s instead of 30, and a rebuild of all shards 10 s instead 
   (`test_copy_without_a_log_on_a_plain_shard_adds_no_file_of_a_replaced_table`).
 - **Test:** `test_copy_without_a_log_adds_no_file_of_a_replaced_table` and the two tests after it.
   `test_pieces_leave_with_their_deleted_file` now states that result, and
-  `test_removed_local_path_is_unrelated_to_another_workers_file` commits its plain worker first.
+  `test_removed_local_path_is_unrelated_to_another_workers_file` does too.
+- **Open:** While any member is silent, only a whole list states it (`test_first_load_of_a_shard_commits_beside_a_silent_member`).
 
 That rule first exempted pieces, so those of a replaced table's uncommitted file counted beside the replacement
 (`pieces_of_a_rebuilt_table_count_twice`, from an independent tester, a model). A piece now counts as its whole block.

@@ -279,7 +279,8 @@ def test_removed_local_path_is_unrelated_to_another_workers_file(dataset, tmp_pa
         convert_directory(workers, "long", name)
     workers.open_table().update({"x": "5"})
     if converted == "a":
-        assert workers.commit_files("b") == 1  # shows that `b` has files of its own
+        assert workers.commit_files("ab") == {"mixed_table_versions"}
+        assert workers.commit_files("ab", expect_rows=2) == 2
     assert workers.commit_files("ab") == 2
     vacuum_table(workers)
     workers.write_month(2, 2)
@@ -683,3 +684,24 @@ def test_integer_partition_does_not_relabel_text_that_is_all_padded(
     assert workers.commit_files(expect_rows=2, column_types={"month": "number"}) == 2
     workers.write_month(2)
     assert workers.commit_files() == 3
+
+
+@pytest.mark.parametrize("is_plain", [False, True])
+@pytest.mark.parametrize("is_listed", [True, pytest.param(False, marks=SILENT_MEMBER)])
+def test_first_load_of_a_shard_commits_beside_a_silent_member(
+    dataset, tmp_path, is_plain, is_listed
+):
+    workers = copy_empty_table(dataset, tmp_path)
+    workers.data["c"] = DataDirectory(tmp_path / "c")
+    if is_plain:
+        shutil.rmtree(workers.data["b"].directory / "_delta_log")
+    workers.write_month(1)
+    workers.copy_directory("a", "c")
+    assert workers.commit_files("abc", expect_rows=1) == 1
+    if is_plain:
+        workers.data["b"].write_file("month=2/part.parquet", {"x": [2]})
+    else:
+        workers.write_month(2, 2, name="b")
+    inventories = workers.scan_workers("ab").values()
+    files = {x.path: x.block_id for inventory in inventories for x in inventory.files}
+    assert workers.commit_files("ab", expect_rows=2, files=files if is_listed else None) == 2
