@@ -35,6 +35,9 @@ With commit c8cc60b, the medians of 0.4.0 and of that commit were 0.370 and 0.38
 cold fit, 0.082 and 0.072 for a night's commit, 0.127 and 0.170 for the refit, and 0.179 and 0.220 for the loaded fit. Only the last two
 are outside the range of 0.4.0.
 
+With commit 8190a92, the same pairs were 0.378 and 0.394, 0.442 and 0.504, 0.070 and 0.081, 0.134 and 0.157, and 0.218 and 0.206.
+Only the cold fit and the refit are outside the range of 0.4.0.
+
 A refit reads 0.17% of the rows, not 0.11%, since the limit reads the new files once more. Nothing was timed on separate
 machines or with many small files.
 
