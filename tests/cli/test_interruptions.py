@@ -8,6 +8,8 @@ import sys
 import threading
 from pathlib import Path
 
+import pytest
+
 from fewround import Client, Fit
 from fewround.cli import job_commands
 from fewround.cli.main import main
@@ -68,8 +70,9 @@ def test_resumed_synth_restores_exactly_its_files(tmp_path):
     assert set(tmp_path.rglob("*")) == paths
 
 
-def test_full_output_exits_with_1():
+@pytest.mark.parametrize("words", [["--version"], ["fit", "--help"]])
+def test_full_output_exits_with_1(words):
     with Path("/dev/full").open("wb") as output:
-        command = [sys.executable, "-m", "fewround", "--version"]
+        command = [sys.executable, "-m", "fewround", *words]
         process = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, check=False)
     assert process.returncode == 1 and b"No space" in process.stderr

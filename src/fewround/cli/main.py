@@ -62,7 +62,8 @@ def main(words: list[str] | None = None) -> int:
             raise
         except (KeyboardInterrupt, Exception) as error:
             exit_code = report_error(error, "--json" in words)
-        print(end="", flush=True)
+        finally:  # also after the SystemExit of --help
+            print(end="", flush=True)
     except OSError as error:  # of standard output
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())  # for the flush at exit
         return EXIT_FAILURE if isinstance(error, BrokenPipeError) else report_error(error, False)
