@@ -157,3 +157,8 @@ def test_categorical_of_times_keeps_its_zone():
 def test_unused_field_does_not_repeat_a_single_row(value):
     fit = fewround.fit(YEARS, "y ~ year")
     assert list(fit.predict({"year": 2021, "drivers": value})) == list(fit.predict(YEARS[1:2]))
+
+
+def test_unused_series_is_a_column():
+    fit = fewround.fit(YEARS, "y ~ year")
+    assert len(fit.predict({"year": 2021, "id": pd.Series([1, 2])})) == 2

@@ -83,11 +83,19 @@ def _check_unique_names(names: Iterable[str], used_names: Collection[str]) -> No
 
 
 def _is_single_row(frame: Any, column_names: Collection[str]) -> bool:
-    """The unused values of a mapping decide only if it has no used one."""
+    """Beside used scalars, an unused list or mapping is a field of a record, not a column."""
     if not isinstance(frame, pd.Series | dict):
         return False
-    values = [value for name, value in frame.items() if str(name) in column_names]
-    return all(map(pd.api.types.is_scalar, values or (value for _, value in frame.items())))
+    has_used_value = any(str(name) in column_names for name, _ in frame.items())
+    return all(
+        pd.api.types.is_scalar(value)
+        or (
+            has_used_value
+            and str(name) not in column_names
+            and isinstance(value, list | tuple | dict)
+        )
+        for name, value in frame.items()
+    )
 
 
 def _convert_single_row(row: Any) -> pd.DataFrame:
