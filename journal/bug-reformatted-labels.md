@@ -16,5 +16,9 @@ A second tester (a model) found that the first fixes refused quarters such as `2
 which changed its `hash` or refused a sentinel such as `0000-00-00`. Both regressions are fixed, as are two gaps:
 `1067` against `postcode < '10000'`, and `24-Jan`.
 
+A third found that `Dec-99` and `Jan-15` were ranked only as years from 2000, and that two columns were refused for a pair in no
+row. Each reading of two digits must now agree with the text, and only pairs in a row count. `07/24` and `2024.7` stay open, since
+they may be other codes; no fix was tried.
+
 The cost was not measured. Each distinct cell is parsed only if an absent label is a number or a date.
 `tests/tabular/test_csv_notations.py` has the tests.

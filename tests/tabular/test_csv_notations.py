@@ -101,6 +101,10 @@ def count_later_rows(labels):
         ["2024-W9", "2024-W10"],
         ["07-2024", "01-2025"],
         ["Q3 2024", "Q1 2025"],
+        ["Q3-24", "Q1-25"],
+        ["H2 2024", "H1 2025"],
+        ["Dec-99", "Dec-00"],
+        ["Jan-15", "Feb-14"],
     ],
 )
 def test_filter_that_would_drop_a_later_period_is_refused(labels):
@@ -151,3 +155,15 @@ def test_ordered_code_without_its_leading_zero_is_refused(tmp_path):
     labels = ["01067", "09111", "10115", "80331"]
     message = score_cells(tmp_path, labels, "I(x < '10000')", [1067, 10115], exit_code=3)
     assert "may be the label '01067'" in message
+
+
+def test_two_columns_of_periods_are_compared_by_row():
+    frame = pd.DataFrame({"x": ["2024M1", "2024M10"], "z": ["2024M2", "2024M11"], "y": 1})
+    assert fewround.fit(frame, "y ~ 1", where="x < z").nobs == 2
+    with pytest.raises(fewround.RefusalError, match="another order as text"):
+        fewround.fit(frame.assign(x="2024M9"), "y ~ 1", where="x < z")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such labels may be other codes")
+def test_months_with_a_short_year_are_compared_in_time():
+    assert count_later_rows(["07/24", "01/25"]) == 2
