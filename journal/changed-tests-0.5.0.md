@@ -162,3 +162,7 @@ The independent testers (models) of each fix judged these by reading.
 | `partition_csv` in `end_to_end/test_zone_changes_and_subtotals.py` | Its callers assert the exit code | Yes. It had required 0, so the test of a refusal could not pass |
 | `test_a_commit_spares_the_first_fit_a_decode` | A gamma fit decodes once; a Gaussian case is new | As exact, but it promises less. The changelog has the cost |
 | Four tests of new Delta shards and pieces | They require a refusal, and then commit with a row count | Yes, but their correct input now needs a stated result |
+| `test_removed_local_path_is_unrelated_to_another_workers_file[a]` | It committed the plain worker first | **It was weaker.** Now it requires the refusal, and then commits with a row count |
+| `test_legacy_refit_shifts_all_files_or_none` | Its replacement requires a refusal | Yes. It had asserted a shifted refit |
+| `test_legacy_refit_keeps_instants_if_spark_replaces_every_file` | An expected failure became a test that requires the refusal | **No.** Now `test_open_zones.py` has an expected failure for that refusal |
+| `test_unused_results_do_not_evict_those_of_a_refit` | Both counts rose by 48, like the limit | Yes. Both versions catch the same five mutants |
