@@ -31,7 +31,12 @@ def create_cache(*formulas):
 
 @pytest.mark.parametrize(
     "formula",
-    ["y ~ 1", "y ~ x", "y ~ C(month) + x:C(a, Treatment(reference='q'))", "y ~ C(b, missing='?')"],
+    [
+        "y ~ 1",
+        "y ~ x",
+        "y ~ C(month) + x:C(a, Treatment(reference='q'))",
+        "y ~ x + C(b, missing='none')",
+    ],
 )
 def test_reply_combines_the_inputs_of_earlier_formulas(formula):
     cache = create_cache("y ~ C(a) + C(b, missing='none')", "y ~ x + C(month)")
@@ -47,6 +52,7 @@ def test_reply_combines_the_inputs_of_earlier_formulas(formula):
         ("y ~ C(a) + month", {}),
         ("y ~ C(x)", {}),
         ("y ~ C(b)", {}),  # its nulls are errors
+        ("y ~ C(b, missing='?')", {}),  # `claim_hash_sums` hashes the label
         ("y ~ log(x)", {}),
         ("x ~ C(a)", {}),
         ("y ~ x", {"where": "a != 'r'"}),
