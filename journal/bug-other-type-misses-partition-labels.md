@@ -13,5 +13,5 @@ An independent tester (a model) of the clients and connectors found it. 0.4.0 ha
 only the saved design, so it covers earlier fits. `predict`, `refit`, `--design-from`, `evaluate` and `terms` call it.
 
 **Cost.** The snapshot's schema answers the request, so there is no further exchange; the time was not measured. Numbers are now
-refused for a model whose only label is, say, the `A` of `zone == 'A'`. The tests are the last four of
+refused for a model whose only label is, say, the `A` of `zone == 'A'`. The tests are those that call `commit_partitions` in
 `tests/end_to_end/test_column_types.py`.

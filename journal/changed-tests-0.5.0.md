@@ -166,3 +166,6 @@ The independent testers (models) of each fix judged these by reading.
 | `test_legacy_refit_shifts_all_files_or_none` | Its replacement requires a refusal | Yes. It had asserted a shifted refit |
 | `test_legacy_refit_keeps_instants_if_spark_replaces_every_file` | An expected failure became a test that requires the refusal | **No.** Now `test_open_zones.py` has an expected failure for that refusal |
 | `test_unused_results_do_not_evict_those_of_a_refit` | Both counts rose by 48, like the limit | Yes. Both versions catch the same five mutants |
+
+Nobody has reviewed one change: `test_levels_cache.py` expects no cached reply for another `missing` label, on which
+`claim_hash_sums` depends, and a cached one for the same label.

@@ -514,3 +514,11 @@ def test_numbers_are_scored_beside_a_label_that_is_no_number(dataset):
     commit_partitions(dataset, [1, "A"])
     fit = dataset.client.fit(dataset.name, "claims ~ I(x == 'A')")
     assert list(fit.predict({"x": [1]})) == list(fit.predict({"x": ["1"]}))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the label 12 admits numbers")
+def test_number_does_not_miss_a_padded_label_of_declared_text(dataset):
+    dataset.write_column("a.parquet", ["01", "12", "A"])
+    dataset.commit(column_types={"x": "text"})
+    fit = dataset.client.fit(dataset.name, "claims ~ I(x in ['01', '12'])")
+    assert list(fit.predict({"x": [1]})) == list(fit.predict({"x": ["01"]}))

@@ -2,6 +2,8 @@
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import fewround
@@ -58,3 +60,33 @@ def test_local_times_in_a_piece_of_an_earlier_release_are_fitted(tmp_path, monke
     split_block(path, 2, tmp_path / "data/worker/claims")
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
+
+
+@pytest.mark.xfail(raises=fewround.RefusalError, reason="the refusal lasts until a restart")
+def test_replaced_pieces_of_an_earlier_release_are_fitted(tmp_path, monkeypatch):
+    frame, path = create_policies(), tmp_path / "original.parquet"
+    directory = tmp_path / "data/worker/claims"
+    write_pandas_file(path, remove_zone(frame), uses_int96=False)
+    with monkeypatch.context() as patch:
+        patch.setattr("fewround.storage.split.PIECE_VERSION", 0)
+        split_block(path, 2, directory)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        with pytest.raises(fewround.RefusalError, match="block split"):
+            fit_with_declared_zone(cluster)
+        for piece in directory.glob("*.parquet"):
+            piece.unlink()
+        split_block(path, 2, directory)
+        assert compute_drift(cluster.client.fit("claims", FORMULA), frame) < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=fewround.RefusalError, reason="the whole column is checked")
+def test_early_spark_time_that_where_excludes_is_ignored(tmp_path):
+    frame, directory = create_policies(), tmp_path / "data/worker/claims"
+    frame["start"] = frame.start.dt.tz_convert("UTC")
+    frame.loc[:4, "start"] = pd.Timestamp("1753-01-01", tz="UTC")
+    directory.mkdir(parents=True)
+    table = pa.table(frame).replace_schema_metadata({"org.apache.spark.version": "2.4.8"})
+    pq.write_table(table, directory / "0.parquet")
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        cluster.client.commit_dataset("claims", column_types={"start": "timestamp:Europe/Berlin"})
+        assert cluster.client.fit("claims", FORMULA, where="id >= 5").nobs == len(frame) - 5

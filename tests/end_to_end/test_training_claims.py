@@ -261,3 +261,18 @@ def test_compact_manifest_hides_no_leak_through_a_removed_file(tmp_path):
         frequency = cluster.client.refit(frequency, manifest="compact")
     with pytest.raises(fewround.RefusalError, match="do not exclude their claims"):
         fewround.evaluate(frequency, create_policies(1), severity=severity)
+
+
+@pytest.mark.xfail(strict=True, raises=fewround.RefusalError, reason="only the number is rounded")
+def test_large_integer_may_be_a_factor_in_one_model_only(tmp_path):
+    training, directory = create_policies(1), tmp_path / "data/worker"
+    training["tariff"] = np.resize([20240101, 20240401, 20241001], len(training))
+    write_rows(directory / "training/part.parquet", training)
+    write_rows(directory / "claims/part.parquet", training.query("claims > 0"))
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        options = MEAN_COST | {"formula": "I(amount / claims) ~ tariff"}
+        severity = cluster.client.fit("claims", **options)
+        frequency = cluster.client.fit("training", "claims ~ C(tariff)")
+    rows = create_policies(2).assign(tariff=training.tariff)
+    actual = fewround.evaluate(frequency, rows, severity=severity)["actual"]
+    assert actual == pytest.approx(rows.amount.sum())
