@@ -1,0 +1,51 @@
+"""A producer's statement of the next snapshot, and the record that a commit keeps of it."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from fewround.protocol.datasets import BlockId
+from fewround.protocol.saved_fits import Identifier
+from fewround.protocol.schema import DatasetName, RowCount
+
+# One path component, because a name is also part of `_retained/NAME/` and of `NAME.json`.
+DeliveryName = Annotated[str, Meta(pattern=r"\A[^./\x00-\x1f][^/\x00-\x1f]{0,199}\Z")]
+RETAINED_DIRECTORY = "_retained"
+
+
+class Addition(Struct, frozen=True, array_like=True, gc=False):
+    block_id: BlockId
+    path: str  # relative to the dataset's directory; a label, which does not locate the bytes
+
+
+class Delivery(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """With its parent snapshot, a delivery determines the next snapshot."""
+
+    dataset: DatasetName
+    name: DeliveryName | None = None  # unique in the dataset; only a resolver may omit it
+    previous: DeliveryName | None = None  # must be committed, and have no other successor
+    parent: Identifier | None = None  # the id that the latest snapshot must have, or "none"
+    row_count: RowCount | None = None  # of the result; it accepts or refuses, and never selects
+    is_full_list: bool = False  # `additions` are the whole snapshot
+    additions: tuple[Addition, ...] = ()
+    removals: tuple[BlockId, ...] = ()
+    remove_globs: tuple[str, ...] = ()  # each removes every block of the parent that it matches
+    column_types: dict[str, str] = {}  # each as `parse_definition` takes it
+    allow_repeats: tuple[str, ...] = ()  # globs
+    reinstate: tuple[str, ...] = ()  # globs
+    # Each machine of a distributed producer writes one part, and a commit requires all parts.
+    part_index: Annotated[int, Meta(ge=0)] = 0
+    part_count: Annotated[int, Meta(ge=1)] = 1
+
+
+class DeliveryRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A committed delivery. Each repetition of its name returns `snapshot` again."""
+
+    name: str
+    digest: str  # of the statement; it detects a name that is reused for another delivery
+    snapshot: str
+    sequence: int  # the order of the dataset's deliveries
+    committed_at: float  # Unix seconds
+    previous: str | None = None
+    # It was committed in a backlog, and `snapshot` is that of the backlog's last delivery.
+    is_superseded: bool = False
