@@ -14,7 +14,6 @@ from fewround.columns.definitions import (
     infer_definition,
     restore_zone,
 )
-from fewround.datasets.delta_rule import drops_converted_block
 from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import create_obstacle
 from fewround.errors import abbreviate_names, suggest_match
@@ -163,7 +162,8 @@ class SchemaChange:
             return stored
         # A conversion to Delta may change every block id, although it replaces no file.
         texts = {name: x for name, x in stored.items() if x.is_partition and x.type.kind == "text"}
-        return (texts if texts and drops_converted_block(difference) else {}) | {
+        has_table = any(item.table for item in difference.replicas.inventories.values())
+        return (texts if has_table else {}) | {
             name: ColumnDefinition(
                 item.type,
                 () if item.is_unordered else item.categories,
@@ -268,8 +268,7 @@ class SchemaChange:
         }
         if not (has_spelling and schemas and column_type.kind == "text"):
             return []
-        accepts_new_paths = column_type.is_declared and not drops_converted_block(difference)
-        keys = difference.predecessors.keys() if accepts_new_paths else difference.added
+        keys = () if column_type.is_declared and not difference.dropped else difference.added
         return [
             key
             for key, block in difference.replicas.blocks.select_items(keys)
