@@ -12,16 +12,25 @@ from fewround import ClientError, Fit
 from fewround.cli.main import main
 from fewround.protocol.results import EvaluationResult, FitResult, convert_to_document
 from fewround.protocol.selection_results import DescriptionResult, TermsResult
-from tests.support.fixtures import FITS, FORMAT_1, FORMAT_2, FORMAT_3, get_result_path, read_result
+from tests.support.fixtures import (
+    FITS,
+    FORMAT_1,
+    FORMAT_2,
+    FORMAT_3,
+    FORMAT_4,
+    get_result_path,
+    read_result,
+)
 
 ALL_FITS = [(directory, name) for directory, names in FITS.items() for name in names]
 OTHER_RESULTS = [(FORMAT_1, "evaluation")]
-OTHER_RESULTS += product((FORMAT_2, FORMAT_3), ("evaluation", "terms", "description"))
-OTHER_RESULTS += [(FORMAT_3, "night")]
+OTHER_RESULTS += product((FORMAT_2, FORMAT_3, FORMAT_4), ("evaluation", "terms", "description"))
+OTHER_RESULTS += [(FORMAT_3, "night"), (FORMAT_4, "night")]
 PREDICTED_ROWS = {
     FORMAT_1: slice(20),
     FORMAT_2: slice(None, None, 20),
     FORMAT_3: slice(None, None, 20),
+    FORMAT_4: slice(None, None, 20),
 }
 
 
@@ -86,10 +95,11 @@ def test_comparison_finds_the_rewritten_block(directory, capsys):
     assert [block["path"] for block in rewritten] == ["year=2031/d.parquet"]
 
 
-def test_compact_result_verifies_and_has_the_summary_of_the_full_one():
-    compact = Fit.load(FORMAT_3 / "expected/night-compact.json")
+@pytest.mark.parametrize("directory", [FORMAT_3, FORMAT_4], ids=format_id)
+def test_compact_result_verifies_and_has_the_summary_of_the_full_one(directory):
+    compact = Fit.load(directory / "expected/night-compact.json")
     assert compact.verify() == []
-    assert compact.summary() == Fit.load(get_result_path("night", FORMAT_3)).summary()
+    assert compact.summary() == Fit.load(get_result_path("night", directory)).summary()
 
 
 @for_each_format

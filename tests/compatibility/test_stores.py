@@ -13,13 +13,22 @@ from fewround.store.entries import decode_head
 from fewround.store.records import STORE_FORMAT_VERSION
 from fewround.store.revision_file import RevisionFile
 from tests.support.cluster import run_cluster, run_command
-from tests.support.fixtures import FITS, FORMAT_1, FORMAT_2, FORMAT_3, get_result_path, read_result
+from tests.support.fixtures import (
+    FITS,
+    FORMAT_1,
+    FORMAT_2,
+    FORMAT_3,
+    FORMAT_4,
+    get_result_path,
+    read_result,
+)
 from tests.support.manifests import convert_to_compact
 
 SOURCES = [(FORMAT_1, source) for source in ("store", "backup-in-sqlite", "backup-in-etcd")]
 SOURCES += [(FORMAT_2, "store"), (FORMAT_2, "backup-in-etcd")]
 SOURCES += [(FORMAT_3, "store"), (FORMAT_3, "backup-in-etcd")]
-RESULT_COUNTS = {FORMAT_1: 9, FORMAT_2: 17, FORMAT_3: 18}
+SOURCES += [(FORMAT_4, "store"), (FORMAT_4, "backup-in-etcd")]
+RESULT_COUNTS = {FORMAT_1: 9, FORMAT_2: 17, FORMAT_3: 18, FORMAT_4: 18}
 
 
 def read_expected_dataset(directory):
@@ -95,7 +104,7 @@ def test_every_complete_result_has_a_compact_form(cluster, directory):
 
 def test_snapshots_tombstones_and_pieces_are_unchanged(cluster, directory):
     dataset, expected = cluster.client.get_dataset("claims"), read_expected_dataset(directory)
-    expected["snapshots"] = [snapshot | {"submitter": None} for snapshot in expected["snapshots"]]
+    expected["snapshots"] = [{"submitter": None} | snapshot for snapshot in expected["snapshots"]]
     assert {key: dataset[key] for key in expected} == expected
     assert cluster.client.commit_dataset("claims")["snapshot"] == expected["snapshot"]
 
@@ -103,7 +112,8 @@ def test_snapshots_tombstones_and_pieces_are_unchanged(cluster, directory):
 def test_commit_without_changes_keeps_its_key(cluster, directory):
     """Earlier formats did not store such a key."""
     options = {"expect_rows": 1599, "idempotency_key": "unchanged"}
-    with pytest.raises(ClientError, match="key" if directory == FORMAT_3 else "1,599"):
+    has_key = directory in (FORMAT_3, FORMAT_4)
+    with pytest.raises(ClientError, match="key" if has_key else "1,599"):
         cluster.client.commit_dataset("claims", **options)
 
 
