@@ -40,16 +40,27 @@ def get_job(repository: Repository, job_id: str) -> JobStatus:
 
 
 def resolve_snapshot(dataset: DatasetRecord, requested: str | None) -> str:
-    """Return the snapshot's id, which is empty if nothing is committed yet."""
+    """Return the snapshot's id, which is empty if nothing is committed yet.
+
+    `requested` is "latest", a snapshot's id or a delivery's name.
+    """
     if requested is None or requested == "latest":
         return dataset.latest_snapshot or ""
-    if requested not in dataset.snapshots:
-        raise ApiError(
-            "not_found",
-            f"Dataset {dataset.name!r} has no snapshot {requested!r}. "
-            f"`fewround dataset show {dataset.name}` lists its snapshots.",
-        )
-    return requested
+    if requested in dataset.snapshots:
+        return requested
+    if delivery := dataset.deliveries.get(requested):
+        if delivery.is_superseded:
+            raise ApiError(
+                "not_found",
+                f"Delivery {requested!r} has no snapshot of its own, because it was committed in a "
+                f"backlog. The snapshot of the whole backlog is {delivery.snapshot}.",
+            )
+        return delivery.snapshot
+    raise ApiError(
+        "not_found",
+        f"Dataset {dataset.name!r} has no snapshot {requested!r}. "
+        f"`fewround dataset show {dataset.name}` lists its snapshots.",
+    )
 
 
 async def load_fits(repository: Repository, submission: AnySubmission) -> dict[str, SavedFit]:

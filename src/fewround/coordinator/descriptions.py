@@ -83,6 +83,8 @@ def _create_description(
         replica_count=dataset.replica_count,
         worker_local_paths=dataset.worker_local_paths,
         key_columns=list(dataset.key_columns),
+        row_identity=dataset.row_identity,
+        require_deliveries=dataset.require_deliveries,
         column_types={name: format_definition(item) for name, item in schema.items()},
         members=list(dataset.members),
         silent_workers=replicas.silent_workers,

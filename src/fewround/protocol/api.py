@@ -5,6 +5,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 
 from fewround.errors import Reason
+from fewround.protocol.deliveries import Delivery, DeliveryName, RowIdentity
 from fewround.protocol.saved_fits import Identifier, SavedFit
 from fewround.protocol.schema import DatasetName, RowCount, parse_definition
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -17,9 +18,21 @@ ColumnName = Annotated[str, Meta(min_length=1, max_length=1000)]
 WorkerCount = Annotated[int, Meta(ge=1, le=10**6)]
 JobState = Literal["queued", "running", "delayed", "complete", "refused", "cancelled", "failed"]
 FINAL_STATES = frozenset({"complete", "refused", "cancelled", "failed"})
+_RESOLVER_FIELDS = (
+    *("name", "previous", "table_versions", "tables", "remove_tables"),
+    *("files", "incremental", "remove"),
+)
 
 
 class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Either `deliveries` state the next snapshot, or the other fields direct a resolver."""
+
+    deliveries: tuple[Delivery, ...] = ()  # a backlog or parts, in any order
+    name: DeliveryName | None = None  # of the resolver's delivery; it overrides `idempotency_key`
+    previous: DeliveryName | None = None  # of the resolver's delivery
+    table_versions: dict[str, Annotated[int, Meta(ge=0)]] = {}  # by table, or "" for the only one
+    tables: dict[str, str] = {}  # by table, the worker with its authoritative copy
+    remove_tables: tuple[str, ...] = ()
     dry_run: bool = False
     expect_rows: RowCount | None = None
     files: dict[str, str | None] | None = None  # each path with its expected hash, if known
@@ -35,6 +48,12 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     request_id: RequestId | None = None  # a job's commit has the job's id
 
     def __post_init__(self) -> None:
+        if self.deliveries and (
+            names := [name for name in _RESOLVER_FIELDS if getattr(self, name)]
+        ):
+            raise ValueError(
+                f"`{names[0]}` cannot be combined with `deliveries`, which state their own changes"
+            )
         if self.incremental and self.files is None:
             raise ValueError("`incremental` requires `files`, with the new and replaced paths")
         if self.files is not None and not (self.files or self.incremental):
@@ -172,8 +191,12 @@ class DatasetCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     # The columns that identify a row. None keeps the present key; without one, all columns do.
     key_columns: Annotated[tuple[ColumnName, ...], Meta(max_length=100)] | None = None
     key_version: int | None = None  # if set, the key changes only from this version
+    row_identity: RowIdentity | None = None  # instead of `key_columns`; None keeps the present one
+    require_deliveries: bool | None = None  # it disables the scan resolver; None keeps the setting
 
     def __post_init__(self) -> None:
+        if self.key_columns and self.row_identity:
+            raise ValueError("`key_columns` are the row identity, so omit `row_identity`")
         if self.replica_count > self.worker_count:
             raise ValueError(
                 f"The replica count ({self.replica_count}) exceeds the worker count "

@@ -4,11 +4,19 @@ from typing import Literal
 
 from msgspec import Struct
 
+from fewround.protocol.deliveries import Delivery, RowIdentity
+
 # In one list of a response. Encoding a longer one would block the leader's event loop.
 MAXIMUM_LISTED_FILE_COUNT = 50_000
 
 ObstacleCode = Literal[
     # Order
+    "conflicting_delivery",
+    "out_of_order",
+    "invalid_change",
+    "ambiguous_changes",
+    "delivery_required",
+    "table_conflict",
     "stale_parent",
     "reused_key",
     "unlisted_files",
@@ -40,6 +48,7 @@ ObstacleCode = Literal[
     "unexpected_row_count",
     "missing_listed_files",
     # No unfinished delivery
+    "unfinished_delivery",
     "temporary_files",
     "missing_parts",
     "unreadable_files",
@@ -53,6 +62,10 @@ ObstacleCode = Literal[
     "incomplete_removal",
     "incomplete_rewrite",
 ]
+# The same request may pass later without a person, as when files are still arriving.
+TRANSIENT_CODES: frozenset[ObstacleCode] = frozenset(
+    {"missing_blocks", "silent_members", "unfinished_delivery", "comparison_failed"}
+)
 
 
 class Obstacle(Struct, frozen=True):
@@ -106,6 +119,10 @@ class CommitOutcome(Struct, frozen=True, kw_only=True):
     under_replicated_count: int | None = None  # of the latest snapshot's blocks, if it is known
     column_types: dict[str, str] = {}  # of the columns that are new or have another type or order
     omitted_counts: dict[str, int] = {}  # of truncated lists, by name or by kind of change
+    delivery: str | None = None  # the name of the delivery, or of a backlog's last one
+    superseded: list[str] = []  # the names of a backlog's earlier deliveries
+    proposal: Delivery | None = None  # of a dry run: the changes that the disks appear to have
+    row_identity: RowIdentity | None = None  # if this commit has chosen it
 
 
 class SnapshotSummary(Struct, frozen=True, gc=False):
@@ -146,6 +163,8 @@ class DatasetDescription(Struct, frozen=True, kw_only=True):
     replica_count: int
     worker_local_paths: bool
     key_columns: list[str] = []  # empty stands for all columns
+    row_identity: RowIdentity | None = None  # without `key_columns`, once it is chosen
+    require_deliveries: bool = False
     column_types: dict[str, str] = {}  # of the latest snapshot, as `--column-type` takes them
     members: list[str]
     silent_workers: list[str]

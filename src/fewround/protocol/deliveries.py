@@ -1,16 +1,18 @@
 """A producer's statement of the next snapshot, and the record that a commit keeps of it."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
 from fewround.protocol.datasets import BlockId
-from fewround.protocol.saved_fits import Identifier
 from fewround.protocol.schema import DatasetName, RowCount
 
 # One path component, because a name is also part of `_retained/NAME/` and of `NAME.json`.
 DeliveryName = Annotated[str, Meta(pattern=r"\A[^./\x00-\x1f][^/\x00-\x1f]{0,199}\Z")]
+_SnapshotId = Annotated[str, Meta(min_length=1, max_length=200)]
 RETAINED_DIRECTORY = "_retained"
+# What identifies a row of a dataset without key columns. With "none", rows may repeat.
+RowIdentity = Literal["all_columns", "none"]
 
 
 class Addition(Struct, frozen=True, array_like=True, gc=False):
@@ -24,7 +26,7 @@ class Delivery(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     dataset: DatasetName
     name: DeliveryName | None = None  # unique in the dataset; only a resolver may omit it
     previous: DeliveryName | None = None  # must be committed, and have no other successor
-    parent: Identifier | None = None  # the id that the latest snapshot must have, or "none"
+    parent: _SnapshotId | None = None  # the id that the latest snapshot must have, or "none"
     row_count: RowCount | None = None  # of the result; it accepts or refuses, and never selects
     is_full_list: bool = False  # `additions` are the whole snapshot
     additions: tuple[Addition, ...] = ()
@@ -49,3 +51,4 @@ class DeliveryRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     previous: str | None = None
     # It was committed in a backlog, and `snapshot` is that of the backlog's last delivery.
     is_superseded: bool = False
+    is_resolved: bool = False  # a resolver made it, so `digest` is that of the request's options

@@ -17,6 +17,10 @@ _FORMAT_1_FIELDS = frozenset(
     | {"family", "link", "power", "shape", "exposure", "offset", "weights", "where", "dispersion"}
     | {"tolerance", "order", "by"}
 )
+_FORMAT_4_COMMIT_FIELDS = frozenset(
+    {"dry_run", "expect_rows", "files", "incremental", "remove", "reinstate", "allow_repeats"}
+    | {"column_types", "parent", "idempotency_key"}
+)
 
 
 def compute_submission_digest(submission: AnySubmission) -> str:
@@ -64,10 +68,15 @@ def _select_fields(struct: Struct) -> dict[str, object]:
             value = value.job_id
         elif isinstance(value, CommitRequest):  # a retry may have another `parent`
             value = msgspec.to_builtins(structs.replace(value, parent=None), order="sorted")
-            del value["request_id"], value["base"]
+            value = {key: value[key] for key in value if _is_digested(key, value[key])}
         default = field.default
         if field.default_factory is not msgspec.NODEFAULT:
             default = field.default_factory()
         if field.name in _FORMAT_1_FIELDS or value != default:
             selected[field.name] = _select_fields(value) if isinstance(value, Struct) else value
     return selected
+
+
+def _is_digested(name: str, value: object) -> bool:
+    """Return whether a commit's field counts. A later one does only if it is set."""
+    return name in _FORMAT_4_COMMIT_FIELDS or (bool(value) and name not in ("base", "request_id"))

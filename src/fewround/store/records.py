@@ -11,16 +11,18 @@ from fewround.protocol.api import JobStatus
 from fewround.protocol.block_table import Block
 from fewround.protocol.commit import CommitOutcome, SnapshotSummary
 from fewround.protocol.datasets import TableVersion
+from fewround.protocol.deliveries import DeliveryRecord, RowIdentity
 from fewround.protocol.schema import Schema
 
-STORE_FORMAT_VERSION = 4  # earlier versions lack checksums, and fields that have a default
+STORE_FORMAT_VERSION = 5  # docs/store.md lists what the earlier versions lack
 
 HEAD_KEY = "head"
 LEADERSHIP_PREFIX = "terms/"  # + `Head.term_id`: the last revision of a leadership that has ended
 JOB_PREFIX = "jobs/"  # + job id/: JobStatus
-DATASET_PREFIX = "datasets/"  # + name: DatasetRecord, without `snapshots`
+DATASET_PREFIX = "datasets/"  # + name: DatasetRecord, without `snapshots` and `deliveries`
 SNAPSHOT_PREFIX = "snapshots/"  # + name/sequence/: SnapshotRecord
 COMMIT_PREFIX = "commits/"  # + name/digest of the key/: KeyedCommit that made no snapshot
+DELIVERY_PREFIX = "deliveries/"  # + name/digest of the delivery's name/: DeliveryRecord
 REFUSAL_PREFIX = "refusals/"  # + name/index in a ring buffer/: RefusedCommit
 REQUEST_PREFIX = "requests/"  # + job id/digest/: a further `request_id` that has returned the job
 FAILURE_PREFIX = "failures/"  # + name/cause: the time of the last such failure
@@ -130,7 +132,9 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     replica_count: int
     worker_local_paths: bool
     key_columns: tuple[str, ...] = ()  # empty stands for all columns
-    key_version: int = 0  # the number of changes of `key_columns`
+    key_version: int = 0  # the number of changes of `key_columns` or `row_identity`
+    row_identity: RowIdentity | None = None  # without `key_columns`; None until it is chosen
+    require_deliveries: bool = False
     members: tuple[str, ...] = ()
     new_members: tuple[str, ...] = ()  # those that a scan has added since the last commit
     # By worker, the committed version of its Delta table, which a replica may not have reached.
@@ -139,6 +143,7 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     change_times: dict[str, float] = {}
     latest_snapshot: str | None = None
     snapshots: dict[str, SnapshotRecord] = {}  # by id, oldest first
+    deliveries: dict[str, DeliveryRecord] = {}  # by name, oldest first
     sequence: int = 0  # of the last log entry; an entry that changes only holders has no snapshot
     checkpoint_sequence: int = 0
     replay_cost: int = 0  # of the log entries after the checkpoint, in blocks
@@ -157,7 +162,12 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return next((record.schema for record in records if record.schema is not None), None)
 
 
+# The records of other modules, by prefix. `Repository.get_records` has them in memory, and
+# `write_records` changes them. Backups, restores and `store verify` need no further entry.
+MODULE_RECORD_TYPES: dict[str, type] = {}
 RECORD_TYPES: dict[str, type] = {
+    **MODULE_RECORD_TYPES,
+    DELIVERY_PREFIX: DeliveryRecord,
     LEADERSHIP_PREFIX: int,
     JOB_PREFIX: JobStatus,
     DATASET_PREFIX: DatasetRecord,

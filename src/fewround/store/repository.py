@@ -1,23 +1,22 @@
-"""Datasets, snapshots, jobs and results: the coordinator's durable state for one leadership."""
+"""The coordinator's durable state for one leadership. This part has datasets and snapshots."""
 
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Coroutine, Iterator, Mapping, Set
-from contextlib import nullcontext, suppress
-from functools import partial, wraps
+from collections.abc import Callable, Collection, Iterator, Mapping, Set
+from contextlib import nullcontext
 from itertools import islice
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from typing import Self
 
-import msgspec
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from fewround.errors import suggest_match
 from fewround.lru import LruCache
-from fewround.protocol.api import FINAL_STATES, AnySubmission, DatasetCreation, JobStatus
+from fewround.protocol.api import FINAL_STATES, DatasetCreation, JobStatus
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks
 from fewround.protocol.commit import CommitOutcome
-from fewround.protocol.datasets import Snapshot, StoreRevision, TableVersion
+from fewround.protocol.datasets import Snapshot, TableVersion
+from fewround.protocol.deliveries import DeliveryRecord
 from fewround.protocol.schema import Schema
 from fewround.store.audit_lines import audit_write
 from fewround.store.changelog import (
@@ -35,102 +34,50 @@ from fewround.store.interface import (
     ConflictError,
     Store,
     StoreCorruptionError,
-    StoreFormatError,
-    StoreFullError,
     StoreUnavailableError,
 )
+from fewround.store.job_repository import JobRepository
+from fewround.store.record_repository import serialize_write
 from fewround.store.records import (
-    ASSIGNMENT_PREFIX,
-    ATTEMPT_PREFIX,
     CHANGE_PREFIX,
     COMMIT_PREFIX,
     DATASET_PREFIX,
-    FAILURE_PREFIX,
     IDENTITY_PREFIX,
     JOB_PREFIX,
     REFUSAL_PREFIX,
-    REQUEST_PREFIX,
-    RESULT_PREFIX,
     SNAPSHOT_PREFIX,
-    SUBMISSION_PREFIX,
-    AttemptRecord,
     DatasetRecord,
     HeldBlock,
     KeyedCommit,
     RefusedCommit,
     SnapshotRecord,
     format_commit_key,
-    format_request_key,
     format_sequence_key,
 )
 from fewround.store.refusals import RefusalLog, remove_messages
 from fewround.store.verification import attach_snapshots
 
-_CACHED_ASSIGNMENT_BYTES = 2**20
-_MAXIMUM_RESERVE_WRITE_COUNT = 32  # for requests; deletions and elections need the remainder
-_UNSAVED_REQUEST_ID = "*"  # stands for the ids that a full store could not save
+_LAYOUT_FIELDS = ("name", "worker_count", "replica_count", "worker_local_paths")
 _CACHED_SNAPSHOT_COUNT = 8
 _CACHED_BLOCK_COUNT = 2**21  # of snapshots that were replayed, and so may share no memory
 # This many changed blocks replace a fifth of the buckets that two block tables share.
 _LARGE_CHANGE_COUNT = 2**14
 
-_Parameters = ParamSpec("_Parameters")
-_Result = TypeVar("_Result")
-_Method = Callable[Concatenate["Repository", _Parameters], Coroutine[Any, Any, _Result]]
 
+class Repository(JobRepository):
+    """An unknown dataset or snapshot raises `KeyError`."""
 
-def _serialize_write(method: _Method[_Parameters, _Result]) -> _Method[_Parameters, _Result]:
-    """Run calls one at a time, in order, and to their end even if the caller is cancelled."""
-
-    @wraps(method)
-    async def run_shielded(
-        self: "Repository", /, *arguments: _Parameters.args, **keywords: _Parameters.kwargs
-    ) -> _Result:
-        async def run_locked() -> _Result:
-            async with self._write_lock:
-                return await method(self, *arguments, **keywords)
-
-        write = asyncio.create_task(run_locked())
-        # After a cancellation nobody else retrieves an error, which asyncio would then print.
-        write.add_done_callback(lambda _: write.cancelled() or write.exception())
-        return await asyncio.shield(write)
-
-    return run_shielded
-
-
-class Repository:
-    """The state in memory changes only after the write is durable.
-
-    An unknown dataset, snapshot or job raises `KeyError`.
-    """
-
-    def __init__(
-        self,
-        store: FencedStore,
-        datasets: dict[str, DatasetRecord],
-        jobs: dict[str, JobStatus],
-        commits: dict[str, KeyedCommit],
-        previous: "Repository | None",
-    ) -> None:
-        self._store = store
-        self._datasets = datasets
-        self._jobs = jobs
-        self._commits = commits  # by `format_commit_key`
-        self._failure_times: dict[str, float] = {}  # by dataset/cause
-        self.attempts = AttemptRecord()
+    def __init__(self, store: FencedStore, previous: "Repository | None") -> None:
+        super().__init__(store)
         self.refusals = RefusalLog({})
-        self._request_ids: dict[str, set[str]] = {}  # by job id, besides that of its status
-        self._marked_job_ids: set[str] = set()  # given `_UNSAVED_REQUEST_ID` in this leadership
-        self._reserve_write_count = 0  # consecutive ones of `_save_request_record`
-        self._write_lock = asyncio.Lock()
+        self._datasets: dict[str, DatasetRecord] = {}
+        self._commits: dict[str, KeyedCommit] = {}  # by `format_commit_key`
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._blocks: dict[str, tuple[int, PackedBlocks[HeldBlock]]] = {}  # with their sequence
         self._committed_ids: dict[str, IdentitySet] = {}
         self._snapshots = LruCache[tuple[str, str], Snapshot](_CACHED_SNAPSHOT_COUNT)
         self._replayed = LruCache[tuple[str, str], Snapshot](_CACHED_BLOCK_COUNT, _compute_size)
         self._large_change_sequences: dict[str, int] = {}  # by dataset, of the last such commit
-        # Entries of assignment logs by key, so that a new job's full manifest needs no read.
-        self._assignments = LruCache[str, bytes](_CACHED_ASSIGNMENT_BYTES, len)
         # What an earlier object had loaded, with its sequence. Only later entries are replayed.
         self._earlier: dict[str, tuple[int, PackedBlocks[HeldBlock], IdentitySet]] = {}
         if previous and store.has_revision(previous.store_revision):
@@ -148,32 +95,26 @@ class Repository:
         `previous` saves time if `store` has developed from its state, and is ignored otherwise.
         """
         fenced_store = await FencedStore.begin(store)
-        datasets, jobs, commits, failure_times, attempts, refusals = await asyncio.gather(
+        repository = cls(fenced_store, previous)
+        repository._datasets, commits, refusals, *_ = await asyncio.gather(
             _read_datasets(fenced_store),
-            fenced_store.read_records(JOB_PREFIX, JobStatus),
             fenced_store.read_records(COMMIT_PREFIX, KeyedCommit),
-            fenced_store.read_records(FAILURE_PREFIX, float),
-            fenced_store.read_records(ATTEMPT_PREFIX, AttemptRecord),
             fenced_store.read_records(REFUSAL_PREFIX, RefusedCommit),
+            repository._read_jobs(),
+            repository._read_module_records(),
         )
-        request_ids = await fenced_store.read_records(REQUEST_PREFIX, str)
         await fenced_store.confirm_leadership()  # no other leader wrote between the reads
         await fenced_store.add_checksums()
-        jobs = {job.job_id: job for job in sorted(jobs.values(), key=lambda x: x.submitted_at)}
-        commits = {COMMIT_PREFIX + key: commit for key, commit in commits.items()}
-        repository = cls(fenced_store, datasets, jobs, commits, previous)
-        repository._failure_times = failure_times
+        repository._commits = {COMMIT_PREFIX + key: commit for key, commit in commits.items()}
         repository.refusals = RefusalLog(refusals)
-        for key, request_id in request_ids.items():
-            repository._request_ids.setdefault(key.partition("/")[0], set()).add(request_id)
-        repository.attempts = attempts.get("jobs/", AttemptRecord())
         return repository
 
     @classmethod
     async def read(cls, store: Store, previous: "Repository | None" = None) -> Self:
         """Return the datasets with their latest blocks, for a standby. It must not write."""
         first = await FencedStore.observe(store)
-        repository = cls(first, await _read_datasets(first), {}, {}, previous)
+        repository = cls(first, previous)
+        repository._datasets = await _read_datasets(first)
         for dataset in repository.datasets.values():
             await repository.load_blocks(dataset)
             await repository.load_committed_ids(dataset.name)
@@ -184,74 +125,29 @@ class Repository:
         return repository
 
     @property
-    def epoch(self) -> int:
-        return self._store.head.epoch
-
-    @property
-    def store_revision(self) -> StoreRevision:
-        return self._store.store_revision
-
-    @property
     def datasets(self) -> Mapping[str, DatasetRecord]:
         return self._datasets
 
-    @property
-    def jobs(self) -> Mapping[str, JobStatus]:
-        return self._jobs
-
-    def is_behind(self, store_revision: StoreRevision) -> bool:
-        """Return whether `store_revision` is not in this store's history, e.g. a later leader's."""
-        return self._store.is_behind(store_revision)
-
-    def has_revision(self, store_revision: StoreRevision) -> bool:
-        """Return whether this store has developed from that state, without a restore."""
-        return self._store.has_revision(store_revision)
-
-    def is_restored_since(self, unix_time: float) -> bool:
-        return self._store.head.is_restored and self._store.head.created_at > unix_time
-
-    async def confirm_leadership(self) -> None:
-        """Return only if this object's state was current at some time during the call."""
-        await self._store.confirm_leadership()
-
-    @_serialize_write
-    async def save_newer_node(self, node: str) -> None:
-        """Record for backups that `node` has seen a later state. An empty name clears that."""
-        await self._store.save_newer_node(node)
-
-    def get_failure_time(self, name: str, cause: str) -> float | None:
-        return self._failure_times.get(f"{name}/{cause}")
-
-    @_serialize_write
-    async def save_failure_time(self, name: str, cause: str) -> None:
-        """Record the present time. Its record has a fixed size, so it may use the reserve."""
-        self._failure_times[key := f"{name}/{cause}"] = now = time.time()
-        with suppress(StoreFullError):
-            await self._store.write({FAILURE_PREFIX + key: now}, {}, use_reserve=True)
-
-    @_serialize_write
+    @serialize_write
     async def create_dataset(self, creation: DatasetCreation) -> None:
-        """Create a dataset. After its first snapshot, only its key can be replaced."""
-        settings = asdict(creation)
+        """Create a dataset. After its first snapshot, its counts and kind of paths are fixed."""
+        layout = {name: getattr(creation, name) for name in _LAYOUT_FIELDS}
         existing = self._datasets.get(creation.name)
-        if creation.key_columns is None:
-            settings["key_columns"] = existing.key_columns if existing else ()
-        settings["key_version"] = existing.key_version if existing else 0
-        if existing and settings["key_columns"] != existing.key_columns:
-            if creation.key_version not in (None, existing.key_version):
-                raise ConflictError(
-                    f"Another request has set the key of dataset {creation.name!r} to "
-                    f"{list(existing.key_columns)} since this one began. To override, repeat it."
-                )
-            settings["key_version"] += 1
-        if existing is None or existing.latest_snapshot is None:
-            members = existing.members if existing else ()
-            await self._save_dataset(DatasetRecord(**settings, members=members))
-            return
-        dataset = replace(
-            existing, **{name: settings[name] for name in ("key_columns", "key_version")}
-        )
-        if dataset != replace(existing, **settings):
+        dataset = replace(existing, **layout) if existing else DatasetRecord(**layout)
+        if creation.key_columns is not None or creation.row_identity:
+            key = creation.key_columns or (), creation.row_identity
+            dataset = replace(dataset, key_columns=key[0], row_identity=key[1])
+            if existing and key != (existing.key_columns, existing.row_identity):
+                if creation.key_version not in (None, existing.key_version):
+                    raise ConflictError(
+                        f"Another request has set the key of dataset {creation.name!r} to "
+                        f"{list(existing.key_columns)} since this one began. To override, "
+                        "repeat it."
+                    )
+                dataset = replace(dataset, key_version=existing.key_version + 1)
+        if creation.require_deliveries is not None:
+            dataset = replace(dataset, require_deliveries=creation.require_deliveries)
+        if existing and existing.latest_snapshot and replace(existing, **layout) != existing:
             raise ConflictError(
                 f"Dataset {creation.name!r} exists with worker_count={existing.worker_count}, "
                 f"replica_count={existing.replica_count} and "
@@ -260,7 +156,22 @@ class Repository:
         if dataset != existing:
             await self._save_dataset(dataset)
 
-    @_serialize_write
+    @serialize_write
+    async def update_dataset(
+        self, name: str, update: Callable[[DatasetRecord], DatasetRecord]
+    ) -> DatasetRecord:
+        """Save `update` of the current record. Its `snapshots` and `deliveries` must stay."""
+        await self._save_dataset(dataset := update(self._datasets[name]))
+        return dataset
+
+    def find_delivery(self, dataset: str, name: str) -> DeliveryRecord | None:
+        return self._datasets[dataset].deliveries.get(name)
+
+    def list_deliveries(self, dataset: str) -> list[DeliveryRecord]:
+        """Return the named deliveries in commit order."""
+        return list(self._datasets[dataset].deliveries.values())
+
+    @serialize_write
     async def add_members(self, name: str, workers: Set[str], *, is_new: bool = False) -> None:
         """With `is_new`, the added workers are also `new_members`."""
         dataset = self._datasets[name]
@@ -269,7 +180,7 @@ class Repository:
             new_members = tuple(sorted({*dataset.new_members, *(added if is_new else ())}))
             await self._save_dataset(replace(dataset, members=members, new_members=new_members))
 
-    @_serialize_write
+    @serialize_write
     async def retire_worker(self, name: str, worker: str) -> None:
         dataset = self._datasets[name]
         if worker not in dataset.members:
@@ -280,25 +191,12 @@ class Repository:
         members = tuple(member for member in dataset.members if member != worker)
         await self._save_dataset(replace(dataset, members=members))
 
-    @_serialize_write
+    @serialize_write
     async def save_refusal(self, request_id: str, outcome: CommitOutcome) -> None:
         key, record = self.refusals.create_record(request_id, outcome)
         short_record = remove_messages(record)
         is_whole = await self._save_request_record(REFUSAL_PREFIX + key, record, short_record)
         self.refusals.records[key] = record if is_whole else short_record
-
-    async def _save_request_record(self, key: str, record: object, short_record: object) -> bool:
-        """Return False if the store is full, and `short_record` was saved in its reserve."""
-        try:
-            await self._store.write({key: record}, {})
-        except StoreFullError:
-            if self._reserve_write_count >= _MAXIMUM_RESERVE_WRITE_COUNT:
-                raise
-            self._reserve_write_count += 1
-            await self._store.write({key: short_record}, {}, use_reserve=True)
-            return False
-        self._reserve_write_count = 0
-        return True
 
     def find_commit(self, name: str, idempotency_key: str) -> KeyedCommit | None:
         """Return the accepted commit with this key, whether or not it made its snapshot."""
@@ -318,7 +216,7 @@ class Repository:
             if record.idempotency_key:
                 yield KeyedCommit(record.idempotency_key, record.request_digest, record.summary.id)
 
-    @_serialize_write
+    @serialize_write
     async def delete_commit_key(self, name: str, idempotency_key: str) -> None:
         """Free the key for another commit. A concurrent commit would conflict."""
         dataset, key = self._datasets[name], format_commit_key(name, idempotency_key)
@@ -384,7 +282,7 @@ class Repository:
         [content] = await self._read_log(IDENTITY_PREFIX, name, sequence, sequence)
         return await asyncio.to_thread(IdentitySet(b"").merge_new, content)
 
-    @_serialize_write
+    @serialize_write
     async def commit_snapshot(
         self,
         expected: DatasetRecord,
@@ -475,7 +373,7 @@ class Repository:
         self._committed_ids[name] = committed_ids
         return entry.dataset
 
-    @_serialize_write
+    @serialize_write
     async def write_checkpoint(self, name: str) -> None:
         """Shorten the log that loads the latest blocks. A concurrent commit would conflict."""
         dataset = self._datasets[name]
@@ -483,119 +381,6 @@ class Repository:
         await self._save_entry(
             await asyncio.to_thread(create_checkpoint, dataset, blocks), blocks, {}
         )
-
-    @_serialize_write
-    async def save_job(self, status: JobStatus, submission: AnySubmission) -> None:
-        """Save an unfinished job. A job that has finished in the meantime stays as it is."""
-        if self._is_final(status.job_id):
-            return
-        blobs = {}
-        if status.job_id not in self._jobs:
-            content = msgspec.json.encode(submission)
-            blobs[f"{SUBMISSION_PREFIX}{status.job_id}/"] = await compress_blob(content)
-        await self._save_status(status, blobs)
-
-    def has_request_id(self, job: JobStatus, request_id: str) -> bool:
-        """Return whether a submission with `request_id` has returned `job`."""
-        return request_id == job.request_id or request_id in self._request_ids.get(job.job_id, ())
-
-    @_serialize_write
-    async def save_request_id(self, job_id: str, request_id: str) -> None:
-        """It may use the reserve, so that a repeated key returns its job from a full store too."""
-        if (job := self._jobs.get(job_id)) and not self.has_request_id(job, request_id):
-            key = format_request_key(job_id, request_id)
-            try:
-                await self._save_request_record(key, request_id, request_id)
-            except StoreFullError:
-                if job.status in FINAL_STATES:  # only the number of unfinished jobs is bounded
-                    raise
-                if job_id not in self._marked_job_ids:
-                    key = format_request_key(job_id, _UNSAVED_REQUEST_ID)
-                    await self._store.write({key: _UNSAVED_REQUEST_ID}, {}, use_reserve=True)
-                    self._marked_job_ids.add(job_id)
-            self._request_ids.setdefault(job_id, set()).add(request_id)
-
-    def has_lost_request_ids(self, job_id: str) -> bool:
-        """Return whether an earlier leadership kept a `request_id` of the job only in memory."""
-        return _UNSAVED_REQUEST_ID in self._request_ids.get(job_id, ())
-
-    @_serialize_write
-    async def save_attempts(self, attempts: AttemptRecord) -> None:
-        await self._store.write({f"{ATTEMPT_PREFIX}jobs/": attempts}, {})
-        self.attempts = attempts
-
-    async def load_submission(self, job_id: str) -> AnySubmission:
-        content = await self._read_job_blob(SUBMISSION_PREFIX, job_id)
-        submission: AnySubmission = msgspec.json.decode(content, type=AnySubmission)
-        return submission
-
-    @_serialize_write
-    async def finish_job(
-        self, status: JobStatus, result: bytes, assignments: Mapping[int, bytes] | None = None
-    ) -> None:
-        """Save a job's final status with its result, which can never be replaced.
-
-        `assignments` are new entries of `status.assignment_log`, by index.
-        """
-        job_id = status.job_id
-        if self._is_final(job_id):
-            raise ConflictError(f"Job {job_id} is already {self._jobs[job_id].status}.")
-        if not status.snapshot and job_id in self._jobs:  # its commit may have just been saved
-            status = replace(status, snapshot=self._jobs[job_id].snapshot)
-        # A result this large is mostly covariance digits, for which level 1 is faster and smaller.
-        level = 1 if len(result) > 2**21 else 3
-        blobs = {f"{RESULT_PREFIX}{job_id}/": await compress_blob(result, level)}
-        format_key = partial(format_sequence_key, ASSIGNMENT_PREFIX, status.assignment_log)
-        entries = {format_key(index): entry for index, entry in (assignments or {}).items()}
-        blobs |= {key: await compress_blob(entry) for key, entry in entries.items()}
-        await self._save_status(status, blobs, f"{SUBMISSION_PREFIX}{job_id}/")
-        for key, entry in entries.items():
-            self._assignments.put_value(key, entry)
-
-    async def load_result(self, job_id: str) -> bytes:
-        return await self._read_job_blob(RESULT_PREFIX, job_id)
-
-    async def load_assignments(self, job: JobStatus) -> list[bytes]:
-        """Return the entries of the job's assignment log, up to the last that it uses."""
-        last = max(job.assignment_indices)
-        format_key = partial(format_sequence_key, ASSIGNMENT_PREFIX, job.assignment_log)
-        cached = [x for i in range(last + 1) if (x := self._assignments.get_value(format_key(i)))]
-        if len(cached) > last:
-            return cached
-        try:
-            return await self._read_log(ASSIGNMENT_PREFIX, job.assignment_log, 0, last)
-        except StoreFormatError:
-            await self._read_job_blob(RESULT_PREFIX, job.job_id)  # raises if it was just deleted
-            raise
-
-    @_serialize_write
-    async def delete_job(self, job_id: str) -> None:
-        """Delete a job, and its assignment log unless another uses it, even in a full store."""
-        log_id = self._jobs[job_id].assignment_log
-        prefixes = [f"{key}{job_id}/" for key in (JOB_PREFIX, SUBMISSION_PREFIX, RESULT_PREFIX)]
-        if log_id and sum(job.assignment_log == log_id for job in self._jobs.values()) == 1:
-            prefixes.append(f"{ASSIGNMENT_PREFIX}{log_id}/")
-        if job_id in self._request_ids:
-            prefixes.append(f"{REQUEST_PREFIX}{job_id}/")
-        await self._store.write({}, {}, prefixes)
-        del self._jobs[job_id]
-        self._request_ids.pop(job_id, None)
-        self._marked_job_ids.discard(job_id)
-
-    def _is_final(self, job_id: str) -> bool:
-        return job_id in self._jobs and self._jobs[job_id].status in FINAL_STATES
-
-    async def _save_status(
-        self, status: JobStatus, blobs: Mapping[str, bytes], *deleted_prefixes: str
-    ) -> None:
-        status = replace(status, progress=None)
-        # Only a finished job can be deleted, so a full store must accept a cancellation.
-        records, use_reserve = (
-            {f"{JOB_PREFIX}{status.job_id}/": status},
-            status.status == "cancelled",
-        )
-        await self._store.write(records, blobs, deleted_prefixes, use_reserve=use_reserve)
-        self._jobs[status.job_id] = status
 
     async def _save_entry(
         self,
@@ -624,27 +409,6 @@ class Repository:
     async def _save_dataset(self, dataset: DatasetRecord) -> None:
         await self._store.write(_create_dataset_records(dataset), {})
         self._datasets[dataset.name] = dataset
-
-    async def _read_job_blob(self, prefix: str, job_id: str) -> bytes:
-        if job_id in self._jobs:
-            key = f"{prefix}{job_id}/"
-            if blobs := await self._store.read_blobs(key, key):
-                return blobs[0]
-            await self.confirm_leadership()  # a later leader may have deleted it
-        raise KeyError(job_id)
-
-    async def _read_log(self, prefix: str, name: str, first: int, last: int) -> list[bytes]:
-        if last < first:
-            return []
-        entries = await self._store.read_blobs(
-            format_sequence_key(prefix, name, first), format_sequence_key(prefix, name, last)
-        )
-        if len(entries) != last - first + 1:
-            raise StoreFormatError(
-                f"The store has {len(entries)} of the entries {first} to {last} of "
-                f"{prefix}{name}. Restore a backup."
-            )
-        return entries
 
     async def _replay_log(
         self, name: str, first: int, last: int, blocks: PackedBlocks[HeldBlock] = NO_BLOCKS
@@ -713,4 +477,4 @@ async def _read_datasets(store: FencedStore) -> dict[str, DatasetRecord]:
 
 
 def _create_dataset_records(dataset: DatasetRecord) -> dict[str, object]:
-    return {DATASET_PREFIX + dataset.name: replace(dataset, snapshots={})}
+    return {DATASET_PREFIX + dataset.name: replace(dataset, snapshots={}, deliveries={})}

@@ -1,0 +1,182 @@
+"""The part of the repository that has jobs, their results and their assignment logs."""
+
+import asyncio
+from collections.abc import Mapping
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
+
+from fewround.lru import LruCache
+from fewround.protocol.api import FINAL_STATES, AnySubmission, JobStatus
+from fewround.store.fenced_store import FencedStore, compress_blob
+from fewround.store.interface import (
+    ConflictError,
+    StoreFormatError,
+    StoreFullError,
+)
+from fewround.store.record_repository import RecordRepository, serialize_write
+from fewround.store.records import (
+    ASSIGNMENT_PREFIX,
+    ATTEMPT_PREFIX,
+    JOB_PREFIX,
+    REQUEST_PREFIX,
+    RESULT_PREFIX,
+    SUBMISSION_PREFIX,
+    AttemptRecord,
+    format_request_key,
+    format_sequence_key,
+)
+
+_CACHED_ASSIGNMENT_BYTES = 2**20
+_UNSAVED_REQUEST_ID = "*"  # stands for the ids that a full store could not save
+
+
+class JobRepository(RecordRepository):
+    """An unknown job raises `KeyError`."""
+
+    def __init__(self, store: FencedStore) -> None:
+        super().__init__(store)
+        self.attempts = AttemptRecord()
+        self._jobs: dict[str, JobStatus] = {}
+        self._request_ids: dict[str, set[str]] = {}  # by job id, besides that of its status
+        self._marked_job_ids: set[str] = set()  # given `_UNSAVED_REQUEST_ID` in this leadership
+        # Entries of assignment logs by key, so that a new job's full manifest needs no read.
+        self._assignments = LruCache[str, bytes](_CACHED_ASSIGNMENT_BYTES, len)
+
+    async def _read_jobs(self) -> None:
+        jobs, attempts, request_ids = await asyncio.gather(
+            self._store.read_records(JOB_PREFIX, JobStatus),
+            self._store.read_records(ATTEMPT_PREFIX, AttemptRecord),
+            self._store.read_records(REQUEST_PREFIX, str),
+        )
+        ordered = sorted(jobs.values(), key=lambda job: job.submitted_at)
+        self._jobs = {job.job_id: job for job in ordered}
+        self.attempts = attempts.get("jobs/", AttemptRecord())
+        for key, request_id in request_ids.items():
+            self._request_ids.setdefault(key.partition("/")[0], set()).add(request_id)
+
+    @property
+    def jobs(self) -> Mapping[str, JobStatus]:
+        return self._jobs
+
+    @serialize_write
+    async def save_job(self, status: JobStatus, submission: AnySubmission) -> None:
+        """Save an unfinished job. A job that has finished in the meantime stays as it is."""
+        if self._is_final(status.job_id):
+            return
+        blobs = {}
+        if status.job_id not in self._jobs:
+            content = msgspec.json.encode(submission)
+            blobs[f"{SUBMISSION_PREFIX}{status.job_id}/"] = await compress_blob(content)
+        await self._save_status(status, blobs)
+
+    def has_request_id(self, job: JobStatus, request_id: str) -> bool:
+        """Return whether a submission with `request_id` has returned `job`."""
+        return request_id == job.request_id or request_id in self._request_ids.get(job.job_id, ())
+
+    @serialize_write
+    async def save_request_id(self, job_id: str, request_id: str) -> None:
+        """It may use the reserve, so that a repeated key returns its job from a full store too."""
+        if (job := self._jobs.get(job_id)) and not self.has_request_id(job, request_id):
+            key = format_request_key(job_id, request_id)
+            try:
+                await self._save_request_record(key, request_id, request_id)
+            except StoreFullError:
+                if job.status in FINAL_STATES:  # only the number of unfinished jobs is bounded
+                    raise
+                if job_id not in self._marked_job_ids:
+                    key = format_request_key(job_id, _UNSAVED_REQUEST_ID)
+                    await self._store.write({key: _UNSAVED_REQUEST_ID}, {}, use_reserve=True)
+                    self._marked_job_ids.add(job_id)
+            self._request_ids.setdefault(job_id, set()).add(request_id)
+
+    def has_lost_request_ids(self, job_id: str) -> bool:
+        """Return whether an earlier leadership kept a `request_id` of the job only in memory."""
+        return _UNSAVED_REQUEST_ID in self._request_ids.get(job_id, ())
+
+    @serialize_write
+    async def save_attempts(self, attempts: AttemptRecord) -> None:
+        await self._store.write({f"{ATTEMPT_PREFIX}jobs/": attempts}, {})
+        self.attempts = attempts
+
+    async def load_submission(self, job_id: str) -> AnySubmission:
+        content = await self._read_job_blob(SUBMISSION_PREFIX, job_id)
+        submission: AnySubmission = msgspec.json.decode(content, type=AnySubmission)
+        return submission
+
+    @serialize_write
+    async def finish_job(
+        self, status: JobStatus, result: bytes, assignments: Mapping[int, bytes] | None = None
+    ) -> None:
+        """Save a job's final status with its result, which can never be replaced.
+
+        `assignments` are new entries of `status.assignment_log`, by index.
+        """
+        job_id = status.job_id
+        if self._is_final(job_id):
+            raise ConflictError(f"Job {job_id} is already {self._jobs[job_id].status}.")
+        if not status.snapshot and job_id in self._jobs:  # its commit may have just been saved
+            status = replace(status, snapshot=self._jobs[job_id].snapshot)
+        # A result this large is mostly covariance digits, for which level 1 is faster and smaller.
+        level = 1 if len(result) > 2**21 else 3
+        blobs = {f"{RESULT_PREFIX}{job_id}/": await compress_blob(result, level)}
+        format_key = partial(format_sequence_key, ASSIGNMENT_PREFIX, status.assignment_log)
+        entries = {format_key(index): entry for index, entry in (assignments or {}).items()}
+        blobs |= {key: await compress_blob(entry) for key, entry in entries.items()}
+        await self._save_status(status, blobs, f"{SUBMISSION_PREFIX}{job_id}/")
+        for key, entry in entries.items():
+            self._assignments.put_value(key, entry)
+
+    async def load_result(self, job_id: str) -> bytes:
+        return await self._read_job_blob(RESULT_PREFIX, job_id)
+
+    async def load_assignments(self, job: JobStatus) -> list[bytes]:
+        """Return the entries of the job's assignment log, up to the last that it uses."""
+        last = max(job.assignment_indices)
+        format_key = partial(format_sequence_key, ASSIGNMENT_PREFIX, job.assignment_log)
+        cached = [x for i in range(last + 1) if (x := self._assignments.get_value(format_key(i)))]
+        if len(cached) > last:
+            return cached
+        try:
+            return await self._read_log(ASSIGNMENT_PREFIX, job.assignment_log, 0, last)
+        except StoreFormatError:
+            await self._read_job_blob(RESULT_PREFIX, job.job_id)  # raises if it was just deleted
+            raise
+
+    @serialize_write
+    async def delete_job(self, job_id: str) -> None:
+        """Delete a job, and its assignment log unless another uses it, even in a full store."""
+        log_id = self._jobs[job_id].assignment_log
+        prefixes = [f"{key}{job_id}/" for key in (JOB_PREFIX, SUBMISSION_PREFIX, RESULT_PREFIX)]
+        if log_id and sum(job.assignment_log == log_id for job in self._jobs.values()) == 1:
+            prefixes.append(f"{ASSIGNMENT_PREFIX}{log_id}/")
+        if job_id in self._request_ids:
+            prefixes.append(f"{REQUEST_PREFIX}{job_id}/")
+        await self._store.write({}, {}, prefixes)
+        del self._jobs[job_id]
+        self._request_ids.pop(job_id, None)
+        self._marked_job_ids.discard(job_id)
+
+    def _is_final(self, job_id: str) -> bool:
+        return job_id in self._jobs and self._jobs[job_id].status in FINAL_STATES
+
+    async def _save_status(
+        self, status: JobStatus, blobs: Mapping[str, bytes], *deleted_prefixes: str
+    ) -> None:
+        status = replace(status, progress=None)
+        # Only a finished job can be deleted, so a full store must accept a cancellation.
+        records, use_reserve = (
+            {f"{JOB_PREFIX}{status.job_id}/": status},
+            status.status == "cancelled",
+        )
+        await self._store.write(records, blobs, deleted_prefixes, use_reserve=use_reserve)
+        self._jobs[status.job_id] = status
+
+    async def _read_job_blob(self, prefix: str, job_id: str) -> bytes:
+        if job_id in self._jobs:
+            key = f"{prefix}{job_id}/"
+            if blobs := await self._store.read_blobs(key, key):
+                return blobs[0]
+            await self.confirm_leadership()  # a later leader may have deleted it
+        raise KeyError(job_id)

@@ -1,0 +1,160 @@
+"""The base of the repository: one leadership's serialized writes, and the records of modules."""
+
+import asyncio
+import time
+from collections.abc import Callable, Coroutine, Mapping, Sequence
+from contextlib import suppress
+from functools import wraps
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+from fewround.protocol.datasets import StoreRevision
+from fewround.store.fenced_store import FencedStore
+from fewround.store.interface import (
+    StoreFormatError,
+    StoreFullError,
+)
+from fewround.store.records import (
+    FAILURE_PREFIX,
+    MODULE_RECORD_TYPES,
+    format_sequence_key,
+)
+
+_MAXIMUM_RESERVE_WRITE_COUNT = 32  # for requests; deletions and elections need the remainder
+
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
+_Self = TypeVar("_Self", bound="RecordRepository")
+_Method = Callable[Concatenate[_Self, _Parameters], Coroutine[Any, Any, _Result]]
+
+
+def serialize_write(
+    method: _Method[_Self, _Parameters, _Result],
+) -> _Method[_Self, _Parameters, _Result]:
+    """Run calls one at a time, in order, and to their end even if the caller is cancelled.
+
+    It also decorates a function whose first parameter is the repository. The lock is not
+    reentrant, so one decorated function must not call another.
+    """
+
+    @wraps(method)
+    async def run_shielded(
+        self: _Self, /, *arguments: _Parameters.args, **keywords: _Parameters.kwargs
+    ) -> _Result:
+        async def run_locked() -> _Result:
+            async with self._write_lock:
+                return await method(self, *arguments, **keywords)
+
+        write = asyncio.create_task(run_locked())
+        # After a cancellation nobody else retrieves an error, which asyncio would then print.
+        write.add_done_callback(lambda _: write.cancelled() or write.exception())
+        return await asyncio.shield(write)
+
+    return run_shielded
+
+
+class RecordRepository:
+    """The state in memory changes only after the write is durable."""
+
+    def __init__(self, store: FencedStore) -> None:
+        self._store = store
+        self._records: dict[str, dict[str, Any]] = {prefix: {} for prefix in MODULE_RECORD_TYPES}
+        self._failure_times: dict[str, float] = {}  # by dataset/cause
+        self._reserve_write_count = 0  # consecutive ones of `_save_request_record`
+        self._write_lock = asyncio.Lock()
+
+    async def _read_module_records(self) -> None:
+        self._failure_times, *records = await asyncio.gather(
+            self._store.read_records(FAILURE_PREFIX, float),
+            *(self._store.read_records(*item) for item in MODULE_RECORD_TYPES.items()),
+        )
+        self._records = dict(zip(MODULE_RECORD_TYPES, records, strict=True))
+
+    def get_records(self, prefix: str) -> Mapping[str, Any]:
+        """Return the records of a prefix in `MODULE_RECORD_TYPES`, by the rest of their keys."""
+        return self._records[prefix]
+
+    async def write_records(
+        self,
+        records: Mapping[str, object],
+        deleted_prefixes: Sequence[str] = (),
+        *,
+        use_reserve: bool = False,
+    ) -> None:
+        """Write `records`, by whole key, and delete `deleted_prefixes` in one transaction.
+
+        The caller must be decorated with `serialize_write`. Each key is ASCII, has no "#" and ends
+        with "/". No key of `records` may have one of the `deleted_prefixes`.
+        """
+        assert self._write_lock.locked()
+        await self._store.write(records, {}, deleted_prefixes, use_reserve=use_reserve)
+        for prefix, cached in self._records.items():
+            deleted = tuple(deleted_prefixes)
+            for key in [key for key in cached if (prefix + key).startswith(deleted)]:
+                del cached[key]
+            cached |= {
+                key[len(prefix) :]: records[key] for key in records if key.startswith(prefix)
+            }
+
+    @property
+    def epoch(self) -> int:
+        return self._store.head.epoch
+
+    @property
+    def store_revision(self) -> StoreRevision:
+        return self._store.store_revision
+
+    def is_behind(self, store_revision: StoreRevision) -> bool:
+        """Return whether `store_revision` is not in this store's history, e.g. a later leader's."""
+        return self._store.is_behind(store_revision)
+
+    def has_revision(self, store_revision: StoreRevision) -> bool:
+        """Return whether this store has developed from that state, without a restore."""
+        return self._store.has_revision(store_revision)
+
+    def is_restored_since(self, unix_time: float) -> bool:
+        return self._store.head.is_restored and self._store.head.created_at > unix_time
+
+    async def confirm_leadership(self) -> None:
+        """Return only if this object's state was current at some time during the call."""
+        await self._store.confirm_leadership()
+
+    @serialize_write
+    async def save_newer_node(self, node: str) -> None:
+        """Record for backups that `node` has seen a later state. An empty name clears that."""
+        await self._store.save_newer_node(node)
+
+    def get_failure_time(self, name: str, cause: str) -> float | None:
+        return self._failure_times.get(f"{name}/{cause}")
+
+    @serialize_write
+    async def save_failure_time(self, name: str, cause: str) -> None:
+        """Record the present time. Its record has a fixed size, so it may use the reserve."""
+        self._failure_times[key := f"{name}/{cause}"] = now = time.time()
+        with suppress(StoreFullError):
+            await self._store.write({FAILURE_PREFIX + key: now}, {}, use_reserve=True)
+
+    async def _save_request_record(self, key: str, record: object, short_record: object) -> bool:
+        """Return False if the store is full, and `short_record` was saved in its reserve."""
+        try:
+            await self._store.write({key: record}, {})
+        except StoreFullError:
+            if self._reserve_write_count >= _MAXIMUM_RESERVE_WRITE_COUNT:
+                raise
+            self._reserve_write_count += 1
+            await self._store.write({key: short_record}, {}, use_reserve=True)
+            return False
+        self._reserve_write_count = 0
+        return True
+
+    async def _read_log(self, prefix: str, name: str, first: int, last: int) -> list[bytes]:
+        if last < first:
+            return []
+        entries = await self._store.read_blobs(
+            format_sequence_key(prefix, name, first), format_sequence_key(prefix, name, last)
+        )
+        if len(entries) != last - first + 1:
+            raise StoreFormatError(
+                f"The store has {len(entries)} of the entries {first} to {last} of "
+                f"{prefix}{name}. Restore a backup."
+            )
+        return entries
