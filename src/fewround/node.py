@@ -8,9 +8,9 @@ import io
 import logging
 import signal
 import sys
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVar
 
 import structlog
 import uvloop
@@ -28,6 +28,8 @@ _IDLE_POLL_SECONDS = 1.0
 # glibc would return temporary arrays to the kernel, and fault their pages in again on each use.
 # With one arena, threads reuse each other's freed memory.
 _MALLOC_OPTIONS = {-1: 2**26, -3: 2**25, -8: 1}  # M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX
+
+_Result = TypeVar("_Result")
 # SIGVTALRM ends a process that uses this much CPU time while its event loop does not run, so that
 # its supervisor restarts it. A paused process uses none.
 _MAXIMUM_STALL_CPU_SECONDS = 120.0
@@ -106,6 +108,16 @@ async def sleep_before_retry(seconds: float) -> None:
     if task and task.cancelling():
         raise asyncio.CancelledError
     await asyncio.sleep(seconds)
+
+
+async def defer_cancellation(operation: Awaitable[_Result]) -> _Result:
+    """Return the result of `operation`. A cancellation takes effect only once it has ended."""
+    task = asyncio.ensure_future(operation)
+    try:
+        return await asyncio.shield(task)
+    except asyncio.CancelledError:
+        await asyncio.gather(task, return_exceptions=True)
+        raise
 
 
 def _redact_fields(_logger: object, _method: str, fields: EventDict) -> EventDict:

@@ -15,7 +15,7 @@ import pytest
 from fewround import Client, ClientError
 from fewround.addresses import parse_url
 from fewround.cli.init_command import parse_servers
-from fewround.client import endpoint
+from fewround.client import endpoint, transport
 from fewround.cluster.deployment import create_deployment
 from fewround.cluster.ports import reserve_ports
 from fewround.tls import load_server_context
@@ -65,6 +65,19 @@ def test_slow_request_on_a_healthy_leader_outlasts_the_timeout(tmp_path, monkeyp
         client = Client(write_configuration(tmp_path, stub.url), timeout=0.01)
         assert client.commit_dataset("claims", parent="none") == {"status": "committed"}
     assert len(stub.requests) == 1
+
+
+def test_search_has_one_pending_probe_for_each_coordinator(tmp_path):
+    with run_stub() as slow, run_stub(is_leader=False) as standby, pytest.raises(ClientError):
+        slow.running.clear()
+        Client(write_configuration(tmp_path, slow.url, standby.url), timeout=0.1).get_status()
+    assert slow.probe_count == 1 < standby.probe_count
+
+
+@pytest.mark.parametrize(("waited_seconds", "expected"), [(0, 0.25), (10, 1), (1000, 2)])
+def test_backoff_grows_with_the_wait(waited_seconds, expected):
+    started_at = time.monotonic() - waited_seconds
+    assert transport.compute_backoff(started_at, 0.25) == pytest.approx(expected, abs=0.2)
 
 
 def test_requests_share_a_connection_until_it_closes(tmp_path, monkeypatch):

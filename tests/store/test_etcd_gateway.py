@@ -25,10 +25,28 @@ async def test_burst_uses_few_connections_and_leaves_a_failed_member_once(monkey
         return body
 
     monkeypatch.setattr(gateway, "_send_request", send_request)
-    replies = await asyncio.gather(*(gateway.call_method("kv/range", [x]) for x in range(50)))
+    replies = await asyncio.gather(*(gateway.read_range([x]) for x in range(50)))
     assert replies == [b"[%d]" % index for index in range(50)]
     limit = etcd_gateway._MAXIMUM_ATTEMPT_COUNT
     assert (max(open_counts), urls.count("failed/v3/kv/range")) == (limit, limit)
+
+
+@run_in_event_loop
+async def test_queued_reads_delay_no_write(monkeypatch):
+    gateway = etcd_gateway.EtcdGateway(["member"], None)
+    reads_may_end = asyncio.Event()
+
+    async def send_request(url, body, timeout):
+        if url.endswith("range"):
+            await reads_may_end.wait()
+        return url
+
+    monkeypatch.setattr(gateway, "_send_request", send_request)
+    reads = asyncio.gather(*(gateway.read_range({}) for _ in range(50)))
+    await asyncio.sleep(0)
+    assert await asyncio.wait_for(gateway.call_method("kv/txn"), 60) == "member/v3/kv/txn"
+    reads_may_end.set()
+    await reads
 
 
 @pytest.mark.parametrize("direction", ["upload", "download"])

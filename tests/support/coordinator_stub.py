@@ -12,6 +12,7 @@ class StubHandler(BaseHTTPRequestHandler):
     def handle_request(self):
         stub = self.server
         content = self.rfile.read(int(self.headers["Content-Length"]))
+        stub.probe_count += self.path == "/readyz"
         stub.running.wait()
         if not stub.is_leader:
             response = NOT_LEADER
@@ -51,6 +52,7 @@ class CoordinatorStub(ThreadingHTTPServer):
         self.respond = respond
         self.is_leader = is_leader
         self.requests = []
+        self.probe_count = 0
         self.last_connection = None
         self.running = threading.Event()
         self.running.set()

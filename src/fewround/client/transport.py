@@ -11,6 +11,8 @@ from fewround.client.validation import reword_validation_error
 PROBE_INTERVAL_SECONDS = 0.25
 SEARCH_SECONDS = 2.0
 RETRY_SECONDS = 0.1
+MAXIMUM_BACKOFF_SECONDS = 2.0
+BACKOFF_SHARE = 0.1  # of the time already waited, which bounds the delay that a backoff adds
 NOTICE_SECONDS = 1.0
 MAXIMUM_STALL_COUNT = 8  # each doubles the timeout, since the request may only be slow
 # Unless a coordinator has answered before, the cluster is more likely stopped than restarting.
@@ -29,6 +31,12 @@ class Outage:
     def reset(self) -> None:
         self.started_at = time.monotonic()
         self.is_reported = False
+
+
+def compute_backoff(started_at: float, minimum_seconds: float) -> float:
+    """Return the seconds until the next attempt of a wait that began at `started_at`."""
+    seconds = BACKOFF_SHARE * (time.monotonic() - started_at)
+    return min(max(seconds, minimum_seconds), MAXIMUM_BACKOFF_SECONDS)
 
 
 class Transport:
@@ -53,24 +61,29 @@ class Transport:
         """Return the status code and the body of a successful response, or raise `ClientError`."""
         outage = Outage()
         while True:
-            leader = self._leader or self._find_leader()
+            leader = self._leader or self._find_leader(outage)
             if leader is not None:
                 response = self._attempt_request(leader, method, path, body, outage)
                 if response is not None:
                     return response
             self._check_outage(outage)
-            time.sleep(RETRY_SECONDS)
+            time.sleep(compute_backoff(outage.started_at, RETRY_SECONDS))
 
     def _attempt_request(
         self, leader: Endpoint, method: str, path: str, body: bytes, outage: Outage
     ) -> tuple[int, bytes] | None:
         """Return None if the request must be repeated."""
+        sent_at = next_probe_at = time.monotonic()
 
         def check_leader() -> None:
             # A slow request and a paused coordinator differ in the response to a probe.
-            current = self._find_leader()
+            nonlocal next_probe_at
+            if time.monotonic() < next_probe_at:
+                return
+            current = self._find_leader(outage)
             if current is leader:
                 outage.reset()
+                next_probe_at = time.monotonic() + compute_backoff(sent_at, 0)
             elif current is None:
                 self._check_outage(outage)
             else:
@@ -102,45 +115,50 @@ class Transport:
             self._leader = None
         return None
 
-    def _find_leader(self) -> Endpoint | None:
+    def _find_leader(self, outage: Outage) -> Endpoint | None:
         """Probe all coordinators at once, so that a dead or paused one costs no time.
 
-        The probes are repeated while some are pending, since a standby may become the leader.
+        A probe is repeated, since a standby may become the leader, but only after its response.
+        Otherwise the probes of many clients would keep a slow leader overloaded.
         """
         import threading  # a command with one responsive coordinator never searches
         from queue import Empty, SimpleQueue
 
         leaders: SimpleQueue[Endpoint] = SimpleQueue()
-        deadline = time.monotonic() + SEARCH_SECONDS
-        while time.monotonic() < deadline:
-            for endpoint in self._endpoints:
-                threading.Thread(
-                    target=self._probe_endpoint, args=(endpoint, leaders.put), daemon=True
-                ).start()
-            try:
-                return leaders.get(timeout=PROBE_INTERVAL_SECONDS)
-            except Empty:
-                continue
-        return None
+        has_ended = threading.Event()
 
-    def _probe_endpoint(self, endpoint: Endpoint, on_leader: Callable[[Endpoint], None]) -> None:
-        deadline = time.monotonic() + SEARCH_SECONDS
+        def check_search() -> None:
+            if has_ended.is_set():
+                raise TimeoutError  # this closes the connection, which cancels the probe
 
-        def check_deadline() -> None:
-            if time.monotonic() > deadline:
-                raise TimeoutError
+        def repeat_probe(endpoint: Endpoint) -> None:
+            while not self._probe_endpoint(endpoint, check_search):
+                if has_ended.wait(compute_backoff(outage.started_at, PROBE_INTERVAL_SECONDS)):
+                    return
+            leaders.put(endpoint)
 
+        for endpoint in self._endpoints:
+            threading.Thread(target=repeat_probe, args=(endpoint,), daemon=True).start()
         try:
-            status_code, content = endpoint.send_request("GET", "/readyz", "", b"", check_deadline)
+            return leaders.get(timeout=SEARCH_SECONDS)
+        except Empty:
+            return None
+        finally:
+            has_ended.set()
+
+    def _probe_endpoint(self, endpoint: Endpoint, on_pending: Callable[[], None]) -> bool:
+        """Return whether `endpoint` is the leader."""
+        try:
+            status_code, content = endpoint.send_request("GET", "/readyz", "", b"", on_pending)
         except OSError as error:
             self._problems[endpoint.url] = describe_connection_error(error)
-            return
+            return False
         self._has_contact = True
         failure = parse_error(status_code, content)
         if status_code == 200 or failure.code in UNREADY_LEADER_CODES:
-            on_leader(endpoint)
-        else:
-            self._problems[endpoint.url] = failure.message
+            return True
+        self._problems[endpoint.url] = failure.message
+        return False
 
     def _check_outage(self, outage: Outage) -> None:
         """State the reason of a long wait once, and raise `ClientError` after the timeout."""

@@ -32,6 +32,7 @@ from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import create_stored_result
 from fewround.errors import Reason, RefusalError, abbreviate_names, create_reason
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
+from fewround.node import defer_cancellation
 from fewround.programs.jobs import create_program, estimate_work_share
 from fewround.protocol.api import (
     FINAL_STATES,
@@ -230,8 +231,8 @@ class JobService:
         if status.status != "complete" or (manifest == "compact" and status.assignment_log):
             return stored
         async with self._rendering_lock.acquire(status.kind):
-            return await catalog.render_result(
-                self._repository, status, stored, manifest, self._block_lists
+            return await defer_cancellation(  # its thread uses `_block_lists`
+                catalog.render_result(self._repository, status, stored, manifest, self._block_lists)
             )
 
     async def cancel_job(self, job_id: str, submitter: Submitter = UNNAMED_SUBMITTER) -> JobStatus:

@@ -1,4 +1,4 @@
-"""What every HTTP request passes through: authorization, error mapping and fencing."""
+"""What every HTTP request passes through: cancellation, authorization, errors and fencing."""
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -31,6 +31,8 @@ COORDINATOR = web.AppKey("coordinator", Coordinator)
 _SUBMITTER = web.RequestKey("submitter", Submitter)
 
 _RESPONSE_CHUNK_BYTES = 2**22  # one write is encrypted without a pause for other tasks
+# Waiting clients repeat these requests, whose handlers change nothing.
+_CANCELLABLE_ROUTES = frozenset({"/readyz", "/v1/jobs/{job_id}", "/v1/jobs/{job_id}/result"})
 _STORE_ERROR_CODES: dict[type[Exception], str] = {
     ConflictError: "conflict",
     StoreFullError: "store_full",
@@ -64,6 +66,18 @@ def encode_error(error: ApiError) -> bytes:
 
 def get_submitter(request: web.Request) -> Submitter:
     return request[_SUBMITTER]
+
+
+@web.middleware
+async def shield_handler(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Run `handler` to its end after the client has left, unless its route is cancellable.
+
+    A handler that stops between a write and its effects would leave a job saved but not started.
+    """
+    resource = request.match_info.route.resource
+    if request.method in READ_METHODS and resource and resource.canonical in _CANCELLABLE_ROUTES:
+        return await handler(request)
+    return await asyncio.shield(handler(request))
 
 
 @web.middleware
@@ -104,12 +118,19 @@ def require_leader(
         await request.read()  # a slow upload must not outlast the leadership that is chosen next
         leader = coordinator.get_leader(access)
         try:
-            return await handler(request, leader)
-        finally:  # an error such as "not found" is a statement about the state too
-            await leader.repository.confirm_leadership()
-            leader.check_serving(Access.NONE)
+            response = await handler(request, leader)
+        except Exception:  # an error such as "not found" is a statement about the state too
+            await _confirm_leadership(leader)
+            raise
+        await _confirm_leadership(leader)
+        return response
 
     return handle_request
+
+
+async def _confirm_leadership(leader: Leader) -> None:
+    await leader.repository.confirm_leadership()
+    leader.check_serving(Access.NONE)
 
 
 @web.middleware

@@ -21,6 +21,7 @@ from fewround.coordinator.middleware import (
     convert_errors,
     create_json_response,
     encode_error,
+    shield_handler,
 )
 from fewround.coordinator.relays.listener import open_listener
 from fewround.coordinator.review_routes import create_review_routes
@@ -53,7 +54,8 @@ def run_coordinator(configuration: CoordinatorConfiguration) -> None:
 
 def create_application() -> web.Application:
     application = web.Application(
-        middlewares=[convert_errors, authorize_request], client_max_size=MAXIMUM_REQUEST_BYTES
+        middlewares=[shield_handler, convert_errors, authorize_request],
+        client_max_size=MAXIMUM_REQUEST_BYTES,
     )
     application.add_routes(
         [
@@ -72,7 +74,7 @@ async def _serve_requests(configuration: CoordinatorConfiguration) -> None:
     store, application = open_store(configuration), create_application()
     metrics.record_certificates(configuration)
     coordinator = application[COORDINATOR] = Coordinator(configuration, store)
-    runner = await start_runner(application)
+    runner = await start_runner(application, cancels_handlers=True)
     collection = asyncio.create_task(collect_garbage_while_idle(coordinator.is_idle))
     try:
         async with open_listener(coordinator, partial(_check_worker, coordinator), runner):

@@ -128,11 +128,15 @@ def read_authorization(request: web.Request) -> bytes:
     return request.headers.get("Authorization", "").encode(errors="replace")
 
 
-async def start_runner(application: web.Application) -> web.AppRunner:
+async def start_runner(
+    application: web.Application, *, cancels_handlers: bool = False
+) -> web.AppRunner:
+    """With `cancels_handlers`, a closed connection cancels the handler of its request."""
     server_logger.addFilter(_is_loggable)
     runner = web.AppRunner(
         application,
         access_log=None,
+        handler_cancellation=cancels_handlers,
         shutdown_timeout=_SHUTDOWN_SECONDS,
         auto_decompress=False,  # aiohttp would inflate even the body of an unauthorized request
     )

@@ -8,7 +8,7 @@ timeout: at most one attempt can apply, and the value shows whether one did.
 import asyncio
 import secrets
 from base64 import b64decode
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, NoReturn
 
@@ -28,6 +28,7 @@ from fewround.store.interface import (
     StoreUnavailableError,
     get_prefix_stop,
 )
+from fewround.store.shared_reads import SharedRead
 
 _LEADER_KEY = b"fewround/leader"
 _DATA_PREFIX = "fewround/data/"
@@ -49,8 +50,9 @@ class _Fence(Struct, frozen=True):
 
 
 class _Leadership:
-    def __init__(self, fence: _Fence) -> None:
+    def __init__(self, fence: _Fence, read_fence: Callable[[], Awaitable[_Fence | None]]) -> None:
         self.fence = fence
+        self.stored_fence = SharedRead(read_fence)
         self.offered_worker_count: int | None = None  # written with the next `fence`
         self.ended = asyncio.Event()
         self.write_lock = asyncio.Lock()
@@ -89,7 +91,7 @@ class EtcdStore:
                 await asyncio.sleep(1)
         self.leadership_number += 1
         self._space.reset_allowance()
-        self._leadership = leadership = _Leadership(fence)
+        self._leadership = leadership = _Leadership(fence, self._read_fence)
         leadership.tasks += [
             asyncio.create_task(self._renew_lease(leadership)),
             asyncio.create_task(self._space.run_maintenance()),
@@ -108,7 +110,7 @@ class EtcdStore:
     async def confirm_leadership(self) -> None:
         leadership = self._get_leadership(self.leadership_number)
         expected = leadership.fence
-        stored = await self._read_fence()
+        stored = await leadership.stored_fence.read_value()
         if (
             not stored
             or stored.lease != expected.lease
@@ -127,7 +129,7 @@ class EtcdStore:
     ) -> AsyncIterator[list[tuple[str, bytes]]]:
         request = {"key": _encode_key(start), "range_end": _encode_key(stop), "limit": page_size}
         while True:
-            response = await self._gateway.call_method("kv/range", request)
+            response = await self._gateway.read_range(request)
             page = [
                 (key[len(_DATA_PREFIX) :].decode(), value)
                 for key, value in _decode_entries(response)

@@ -7,6 +7,7 @@ zero, false or empty.
 import asyncio
 import re
 from collections.abc import Sequence
+from contextlib import nullcontext
 from copy import copy
 from typing import Any
 
@@ -30,7 +31,7 @@ _RETRY_DELAY_SECONDS = 0.05
 _LARGE_REQUEST_BYTES = 2**14
 _MINIMUM_UPLOAD_BYTES_PER_SECOND = 10_000
 # Otherwise a new leader opens a connection for each job and client, and the handshakes time out.
-_MAXIMUM_ATTEMPT_COUNT = 4  # at once
+_MAXIMUM_ATTEMPT_COUNT = 4  # at once, of `read_range`
 
 # gRPC status codes
 _NOT_FOUND = 5
@@ -64,9 +65,17 @@ class EtcdGateway:
     async def call_method(
         self, method: str, request: object = None, timeout: float = CALL_TIMEOUT_SECONDS
     ) -> Any:
-        """Return the response to an idempotent request, such as the `method` "kv/range"."""
+        """Return the response to an idempotent request, such as the `method` "kv/txn".
+
+        The request waits behind no other, so the caller must bound its concurrent calls.
+        """
         body = msgspec.json.encode(request or {})
         return await self._retry_request(f"/v3/{method}", body, timeout)
+
+    async def read_range(self, request: object) -> Any:
+        """Call "kv/range" in a queue, so that reads delay no write and no confirmation."""
+        body = msgspec.json.encode(request)
+        return await self._retry_request("/v3/kv/range", body, CALL_TIMEOUT_SECONDS, self._attempts)
 
     async def call_member(self, endpoint: str, method: str, timeout: float) -> Any:
         return await self._send_request(f"{endpoint}/v3/{method}", b"{}", timeout)
@@ -80,7 +89,9 @@ class EtcdGateway:
         if session is not None:
             await session.close()
 
-    async def _retry_request(self, path: str, body: bytes | None, timeout: float) -> Any:
+    async def _retry_request(
+        self, path: str, body: bytes | None, timeout: float, slots: asyncio.Semaphore | None = None
+    ) -> Any:
         loop = asyncio.get_running_loop()
         size_class = (len(body or b"") // _LARGE_REQUEST_BYTES).bit_length()
         deadline = loop.time() + timeout
@@ -91,7 +102,7 @@ class EtcdGateway:
         )
         while True:
             try:
-                async with self._attempts:
+                async with slots or nullcontext():
                     index, started_at = self._index, loop.time()
                     url = self.endpoints[index] + path
                     response = await self._send_request(url, body, attempt_seconds)
