@@ -96,7 +96,6 @@ class Site:
         expected = create_index(files, SETTINGS.salt, index.maximum_hash)
         entries = (concatenate_entries(x.iterate_partitions()) for x in (index, expected))
         assert all(map(np.array_equal, *entries))
-        assert state.statistics == expected.compute_statistics()
         assert index.maximum_hash >= hash_index.compute_maximum_hash(row_count)
 
 
@@ -228,17 +227,17 @@ async def test_small_files_that_each_have_a_sampled_row_of_their_own_are_hashed_
 
 
 @run_in_event_loop
-async def test_compaction_of_common_rows_is_found_without_sorting_the_blocks(site, monkeypatch):
+async def test_compaction_of_common_rows_is_found_in_a_saved_index(site, monkeypatch):
     coordinator, generator = site.start_coordinator("a"), np.random.default_rng(0)
     files = [site.write_file(0, generator.integers(40, size=500)) for _ in range(6)]
-    dataset = replace(DATASET, key_columns=())
+    dataset = replace(DATASET, key_columns=(), row_identity="none")
     monkeypatch.setitem(globals(), "DATASET", dataset)
     assert await site.commit(coordinator) is None
     await coordinator.cache.save_index("claims")
-    monkeypatch.delattr(hash_index.HashIndex, "order_inputs")
+    coordinator = site.start_coordinator("a")
 
-    merged = site.write_file(0, np.concatenate([site.rows[x.block_id] for x in files[2:4]]))
-    assert await site.commit(coordinator) == (files[2].path, files[3].path, merged.path)
+    merged = site.write_file(0, np.concatenate([site.rows[x.block_id] for x in files]))
+    assert await site.commit(coordinator) == (*(file.path for file in files), merged.path)
 
 
 @pytest.mark.parametrize("next_step", ["comparison", "merge", "save"])

@@ -1,25 +1,19 @@
 """An index that is updated night by night, against one computation over all files."""
 
-import dataclasses
-from collections import Counter
-from unittest import mock
-
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from fewround import mapped_arrays
-from fewround.datasets import hash_index, hash_runs, repeats
-from fewround.datasets.hash_index import MAXIMUM_COPIES, HashIndex, RepeatStatistics
+from fewround.datasets import hash_index, hash_runs
+from fewround.datasets.hash_index import HashIndex
 from fewround.datasets.repeats import find_repeats
 from fewround.protocol.hash_samples import HASH_LIMIT
-from tests.support import full_comparison
+from tests.support.full_comparison import compare_all_rows
 from tests.support.repeats import (
     CORRECT_DELIVERIES,
     create_comparison,
     create_index,
     draw_distinct,
-    sample_files,
 )
 
 NIGHT_COUNT = 14
@@ -57,66 +51,26 @@ def draw_night(generator, fresh, kept):
     return deliveries[generator.integers(len(deliveries))]
 
 
-def compare_all_files(blocks, committed, new, salt, kind, has_key):
-    maximum_hash = committed.maximum_hash
-    samples = sample_files(new, salt, HASH_LIMIT - 1, kind=kind)
-    small_ids = full_comparison.list_small_ids(blocks, maximum_hash)
-    for key in samples.keys() - small_ids:  # else found if small files have the same hashes
-        samples[key] = replace(samples[key], lowest_hashes=())
-    search_hashes = full_comparison.list_search_hashes(
-        [samples.get(key) or committed.digests[key] for key in small_ids]
-    )
-    samples = full_comparison.add_found_hashes(samples, search_hashes, maximum_hash)
-    index = full_comparison.HashIndex.from_samples(samples, maximum_hash)
-    return full_comparison.find_repeats(blocks, committed, index, has_key), index
-
-
-def assert_repeats(comparison, has_key, expected, files):
-    """`expected` lacks compactions with new inputs. Those must have all rows of each input."""
-    with mock.patch.object(repeats, "find_uncommitted_compactions", return_value=()):
-        assert find_repeats(comparison, has_key) == expected
-    for output, partners in find_repeats(comparison, has_key).items():
-        for name in partners - expected.get(output, set()):
-            assert Counter(files[name].tolist()) <= Counter(files[output].tolist())
-
-
 @pytest.mark.parametrize("delivery", CORRECT_DELIVERIES)
 @pytest.mark.parametrize("seed", range(8))
 def test_every_night_finds_the_repeats_of_the_full_comparison(delivery, seed):
     generator = np.random.default_rng([seed, len(delivery)])
     fresh = CORRECT_DELIVERIES[delivery](generator, 4 * NIGHT_COUNT, 600)[::-1]
-    has_key, kind = seed % 4 == 3, "integer" if seed % 4 == 2 else "float"
-    index = HashIndex((HASH_LIMIT - 1) // (1 if seed < 4 else 8))
-    expected_index = full_comparison.HashIndex.from_samples({}, index.maximum_hash)
-    statistics, kept, blocks = RepeatStatistics(), {}, {}
+    identity, is_sampled = "none" if seed % 2 else "all_columns", seed >= 4
+    index, kept = HashIndex((HASH_LIMIT - 1) // (8 if is_sampled else 1)), {}
     for night in range(NIGHT_COUNT):
         files, dropped = draw_night(generator, fresh, kept)
         new = {f"{night % 3}/{night:02}-{number}": rows for number, rows in enumerate(files)}
         kept = {name: rows for name, rows in kept.items() if name not in dropped}
-        comparison = create_comparison(index, statistics, kept, new, dropped, seed, kind)
-        expected, added = compare_all_files(
-            comparison.blocks, expected_index, new, seed, kind, has_key
-        )
-        assert_repeats(comparison, has_key, expected, kept | new)
-        if index.runs:  # as in idle time, when the dropped blocks were not known
-            ordered = dataclasses.replace(index, input_orders=index.order_inputs(blocks))
-            prepared = create_comparison(ordered, statistics, kept, new, dropped, seed, kind)
-            assert_repeats(prepared, has_key, expected, kept | new)
-            index = ordered if seed % 2 else index
+        comparison = create_comparison(index, new, dropped, seed)
+        partners, _ = find_repeats(comparison, identity)
+        required, possible = compare_all_rows(kept, new, identity, seed, index.maximum_hash)
+        assert required <= partners.keys() <= possible.keys()
+        for name, others in partners.items():
+            assert others <= possible[name]
 
-        blocks = comparison.blocks
         kept |= new  # as with --allow-repeats, so that later nights have repeats in the index
-        if dropped:
-            removed = index.select_entries(comparison.dropped)
-            index = index.remove_blocks(comparison.dropped)
-            statistics = index.extend_statistics(statistics, [removed], -1)
-        statistics = index.extend_statistics(statistics, comparison.new.iterate_partitions())
-        index = index.add_runs(comparison.new.runs)
-        expected_index = expected_index.merge(added, kept.keys())
-        counts = expected_index.statistics.value_counts
-        assert statistics == index.compute_statistics()
-        assert statistics.value_counts == (*counts[:MAXIMUM_COPIES], counts[MAXIMUM_COPIES:].sum())
-        assert statistics.shared_count == expected_index.statistics.shared_counts.sum()
+        index = index.remove_blocks(comparison.dropped).add_runs(comparison.new.runs)
 
 
 def test_runs_stay_few_and_take_the_lowest_rate():

@@ -38,30 +38,27 @@ def list_refused_paths(committed, new, is_declared=False, row_count=100, **optio
         ("2030-02", "2030-02.bak"),
         ("2030-02", "2030-02_old"),
         ("north", "north - Copy"),
+        ("north", "north.old.1"),
+        ("north", "north.bak2"),
     ],
 )
 def test_second_spelling_needs_a_confirmation(first, second):
     assert list_refused_paths([first], [second]) == [f"m={second}/p"]
     assert len(list_refused_paths([], [first, second])) == 2
     assert not list_refused_paths([first], [second], allow_repeats=(f"m={second}/*",))
-    is_backup = second.endswith((".bak", "Copy", "_old"))
+    is_backup = second.endswith((".bak", "Copy", "_old", ".old.1", ".bak2"))
     assert bool(list_refused_paths([first], [second], is_declared=True)) == is_backup
     assert not list_refused_paths([first, second], [f"{second}/later", "other"])
 
 
-@pytest.mark.parametrize("suffix", ["_old", ".old.1", ".new", "_tmp", ".20300301", ".bak2"])
-def test_label_with_a_suffix_and_the_same_row_count_is_a_backup(suffix):
-    values = [f"north{suffix}", "north_east", f"south{suffix}"]
-    assert list_refused_paths(["north"], values, row_count=5000) == [f"m=north{suffix}/p"]
+@pytest.mark.parametrize("suffix", ["_old", ".new", "_tmp", ".20300301", "_theft", "_before_fix"])
+def test_label_with_another_suffix_is_a_value_whatever_its_row_count(suffix):
+    assert not list_refused_paths(["north"], [f"north{suffix}"], row_count=5000)
 
 
 def test_distinct_values_are_accepted():
     values = ["1", "10", "0", "1.05", "1.5", "A", "A+", "A-", "old", "very_old", "very", "NA"]
     assert not list_refused_paths(["__HIVE_DEFAULT_PARTITION__"], values)
-
-
-def test_backup_with_an_arbitrary_suffix_is_refused():
-    assert list_refused_paths(["2030-02"], ["2030-02_before_fix"], row_count=5000)
 
 
 def test_distinct_values_with_equal_row_counts_are_accepted():

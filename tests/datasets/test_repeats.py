@@ -1,151 +1,129 @@
-"""The statistical tests for repeated rows, on seeded deliveries."""
+"""The check for repeated rows under each row identity, on seeded deliveries."""
 
 import numpy as np
 import pyarrow as pa
 import pytest
+from scipy.stats import poisson
 
 from fewround.columns.hashing import create_digest_column
 from fewround.datasets.hash_index import compute_maximum_hash
+from fewround.datasets.repeats import count_collisions
 from fewround.protocol.hash_samples import HASH_LIMIT
-from tests.support.repeats import CORRECT_DELIVERIES, draw_distinct, find_repeated_files
+from tests.support.repeats import (
+    CORRECT_DELIVERIES,
+    compare_files,
+    draw_distinct,
+    find_repeated_files,
+)
+
+
+def name_files(directory, files):
+    return {f"{directory}/{index}": values for index, values in enumerate(files)}
 
 
 @pytest.mark.parametrize("kind", CORRECT_DELIVERIES)
-@pytest.mark.parametrize(("file_count", "new_count"), [(12, 12), (12, 1), (60, 60), (60, 30)])
-def test_legitimate_repeats_are_accepted(kind, file_count, new_count):
+@pytest.mark.parametrize("file_count", [12, 60])
+def test_first_commit_chooses_all_columns_only_for_distinct_rows(kind, file_count):
     for seed in range(3):
         files = CORRECT_DELIVERIES[kind](np.random.default_rng(seed), file_count, 2000)
-        kept_count = file_count - new_count
-        assert find_repeated_files(files[:kept_count], files[kept_count:], seed) == []
+        is_distinct = len(np.unique(files)) == 2000 * file_count
+        expected = "all_columns" if is_distinct else "none"
+        assert compare_files({}, name_files("a", files), None, seed) == ({}, expected)
+
+
+@pytest.mark.parametrize("kind", CORRECT_DELIVERIES)
+@pytest.mark.parametrize(("file_count", "new_count"), [(12, 1), (60, 30)])
+def test_legitimate_repeats_are_accepted_without_an_identity(kind, file_count, new_count):
+    for seed in range(3):
+        files = CORRECT_DELIVERIES[kind](np.random.default_rng(seed), file_count, 2000)
+        kept = [files[0][:5], *files[:-new_count]]
+        assert find_repeated_files(kept, files[-new_count:], "none", salt=seed) == []
+
+
+def test_double_export_does_not_choose_the_identity():
+    files = draw_distinct(np.random.default_rng(0), 4, 2000)
+    doubled = name_files("a", [np.r_[files[0], files[0]], *files[1:]])
+    assert compare_files({}, doubled, None) == ({"a/0": {"a/0"}}, None)
+    leftover = name_files("a", [*files, np.r_[files[2][1000:], files[3][:500]]])
+    assert compare_files({}, leftover, None) == ({"a/4": {"a/2", "a/3"}}, None)
+    assert compare_files({}, leftover, "none") == ({}, "none")
 
 
 @pytest.mark.parametrize("kind", sorted(CORRECT_DELIVERIES.keys() - {"2e+00_values"}))
 def test_copy_of_a_file_is_found_in_any_data(kind):
     generator = np.random.default_rng(0)
     *kept, new = CORRECT_DELIVERIES[kind](generator, 12, 2000)
-    assert find_repeated_files(kept, [new, generator.permutation(kept[3])], 0) == [1]
+    copy = generator.permutation(kept[3])
+    assert find_repeated_files(kept, [new, copy], "none") == [1]
+    assert find_repeated_files([], [kept[3], new, copy], "none") == [0, 2]
+    assert find_repeated_files([], [new, copy], "none", dropped=kept) == []
 
 
-@pytest.mark.parametrize(
-    "kind", ["distinct", "1e+04_values", "1e+06_values", "skewed", "by_region", "adjacent_twins"]
-)
-def test_part_of_a_file_is_found_among_chance_repeats(kind):
-    *kept, new = CORRECT_DELIVERIES[kind](np.random.default_rng(0), 100, 2000)
-    assert find_repeated_files(kept, [new, kept[3][:1000]], 0) == [1]
-    assert find_repeated_files(kept, [np.r_[kept[1], kept[7]], new], 0) == [0]
+@pytest.mark.parametrize("kept_count", [0, 3, 5])
+@pytest.mark.parametrize("directory", ["a", "b"])
+def test_compaction_of_a_directory_of_common_values_is_found(kept_count, directory):
+    files = CORRECT_DELIVERIES["1e+02_values"](np.random.default_rng(0), 8, 3000)
+    items, merged = list(name_files("a", files[:5]).items()), np.concatenate(files[:5])
+    kept, new = name_files("c", files[5:]) | dict(items[:kept_count]), dict(items[kept_count:])
+    partners, _ = compare_files(kept, new | {f"{directory}/merged": merged}, "none")
+    assert partners[f"{directory}/merged"] == dict(items).keys()
+    assert not compare_files(kept, new | {f"{directory}/merged": (merged + 1) % 100}, "none")[0]
 
 
-@pytest.mark.parametrize("kept_count", [0, 1])
-def test_second_month_is_a_copy_only_if_rows_have_an_identifier(kept_count):
-    months = CORRECT_DELIVERIES["policy_months"](np.random.default_rng(0), 2, 2000)
-    kept, new = months[:kept_count], months[kept_count:]
-    assert find_repeated_files(kept, new, 0) == []
-    assert find_repeated_files(kept, new, 0, kind="integer") != []
+def test_rewrite_of_a_directory_of_common_values_is_found_until_its_inputs_are_removed():
+    files = CORRECT_DELIVERIES["1e+02_values"](np.random.default_rng(0), 6, 3000)
+    parts = np.split(np.concatenate(files), 4)
+    assert find_repeated_files(files, parts, "none") == [0, 1, 2, 3]
+    assert find_repeated_files([], parts, "none", dropped=files) == []
 
 
-def test_run_of_renewed_policies_is_accepted_and_can_be_restated():
-    files = CORRECT_DELIVERIES["adjacent_twins"](np.random.default_rng(0), 40, 2000)
-    files[-1] = np.r_[files[-1][:400], files[0][:1600]]
-    assert find_repeated_files([], files, 0) == []
-    assert find_repeated_files(files[:-1], [files[-1][1:]], 0, dropped=files[-1:]) == []
+def test_any_repeated_row_is_found_among_distinct_rows():
+    *kept, new = draw_distinct(np.random.default_rng(0), 100, 2000)
+    assert find_repeated_files(kept, [new]) == []
+    assert find_repeated_files(kept, [new, kept[3][:1000]]) == [1]
+    assert find_repeated_files(kept, [np.r_[new, kept[7][:1]]]) == [0]
+    assert find_repeated_files(kept, [np.r_[new, new[:1]]]) == [0]
+    assert find_repeated_files(kept, [new[:1001], new[1000:]]) == [0, 1]
 
 
-@pytest.mark.parametrize("kind", ["distinct", "adjacent_twins", "1e+06_values"])
-def test_unfinished_overwrite_is_found(kind):
+@pytest.mark.parametrize("written_count", [1, 200, 399])
+def test_overwrite_is_found_from_its_start_to_its_end(written_count):
     generator = np.random.default_rng(0)
-    files = CORRECT_DELIVERIES[kind](generator, 20, 2000)
-    new = np.split(generator.permutation(np.concatenate(files)), 20)
-    assert len(find_repeated_files(files[10:], new[:10], 0, dropped=files[:10])) == 10
-    assert find_repeated_files([], new, 0, dropped=files) == []
+    files = draw_distinct(generator, 400, 300)
+    new = np.split(generator.permutation(np.concatenate(files)), 400)
+    kept, dropped = files[written_count:], files[:written_count]
+    assert find_repeated_files(kept, new[:written_count], dropped=dropped)
+    assert find_repeated_files([], new, dropped=files) == []
 
 
-@pytest.mark.parametrize("written_count", [1, 399])
-def test_overwrite_of_many_files_is_found_at_its_start_and_its_end(written_count):
-    generator = np.random.default_rng(0)
-    files = CORRECT_DELIVERIES["adjacent_twins"](generator, 400, 300)
-    new = np.split(generator.permutation(np.concatenate(files)), 400)[:written_count]
-    assert find_repeated_files(files[written_count:], new, 0, dropped=files[:written_count])
-
-
-@pytest.mark.parametrize("common_count", [985, 1000])
-def test_cluster_of_files_with_common_values_is_accepted(common_count):
-    generator = np.random.default_rng(0)
-    files = CORRECT_DELIVERIES["adjacent_twins"](generator, 200, 1000)
-    for file in files[:10]:
-        file[:common_count] = -generator.permutation(1500)[:common_count]
-    assert find_repeated_files([], files, 0) == []
-
-
-def test_file_that_repeats_its_own_rows_is_found_among_distinct_rows():
-    *kept, new = draw_distinct(np.random.default_rng(0), 4, 2000)
-    assert find_repeated_files(kept, [np.r_[new, new]], 0) == [0]
-    assert find_repeated_files(kept, [np.r_[new, new[:50]]], 0) == []
-    assert find_repeated_files(kept, [np.r_[new, new[:50]]], 0, kind="integer") == [0]
-    assert find_repeated_files([], [np.r_[new, new[:1]]], 0, has_key=True) == [0]
-
-
-@pytest.mark.parametrize("kind", ["float", "integer"])
-@pytest.mark.parametrize("kept_count", [0, 3])
-def test_few_duplicates_disable_no_check(kind, kept_count):
-    files = [np.r_[x, x[:2]] for x in draw_distinct(np.random.default_rng(0), 4, 4000)]
-    kept, (*others, last) = files[:kept_count], files[kept_count:]
-    assert find_repeated_files(kept, [*others, last], 0, kind=kind) == []
-    for repeated in (last, files[0][:2000]):
-        new = [*others, np.r_[last, repeated]]
-        assert len(others) in find_repeated_files(kept, new, 0, kind=kind)
-
-
-@pytest.mark.parametrize("kept_count", [0, 3, 4])
-def test_compaction_of_common_values_is_found_beside_new_inputs(kept_count):
-    files = CORRECT_DELIVERIES["1e+02_values"](np.random.default_rng(0), 5, 3000)
-    kept, new = files[:kept_count], files[kept_count:]
-    merged = np.concatenate([*new, *kept[:2]] if kept else new[2:])  # adjacent by path
-    assert find_repeated_files(kept, [*new, merged], 0) == [len(new)]
-    assert find_repeated_files(kept, [*new, (merged + 1) % 100], 0) == []
-
-
-def test_overlap_that_duplicates_within_files_explain_is_accepted():
-    """As in freMTPL2 without its identifier, where runs of policies recur."""
-    files = [np.r_[x, x[:10]] for x in draw_distinct(np.random.default_rng(0), 40, 3000)]
-    files[-1][:1000] = files[0][1000:2000]
-    assert find_repeated_files([], files, 0) == []
-    assert find_repeated_files([], files, 0, kind="integer") == [0, 39]
-
-
-def test_reshuffle_of_many_files_is_found_in_a_first_commit():
-    generator = np.random.default_rng(0)
-    files = draw_distinct(generator, 2000, 100)
-    overwritten = np.split(generator.permutation(np.concatenate(files)), 2000)[:1000]
-    assert len(find_repeated_files([], overwritten + files[1000:], 0)) > 1900
-
-
-@pytest.mark.parametrize(
-    ("has_key", "new_count", "row_count"), [(False, 1, 200), (True, 25, 200), (False, 25, 1200)]
-)
-def test_stated_row_count_is_found(has_key, new_count, row_count):
+@pytest.mark.parametrize("new_count", [1, 25])
+def test_stated_row_count_is_found(new_count):
     """The dataset has 4 million rows, so 0.1 sqrt(N) is 200."""
     files = draw_distinct(np.random.default_rng(0), 50, 80_000)
-    files[-1][:row_count] = files[0][:row_count]
+    files[-1][:200] = files[0][:200]
     for salt in range(5):
-        repeated = find_repeated_files(files[:-new_count], files[-new_count:], salt, has_key)
+        repeated = find_repeated_files(files[:-new_count], files[-new_count:], salt=salt)
         assert repeated == [new_count - 1]
 
 
-@pytest.mark.parametrize(("has_key", "row_count"), [(True, 1), (False, 3), (False, 40)])
+@pytest.mark.parametrize("row_count", [1, 3, 40])
 @pytest.mark.parametrize("kept_count", [0, 3])
-def test_small_file_is_found_inside_a_large_new_one(has_key, row_count, kept_count):
+def test_small_file_is_found_inside_a_large_new_one(row_count, kept_count):
     """One row in 15 is sampled."""
     files = draw_distinct(np.random.default_rng(0), 3, 1_300_000)
     files = [files[0], files[1], files[2][:row_count], files[2]]
     for salt in range(3):
-        repeated = find_repeated_files(files[:kept_count], files[kept_count:], salt, has_key)
+        repeated = find_repeated_files(files[:kept_count], files[kept_count:], salt=salt)
         assert 3 - kept_count in repeated
 
 
-@pytest.mark.parametrize("kind", CORRECT_DELIVERIES)
-def test_small_files_of_recurring_rows_are_accepted(kind):
-    files = CORRECT_DELIVERIES[kind](np.random.default_rng(0), 12, 2000)
-    assert find_repeated_files([files[0][:5], *files[1:6]], files[6:], 0) == []
+@pytest.mark.parametrize("row_count", [10**4, 10**7, 4 * 10**10, 2 * 10**11])
+def test_collisions_alone_refuse_at_most_one_first_commit_in_a_million(row_count):
+    maximum_hash = compute_maximum_hash(row_count)
+    pair_count = (row_count * maximum_hash // HASH_LIMIT) ** 2 // 2
+    collision_count = count_collisions(pair_count, maximum_hash)
+    assert poisson.sf(collision_count, pair_count / maximum_hash) < 1e-6
+    assert collision_count < 10
 
 
 @pytest.mark.parametrize("row_count", [1, 10**4, 10**7, 4 * 10**10, 2**53])

@@ -24,7 +24,7 @@ def sample_values(values, maximum_hash=MAXIMUM_HASH, search_hashes=()):
 
 def list_small_file_hashes():
     files = dict(zip(map(str, range(200)), np.split(np.arange(20_000), 200), strict=True))
-    return list_search_hashes(create_index(files, 1, MAXIMUM_HASH, "integer"), 0, 101)
+    return list_search_hashes(create_index(files, 1, MAXIMUM_HASH), 0, 101)
 
 
 @pytest.mark.parametrize("worker_count", [1, 30, 100, 10_000])
@@ -58,7 +58,7 @@ def test_small_files_are_searched_again_if_a_large_one_may_have_their_sampled_ro
     counts = {key: len(sample_values(rows, maximum_hash).hashes) for key, rows in files.items()}
     # Each has a sampled row of its own, and lowest hashes that the first search has not covered.
     files = {key: rows for key, rows in files.items() if counts[key] in (1, 2)}
-    index = create_index(files, 1, maximum_hash, "integer")
+    index = create_index(files, 1, maximum_hash)
     assert not needs_second_search(index, maximum_hash, has_other_blocks=False)
     assert needs_second_search(index, maximum_hash, has_other_blocks=True)
     assert not needs_second_search(index, HASH_LIMIT - 1, has_other_blocks=True)

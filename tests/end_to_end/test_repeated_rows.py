@@ -217,32 +217,24 @@ def test_small_new_file_is_found_inside_a_committed_one_without_a_key(site):
     assert site.commit() == 4_000_007
 
 
-@pytest.mark.parametrize("label", ["north_before_fix", "north2", "kept-north"])
-@pytest.mark.parametrize("is_corrected", [False, True])
-def test_copy_of_a_partition_is_found_although_the_key_has_its_column(site, label, is_corrected):
+@pytest.mark.parametrize("label", ["north.bak", "North", "north - Copy"])
+def test_backup_of_a_partition_is_refused_although_the_key_has_its_column(site, label):
     site.write_file("region=north/part", POLICIES[0])
     site.cluster.client.create_dataset(site.name, 1, key=["policy_id", "region"])
     site.commit()
     site.write_file(f"region={label}/part", POLICIES[0])
-    other_claims = POLICIES[0].set_column(1, "claims", POLICIES[1]["claims"])
-    if is_corrected:
-        site.write_file("region=north/part", pa.concat_tables([other_claims, POLICIES[1]]))
     assert site.expect_refusal("ambiguous_partitions")["paths"] == [f"region={label}/part"]
-    site.commit(allow_repeats=f"region={label}/*", dry_run=True)
-    site.write_file("region=north/part", POLICIES[0])
-    site.write_file(f"region={label}/part", other_claims)
-    site.write_file("region=northeast/part", POLICIES[0])
-    assert site.commit() == 3 * ROW_COUNT
+    assert site.commit(allow_repeats=f"region={label}/*") == 2 * ROW_COUNT
 
 
 @pytest.mark.parametrize(
     ("path", "loaded_at"), [("retry", 120), ("month=1/copy", 60)], ids=["time", "partition"]
 )
-def test_keyless_copy_with_another_load_time_or_partition_is_found(site, path, loaded_at):
-    total = site.commit_tables([create_policies(seed, loaded_at=60) for seed in range(2)])
+def test_key_finds_a_copy_with_another_load_time_or_partition(site, path, loaded_at):
+    tables = [create_policies(seed, loaded_at=60) for seed in range(2)]
+    total = site.commit_tables(tables, key="policy_id")
     site.write_file(path, create_policies(1, loaded_at).sort_by("exposure"))
     assert set(site.expect_refusal()["paths"]) == {"part-1", path}
-    assert site.commit(allow_repeats=path, dry_run=True) == total + ROW_COUNT
     site.write_file(path, create_policies(2, loaded_at))
     assert site.commit() == total + ROW_COUNT
 
@@ -320,11 +312,11 @@ def test_removed_file_that_is_delivered_again_refuses_a_fit(site):
 def test_compaction_of_common_values_is_refused_until_its_input_is_deleted(site):
     tables = [create_cells(seed, 1000 + seed) for seed in range(6)]
     total = site.commit_tables(tables)
-    site.write_file("compacted", pa.concat_tables(tables[1:4]).sort_by("claims"))
-    assert site.expect_refusal()["paths"] == ["compacted", "part-1", "part-2", "part-3"]
-    for index in (1, 2, 3):
+    site.write_file("compacted", pa.concat_tables(tables).sort_by("claims"))
+    assert site.expect_refusal()["paths"] == ["compacted", *(f"part-{n}" for n in range(6))]
+    for index in range(6):
         site.get_path(f"part-{index}", f"w{index % 2}").unlink()
-    assert site.commit(expect_rows=total) == total
+    assert site.commit(remove="part-*", expect_rows=total) == total
 
 
 def test_appends_of_common_values_need_no_option(site):
@@ -408,20 +400,12 @@ def test_key_without_the_partition_column_decides_on_a_similar_label(site):
     site.write_file("cover=fire/part", POLICIES[0])
     site.cluster.client.create_dataset(site.name, 1, key=["policy_id"])
     site.commit()
-    site.write_file("cover=fire/part", POLICIES[0].set_column(1, "claims", POLICIES[1]["claims"]))
+    site.write_file(
+        "cover=fire/corrected", POLICIES[0].set_column(1, "claims", POLICIES[1]["claims"])
+    )
+    site.get_path("cover=fire/part").unlink()
+    site.commit(remove="cover=fire/part", expect_rows=ROW_COUNT)
     site.write_file("cover=fire_theft/part", POLICIES[0])
-    with pytest.raises(CommitRefusedError, match="repeat"):
-        site.commit(expect_rows=2 * ROW_COUNT)
-    site.write_file("cover=fire_theft/part", POLICIES[1])
-    site.expect_refusal("ambiguous_partitions")
-    assert site.commit(expect_rows=2 * ROW_COUNT) == 2 * ROW_COUNT
-
-
-@pytest.mark.xfail(raises=CommitRefusedError, strict=True, reason="A backup has this row count.")
-def test_similar_label_with_other_keys_needs_no_row_count(site):
-    site.write_file("cover=fire/part", POLICIES[0])
-    site.cluster.client.create_dataset(site.name, 1, key=["policy_id"])
-    site.commit()
-    site.write_file("cover=fire/part", POLICIES[0].set_column(1, "claims", POLICIES[1]["claims"]))
+    site.expect_refusal()
     site.write_file("cover=fire_theft/part", POLICIES[1])
     assert site.commit() == 2 * ROW_COUNT

@@ -2,9 +2,8 @@
 
 import numpy as np
 
-from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
+from fewround.datasets.hash_index import Comparison, HashIndex, compute_maximum_hash
 from fewround.datasets.hash_runs import HashRun
-from fewround.datasets.matches import Comparison
 from fewround.datasets.repeats import find_repeats
 from fewround.datasets.small_files import (
     compute_small_row_limit,
@@ -13,15 +12,21 @@ from fewround.datasets.small_files import (
     plan_hash_search,
 )
 from fewround.passes.row_hashes import sample_row_hashes
+from fewround.protocol.block_table import Block
 from fewround.protocol.hash_samples import HashSettings
 from fewround.protocol.rows import Batch, Column
-from fewround.store.records import HeldBlock
 
 
-def sample_files(files, salt, maximum_hash, search_hashes=(), kind="float"):
-    """A file has one number for each row. Distinct "integer" ones count as an identifier."""
+def sample_files(files, salt, maximum_hash, search_hashes=()):
+    """Return the sample of each file, which has one number for each row."""
     batches = {
-        name: Batch("", 0, len(values), {"value": Column(kind, values)}, ["value"])
+        name: Batch(
+            "",
+            0,
+            len(values),
+            {"value": Column("float" if values.dtype.kind == "f" else "integer", values)},
+            ["value"],
+        )
         for name, values in files.items()
     }
     return {
@@ -30,37 +35,40 @@ def sample_files(files, salt, maximum_hash, search_hashes=(), kind="float"):
     }
 
 
-def create_index(files, salt, maximum_hash, kind="float"):
-    samples = sample_files(files, salt, maximum_hash, kind=kind)
-    run = HashRun.from_samples(samples, map(len, files.values()), maximum_hash)
+def create_index(files, salt, maximum_hash):
+    """Return the index of `files`. A file's name is its id and its path."""
+    samples = sample_files(files, salt, maximum_hash)
+    blocks = [Block(name, name, len(values)) for name, values in files.items()]
+    run = HashRun.from_samples(blocks, list(samples.values()), maximum_hash)
     return HashIndex(maximum_hash, (run,) if files else ())
 
 
-def create_comparison(committed, statistics, kept, new, dropped, salt, kind="float"):
-    """`committed` indexes the files in `kept` and those named in `dropped`."""
+def create_comparison(committed, new, dropped, salt):
+    """Return the comparison of the files `new` with the index `committed`, less `dropped`."""
     maximum_hash = committed.maximum_hash
     row_limit = compute_small_row_limit(maximum_hash)
-    index = create_index(new, salt, maximum_hash, kind)
+    index = create_index(new, salt, maximum_hash)
     search_hashes = np.sort(
         np.concatenate([list_search_hashes(x, maximum_hash, row_limit) for x in (committed, index)])
     )
     search = plan_hash_search(search_hashes, maximum_hash, sum(map(len, new.values())), len(new))
-    found = list_unindexed_hashes(sample_files(new, salt, *search, kind).values(), maximum_hash)
-    blocks = {name: HeldBlock(name, name, len(x), ()) for name, x in sorted((kept | new).items())}
-    dropped = committed.find_blocks(dropped)
-    return Comparison(blocks, committed, statistics, dropped, index, row_limit, found)
+    found = list_unindexed_hashes(sample_files(new, salt, *search).values(), maximum_hash)
+    return Comparison(committed, committed.find_blocks(dropped), index, row_limit, found)
 
 
-def find_repeated_files(kept, new, salt, has_key=False, *, dropped=(), kind="float"):
-    """Return the indices in `new` of the refused files."""
-    maximum_hash = compute_maximum_hash(sum(map(len, [*kept, *new])))
+def compare_files(kept, new, identity, salt=0, dropped=None):
+    """Return the result of `find_repeats` for files by path."""
+    maximum_hash = compute_maximum_hash(sum(map(len, [*kept.values(), *new.values()])))
+    committed = create_index(kept | (dropped or {}), salt, maximum_hash)
+    return find_repeats(create_comparison(committed, new, dropped or {}, salt), identity)
+
+
+def find_repeated_files(kept, new, identity="all_columns", *, salt=0, dropped=()):
+    """Return the indices in `new` of the refused files, which all have one directory."""
     kept = {f"kept-{index:05}": values for index, values in enumerate(kept)}
     new = {str(index): values for index, values in enumerate(new)}
     dropped = {f"old-{index}": values for index, values in enumerate(dropped)}
-    committed = create_index(kept | dropped, salt, maximum_hash, kind)
-    statistics = committed.compute_statistics()
-    comparison = create_comparison(committed, statistics, kept, new, dropped, salt, kind)
-    return sorted(map(int, find_repeats(comparison, has_key)))
+    return sorted(map(int, compare_files(kept, new, identity, salt, dropped)[0]))
 
 
 def draw_distinct(generator, file_count, row_count):

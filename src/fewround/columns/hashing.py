@@ -31,11 +31,7 @@ _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
 
 def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashes:
     """Return a 63-bit hash of each row. A null, a NaN and an absent column are the same."""
-    return mix_row_sums(sum_column_hashes(columns, row_count, salt), salt)
-
-
-def mix_row_sums(sums: Hashes, salt: int) -> Hashes:
-    """Replace the result of `sum_column_hashes` with the hashes of its rows."""
+    sums = sum_column_hashes(columns, row_count, salt)
     for start in range(0, len(sums), _TILE_ROW_COUNT):
         tile = sums[start : start + _TILE_ROW_COUNT]
         np.right_shift(mix_words(tile, salt), np.uint64(1), out=tile)
@@ -67,27 +63,18 @@ def examine_rows(values: NDArray[Any]) -> NDArray[Any]:
     return values[:: -(-len(values) // _EXAMINED_ROW_COUNT)]
 
 
-def is_identifier(column: Column, rows: slice, duplicate_count: int = 0) -> bool:
-    """Up to `duplicate_count` of the examined values may repeat an earlier one."""
-    values = column.values[rows]
+def _is_identifier(column: Column) -> bool:
+    values = column.values
     if column.kind not in ("integer", "string") or len(values) < _MINIMUM_IDENTIFIER_ROW_COUNT:
         return False
     values = examine_rows(values)
-    required_count = len(values) - duplicate_count
-    can_differ = column.dictionary is None or len(column.dictionary) >= required_count
-    return can_differ and count_distinct_values(values) >= required_count
-
-
-def count_distinct_values(values: NDArray[Any]) -> int:
-    """`values` must not be empty."""
-    return 1 + int(np.count_nonzero(np.diff(np.sort(values))))
+    can_differ = column.dictionary is None or len(column.dictionary) >= len(values)
+    return can_differ and bool(np.diff(np.sort(values)).all())
 
 
 def is_model_input(column: Column) -> bool:
     """Return whether a model is likely to use a column that a commit has decoded."""
-    return not (
-        column.kind == "unsupported" or column.is_digest or is_identifier(column, slice(None))
-    )
+    return not (column.kind == "unsupported" or column.is_digest or _is_identifier(column))
 
 
 def has_byte_strings(arrow_type: pa.DataType) -> bool:

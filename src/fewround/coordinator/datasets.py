@@ -40,7 +40,7 @@ from fewround.datasets.rules import (
 )
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.datasets.settled import SettledBlocks
-from fewround.datasets.tombstone_paths import compute_partition_keys, compute_path_keys
+from fewround.datasets.tombstone_paths import compute_path_keys
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import (
@@ -48,7 +48,7 @@ from fewround.protocol.commit import (
     Obstacle,
 )
 from fewround.protocol.datasets import Inventory, Snapshot, StoreRevision
-from fewround.store.changelog import iterate_dropped_blocks
+from fewround.protocol.deliveries import RowIdentity
 from fewround.store.interface import ConflictError, StoreFullError
 from fewround.store.records import DatasetRecord, HeldBlock, KeyedCommit, SnapshotRecord
 from fewround.store.repository import Repository
@@ -58,6 +58,7 @@ from fewround.store.repository import Repository
 class RowComparison:
     obstacles: list[Obstacle]
     record_commit: Callable[[], None] = lambda: None  # to be called if the snapshot is saved
+    row_identity: RowIdentity | None = None  # if the comparison has chosen it
 
 
 CompareRows = Callable[[Difference, SchemaChange], Awaitable[RowComparison]]
@@ -171,10 +172,11 @@ async def commit_dataset(
         if change.fall_back_to_text(comparison.obstacles):
             comparison = await compare_rows(difference, change)
     if not comparison.obstacles and (
-        obstacles := await _check_partitions(repository, difference, change)
+        obstacles := await asyncio.to_thread(check_partition_spellings, difference, change.schema)
     ):
         comparison = RowComparison(obstacles)
     outcome = await asyncio.to_thread(create_outcome, difference, comparison.obstacles, change)
+    outcome = replace(outcome, row_identity=comparison.row_identity)
     if outcome.status in ("refused", "dry_run"):
         await record_members(repository, name, inventories)
         return outcome
@@ -190,6 +192,7 @@ async def commit_dataset(
         schema=change.schema if change.is_changed and outcome.status == "committed" else None,
         submitter=submitter,
         path_keys=path_keys,
+        row_identity=comparison.row_identity,
         request_id=request.request_id,
         table_versions=await asyncio.to_thread(compute_table_versions, difference),
         is_compaction=await asyncio.to_thread(base_rule.is_compaction, difference),
@@ -214,20 +217,6 @@ async def record_members(
     if workers:
         with suppress(StoreFullError):  # a full store also rejects every commit
             await repository.add_members(name, workers)
-
-
-async def _check_partitions(
-    repository: Repository, difference: Difference, change: SchemaChange
-) -> list[Obstacle]:
-    """Read the change log if the result may depend on partition keys, which 0.4.0 did not save."""
-    if not await asyncio.to_thread(check_partition_spellings, difference, change.schema, None):
-        return []
-    keys = set[str]()
-    for sequence in range(1, difference.dataset.sequence + 1):
-        entry = await repository.load_changes(difference.dataset.name, sequence)
-        dropped = iterate_dropped_blocks(entry, difference.latest)
-        keys |= await asyncio.to_thread(compute_partition_keys, dropped)
-    return await asyncio.to_thread(check_partition_spellings, difference, change.schema, keys)
 
 
 async def _find_rollback(repository: Repository, difference: Difference) -> list[Obstacle]:

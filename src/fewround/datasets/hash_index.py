@@ -1,7 +1,7 @@
 """The hash samples of many blocks, as a few runs. A look-up takes time only for its hashes."""
 
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
@@ -22,20 +22,19 @@ from fewround.datasets.hash_runs import (
     locate_values,
     merge_entries,
     merge_runs,
-    number_values,
 )
-from fewround.datasets.input_orders import InputOrders
 from fewround.protocol.hash_samples import HASH_LIMIT, Hashes
-from fewround.store.records import HeldBlock
 
-MAXIMUM_COPIES = 8  # no test distinguishes higher numbers of rows or blocks with one hash
+MAXIMUM_COPIES = 8  # the blocks with one hash or digest that a refusal names
+
+# A new block, and one that has some of its rows. The committed blocks follow the new ones.
+BlockPairs = Iterator[tuple[int, int]]
 
 # Repeating m of N rows whose residuals average one standard deviation moves an estimate by
 # m / sqrt(N) standard errors. This rate samples 10 of the rows that move it by 0.1.
 _SAMPLED_ROWS_PER_ROOT = 100
 _MINIMUM_SAMPLED_ROWS = 2**18
 _MAXIMUM_MERGED_WEIGHT = 2**22  # bounds the memory and the writes of a merge, or of a removal
-_BATCH_SIZE = 2**14  # blocks that are Python objects at once
 _MERGE_RATIO = 3  # a run is merged with the later ones once they are this much larger
 
 
@@ -43,26 +42,6 @@ def compute_maximum_hash(row_count: int) -> int:
     """Return the hash up to which a snapshot of `row_count` rows must be sampled."""
     sampled_count = max(_SAMPLED_ROWS_PER_ROOT * math.isqrt(row_count), _MINIMUM_SAMPLED_ROWS)
     return min(HASH_LIMIT * sampled_count // max(row_count, 1), HASH_LIMIT - 1)
-
-
-@dataclass(frozen=True)
-class RepeatStatistics:
-    """How often the rows of an index repeat."""
-
-    # At index n, the distinct hashes that have n > 1 rows, up to `MAXIMUM_COPIES`.
-    value_counts: tuple[int, ...] = (0,) * (MAXIMUM_COPIES + 1)
-    shared_count: int = 0  # the entries whose hash is also in another block
-
-    def add_entries(self, entries: Entries, sign: int = 1) -> "RepeatStatistics":
-        """`entries` must have all entries of each of their hashes, or `MAXIMUM_COPIES` of them."""
-        is_shared = entries.mark_shared()
-        repeated = entries.select(is_shared | (entries.counts > 1))
-        totals = np.bincount(number_values(repeated.hashes), repeated.counts).astype(np.int64)
-        counts = np.bincount(np.minimum(totals, MAXIMUM_COPIES), minlength=MAXIMUM_COPIES + 1)
-        return RepeatStatistics(
-            tuple((sign * counts + self.value_counts).tolist()),
-            self.shared_count + sign * int(is_shared.sum()),
-        )
 
 
 @dataclass(frozen=True, eq=False)
@@ -74,7 +53,6 @@ class HashIndex:
 
     maximum_hash: int = HASH_LIMIT - 1
     runs: tuple[HashRun, ...] = ()  # oldest first
-    input_orders: InputOrders | None = None  # the result of `order_inputs`, if it is known
 
     @cached_property
     def offsets(self) -> list[int]:
@@ -87,20 +65,6 @@ class HashIndex:
     @property
     def entry_count(self) -> int:
         return sum(len(run.entries.hashes) for run in self.runs)
-
-    def has_common_rows(self) -> bool:
-        """Return whether most `lowest_hashes` of the largest run are in several blocks."""
-        run = max(self.runs, key=lambda run: len(run.blocks))
-        is_shared = run.lowest.mark_shared()
-        run.storage.release_pages()
-        return 2 * int(is_shared.sum()) > len(is_shared)
-
-    def order_inputs(self, blocks: Mapping[str, HeldBlock]) -> InputOrders:
-        """Leave out the blocks that `blocks` lacks. This visits all others."""
-        batches = np.array_split(np.arange(self.block_count), self.block_count // _BATCH_SIZE + 1)
-        return InputOrders(
-            (list(map(blocks.get, self.get_ids(x))) for x in batches), self.get_column("digest")
-        )
 
     def add_runs(self, runs: Sequence[HashRun]) -> "HashIndex":
         """Return the index with the new blocks of `runs`, at the lowest of the sampling rates."""
@@ -130,23 +94,6 @@ class HashIndex:
             for run in self.runs:
                 run.storage.release_pages()
             yield entries
-
-    def compute_statistics(self) -> RepeatStatistics:
-        statistics = RepeatStatistics()
-        for entries in self.iterate_partitions():
-            statistics = statistics.add_entries(entries)
-        return statistics
-
-    def extend_statistics(
-        self, statistics: RepeatStatistics, partitions: Iterable[Entries], sign: int = 1
-    ) -> RepeatStatistics:
-        """Add to `statistics` the effect of adding other blocks to this index, times `sign`."""
-        for entries in partitions:
-            values = entries.hashes[np.diff(number_values(entries.hashes), prepend=-1) > 0]
-            known = self.find_entries(values, MAXIMUM_COPIES)
-            statistics = statistics.add_entries(known, -sign)
-            statistics = statistics.add_entries(merge_entries([known, entries]), sign)
-        return statistics
 
     def count_blocks(self, hashes: Hashes) -> Indices:
         """Return the number of blocks that have each of `hashes`."""
@@ -184,24 +131,13 @@ class HashIndex:
             for run, offset in self._read_runs()
         )
 
-    def select_entries(self, blocks: Indices) -> Entries:
-        """Return the entries of `blocks`. This reads every run that has one of them."""
-        parts = []
-        for run, offset, indices in self._split(blocks):
-            if len(indices):
-                is_selected = np.zeros(len(run.blocks), np.bool_)
-                is_selected[indices] = True
-                entries = run.entries.select(np.flatnonzero(is_selected[run.entries.blocks]))
-                parts.append(entries.shift_blocks(offset))
-        return merge_entries(parts)
-
     def find_blocks(self, block_ids: Iterable[str]) -> Indices:
         """Return the blocks that the index has among the distinct `block_ids`, ascending."""
-        return self._find_values("id", np.fromiter(block_ids, BLOCK_RECORD["id"]))
-
-    def find_digests(self, digests: Hashes) -> Indices:
-        """Return the blocks that have one of the distinct `digests`, ascending."""
-        return self._find_values("digest", digests)
+        parts, ids = [np.zeros(0, np.int64)], np.sort(np.fromiter(block_ids, BLOCK_RECORD["id"]))
+        for run, offset in self._read_runs():
+            positions = expand_ranges(*locate_values(run.blocks["id"], ids, run.id_order))
+            parts.append(np.sort(run.id_order[positions]) + offset)
+        return np.concatenate(parts)
 
     def get_records(self, blocks: NDArray[np.integer[Any]]) -> BlockRecords:
         records = np.zeros(len(blocks), BLOCK_RECORD)
@@ -220,14 +156,6 @@ class HashIndex:
             column[offset : offset + len(run.blocks)] = run.blocks[name]
         return column
 
-    def _find_values(self, name: str, values: NDArray[Any]) -> Indices:
-        parts, values = [np.zeros(0, np.int64)], np.sort(values)
-        for run, offset in self._read_runs():
-            order = run.id_order if name == "id" else run.digest_order
-            positions = expand_ranges(*locate_values(run.blocks[name], values, order))
-            parts.append(np.sort(order[positions]) + offset)
-        return np.concatenate(parts)
-
     def _split(self, blocks: Indices) -> Iterator[tuple[HashRun, int, Indices]]:
         """Yield each run, its first block, and its indices of `blocks`."""
         for run, offset in self._read_runs():
@@ -239,3 +167,22 @@ class HashIndex:
         for index in sorted(range(len(self.runs)), reverse=reverse):
             yield self.runs[index], self.offsets[index]
             self.runs[index].storage.release_pages()
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """The samples of a commit. `committed` has the blocks that stay, at the rate of `new`."""
+
+    committed: HashIndex
+    dropped: Indices  # the blocks of `committed` that do not stay
+    new: HashIndex
+    small_row_limit: int  # see `small_files`
+    unindexed: Entries  # of the new blocks: at least their search hashes that `new` lacks
+
+    def mark_kept(self, blocks: NDArray[np.integer[Any]]) -> NDArray[np.bool_]:
+        return ~np.isin(blocks, self.dropped)
+
+    def get_ids(self, blocks: Indices) -> list[str]:
+        """Return the ids of ascending `blocks`, which are numbered as in `BlockPairs`."""
+        new, committed = np.split(blocks, [blocks.searchsorted(self.new.block_count)])
+        return self.new.get_ids(new) + self.committed.get_ids(committed - self.new.block_count)

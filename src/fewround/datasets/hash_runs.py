@@ -1,15 +1,18 @@
 """The hash samples of a group of blocks, as constant arrays in the order of their hashes."""
 
 import secrets
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain
+from posixpath import dirname
 from typing import Any, NamedTuple, Self
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from fewround.mapped_arrays import MappedArrays, verify_on_exit
+from fewround.protocol.block_table import Block
 from fewround.protocol.hash_samples import Hashes, HashSample
 
 Indices = NDArray[np.int64]
@@ -20,17 +23,15 @@ BLOCK_RECORD = np.dtype(
         ("id", "S32"),
         ("row_count", "i8"),
         ("digest", "u8"),
-        ("content_digest", "u8"),
+        ("directory", "u8"),  # a hash of its directory when it was indexed
         ("residue_mask", "u8"),
         ("lowest_hash", "u8"),
         ("size", "i4"),  # its entries
-        ("twin_count", "i4"),  # those of exactly two rows
         ("lowest_count", "u1"),  # the length of its `lowest_hashes`
-        ("has_identifier", "?"),
     ],
     align=True,
 )
-ARRAY_TYPES: tuple[Any, ...] = ("u8", "u1", "i4", "u8", "u1", "i4", BLOCK_RECORD, "i8", "i8", "u8")
+ARRAY_TYPES: tuple[Any, ...] = ("u8", "u1", "i4", "u8", "u1", "i4", BLOCK_RECORD, "i8", "u8")
 _ENTRIES_PER_FILTER_WORD = 4  # fewer than 1% of absent hashes then pass the filter
 _PARTITION_SIZE = 2**20  # entries that are sorted at once
 _CHUNK_SIZE = 2**15  # hashes whose temporary arrays fit in a core's cache
@@ -73,11 +74,8 @@ class HashRun:
     lowest: Entries  # the `lowest_hashes` of all blocks, whatever `maximum_hash` is
     blocks: BlockRecords
     id_order: Indices
-    digest_order: Indices
     filter_words: NDArray[np.uint64]  # a Bloom filter, with one word for each interval of hashes
     name: str  # unique
-    identifier_count: int  # the blocks that have an identifier
-    unsampled_count: int  # the blocks without entries
     storage: MappedArrays
 
     @classmethod
@@ -86,49 +84,44 @@ class HashRun:
     ) -> Self:
         entries, blocks = entries.truncate(maximum_hash), blocks.copy()
         blocks["size"] = np.bincount(entries.blocks, minlength=len(blocks))
-        twins = entries.blocks[entries.counts == 2]
-        blocks["twin_count"] = np.bincount(twins, minlength=len(blocks))
         words = np.zeros(len(entries.hashes) // _ENTRIES_PER_FILTER_WORD + 1, np.uint64)
         for chunk in _iterate_chunks(len(entries.hashes)):
             hashes = entries.hashes[chunk]
             indices = _locate_words(hashes, maximum_hash, len(words))
             np.bitwise_or.at(words, indices, compute_filter_masks(hashes))
-        arrays: list[NDArray[Any]] = [*entries, *lowest, blocks]
-        arrays += [np.argsort(blocks[name], kind="stable") for name in ("id", "digest")]
-        return cls.from_arrays(maximum_hash, [*arrays, words])
+        id_order = np.argsort(blocks["id"], kind="stable")
+        return cls.from_arrays(maximum_hash, [*entries, *lowest, blocks, id_order, words])
 
     @classmethod
     def from_arrays(cls, maximum_hash: int, arrays: Iterable[NDArray[Any]], name: str = "") -> Self:
         """`arrays` are as in `list_arrays`."""
         *stored, words = arrays
-        has_identifier, sizes = stored[6]["has_identifier"], stored[6]["size"]
         storage = MappedArrays(stored)
-        *fields, blocks, id_order, digest_order = storage.arrays
+        *fields, blocks, id_order = storage.arrays
         return cls(
             maximum_hash,
             Entries(*fields[:3]),
             Entries(*fields[3:]),
             blocks,
             id_order,
-            digest_order,
             MappedArrays([words], may_use_file=False).arrays[0],
             name or secrets.token_hex(8),
-            int(np.count_nonzero(has_identifier)),
-            int(np.count_nonzero(sizes == 0)),
             storage,
         )
 
     @classmethod
     def from_samples(
-        cls, samples: Mapping[str, HashSample], row_counts: Iterable[int], maximum_hash: int
+        cls, sampled: Sequence[Block], parts: Sequence[HashSample], maximum_hash: int
     ) -> Self:
-        """Index `samples`, by block id, up to the lowest of their maxima and `maximum_hash`."""
-        parts = samples.values()
+        """Index the sample of each block, up to the lowest of their maxima and `maximum_hash`."""
         maximum_hash = min([maximum_hash, *(part.maximum_hash for part in parts)])
         blocks = np.zeros(len(parts), BLOCK_RECORD)
-        blocks["id"], blocks["row_count"] = list(samples), list(row_counts)
-        for name in ("digest", "content_digest", "residue_mask", "has_identifier"):
+        for name in ("id", "row_count"):
+            blocks[name] = [getattr(block, name) for block in sampled]
+        for name in ("digest", "residue_mask"):
             blocks[name] = [getattr(part, name) for part in parts]
+        directories = (dirname(block.path).encode() for block in sampled)
+        blocks["directory"] = list(map(xxhash.xxh3_64_intdigest, directories))
         blocks["lowest_hash"] = [(*part.lowest_hashes, 0)[0] for part in parts]
         blocks["lowest_count"] = [len(part.lowest_hashes) for part in parts]
         lowest = list_entries([part.lowest_hashes for part in parts])
@@ -136,8 +129,7 @@ class HashRun:
 
     def list_arrays(self) -> list[NDArray[Any]]:
         """Their types are `ARRAY_TYPES`."""
-        orders = self.id_order, self.digest_order
-        return [*self.entries, *self.lowest, self.blocks, *orders, self.filter_words]
+        return [*self.entries, *self.lowest, self.blocks, self.id_order, self.filter_words]
 
     @property
     def weight(self) -> int:
@@ -268,13 +260,6 @@ def _iterate_chunks(size: int) -> Iterator[slice]:
 
 def _locate_words(hashes: Hashes, maximum_hash: int, word_count: int) -> Indices:
     return (hashes // np.uint64(maximum_hash // word_count + 1)).view(np.int64)
-
-
-def number_values(hashes: Hashes) -> Indices:
-    """Return the rank of each of the ascending `hashes` among the distinct ones."""
-    ranks = np.zeros(len(hashes), np.int64)
-    np.cumsum(hashes[1:] != hashes[:-1], out=ranks[1:])
-    return ranks
 
 
 def expand_ranges(starts: Indices, sizes: Indices) -> Indices:

@@ -89,12 +89,6 @@ _MESSAGES: dict[ObstacleCode, str] = {
         "still exist: {examples}. Taking both could count rows twice. Delete the old copies. "
         "To keep both, count both in --expect-rows, or list both in --files."
     ),
-    "ambiguous_partitions": (
-        "These directories may name one value, as after a second export or a backup copy: "
-        "{examples}. Delete or rename one of each. If the values are distinct, add --allow-repeats "
-        "GLOB for the new files. Unless one has a prefix or suffix, --column-type NAME=text also "
-        "accepts them."
-    ),
     "ambiguous_replicas": (
         "These small new files have equal bytes on more workers than --replicas, and would count "
         "once: {examples}. If they are distinct records, write them again with a column or "
@@ -122,16 +116,6 @@ _MESSAGES: dict[ObstacleCode, str] = {
         "These committed files have lost some of their copies, as after a rewrite whose deletion "
         "missed a copy: {examples}. If new files replace them, delete the remaining copies or name "
         "them in --remove. Otherwise restore them."
-    ),
-    "repeated_rows": (
-        "These new files repeat rows, compared by {compared}: {examples}. Finish the "
-        "overwrite or compaction, or have the producer delete the files that it has replaced or "
-        "written twice. Only if these are distinct records with equal values, correct the "
-        "key or add --allow-repeats GLOB."
-    ),
-    "comparison_failed": (
-        "The rows of these files could not be hashed, so repeated rows cannot be ruled out: "
-        "{examples}. Correct the cause, and commit again."
     ),
     "column_type": (
         "Column {column!r} has {expected}. These files have {found}, which does not convert to it "

@@ -9,13 +9,13 @@ from collections.abc import Collection
 
 import numpy as np
 
-from fewround.datasets.hash_index import HashIndex
+from fewround.datasets.hash_index import BlockPairs, Comparison, HashIndex
 from fewround.datasets.hash_runs import Entries, list_entries, merge_entries, merge_samples
-from fewround.datasets.matches import BlockPairs, Matches
 from fewround.protocol.hash_samples import HASH_LIMIT, LOWEST_HASH_COUNT, Hashes, HashSample
 
-# A file with this expected sample size is not small: it is twice what `repeats.py` needs.
-_SUFFICIENT_SAMPLE_SIZE = 200
+# A file with this expected sample size is not small. Its sample has 10 entries, which exceed the
+# collisions of any dataset, with a probability above 1 - 1e-9.
+_SUFFICIENT_SAMPLE_SIZE = 50
 _MAXIMUM_DENSE_SAMPLE_SIZE = 2**21  # of all new files, if their sampling rate is raised
 
 
@@ -30,22 +30,16 @@ def list_search_hashes(index: HashIndex, maximum_hash: int, row_limit: int) -> H
     return lowest.hashes[index.get_records(lowest.blocks)["row_count"] < row_limit]
 
 
-def list_undecided_hashes(
-    new: HashIndex, committed: HashIndex, minimum_count: int = 1, has_key: bool = True
-) -> Entries:
+def list_undecided_hashes(new: HashIndex, committed: HashIndex) -> Entries:
     """Return the search hashes of the new blocks whose samples are too small to show a copy.
 
-    A sampled row that no committed block has shows that its block is not inside one of them. Blocks
-    with fewer than `minimum_count` distinct rows are omitted.
+    A sampled row that no committed block has shows that its block is not inside one of them.
     """
     lowest = new.get_column("lowest_hash")
-    # Without a key, a few matches are no evidence beside a large new file.
-    size_limit = LOWEST_HASH_COUNT if has_key else _SUFFICIENT_SAMPLE_SIZE
-    is_undecided = new.get_column("size") < size_limit
+    is_undecided = new.get_column("size") < LOWEST_HASH_COUNT
     sampled = np.flatnonzero(is_undecided & (lowest <= new.maximum_hash))
     sampled = sampled[np.argsort(lowest[sampled])]
     is_undecided[sampled] = committed.count_blocks(lowest[sampled]) > 0
-    is_undecided &= new.get_column("lowest_count") >= minimum_count
     entries = new.list_unsampled_lowest(0)
     return entries.select(is_undecided[entries.blocks])
 
@@ -89,12 +83,16 @@ def list_unindexed_hashes(samples: Collection[HashSample], maximum_hash: int) ->
     return merge_entries([found, merge_samples(samples, maximum_hash + 1, HASH_LIMIT)])
 
 
-def find_contained_small_files(matches: Matches, minimum_count: int) -> BlockPairs:
-    """Find files whose `lowest_hashes`, at least `minimum_count`, are all in other, new files."""
-    comparison, new = matches.comparison, matches.comparison.new
+def find_contained_small_files(comparison: Comparison, repeated: Entries) -> BlockPairs:
+    """Find files whose `lowest_hashes` are all in other, new files.
+
+    `repeated` has the sampled entries that several rows have, numbered as in `BlockPairs`.
+    """
+    new = comparison.new
+    repeated = repeated.select(repeated.blocks < new.block_count)
     indexes, found = (new, comparison.committed), comparison.unindexed
     tails = [list_search_hashes(x, new.maximum_hash, comparison.small_row_limit) for x in indexes]
-    found = merge_entries([matches.new, found.select(np.isin(found.hashes, np.concatenate(tails)))])
+    found = merge_entries([repeated, found.select(np.isin(found.hashes, np.concatenate(tails)))])
     hashes = np.unique(found.hashes)
     for index, offset in zip(indexes, (0, new.block_count), strict=True):
         lowest = index.find_lowest(hashes)
@@ -102,7 +100,7 @@ def find_contained_small_files(matches: Matches, minimum_count: int) -> BlockPai
             lowest = lowest.select(comparison.mark_kept(lowest.blocks))
         blocks, counts = np.unique(lowest.blocks, return_counts=True)
         records = index.get_records(blocks)
-        is_complete = (counts == records["lowest_count"]) & (counts >= minimum_count)
+        is_complete = counts == records["lowest_count"]
         is_complete &= records["row_count"] < comparison.small_row_limit
         lowest = lowest.select(np.isin(lowest.blocks, blocks[is_complete]))
         holders: defaultdict[int, list[set[int]]] = defaultdict(list)

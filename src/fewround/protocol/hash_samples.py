@@ -12,7 +12,7 @@ from fewround.protocol.schema import ColumnTypes
 HASH_LIMIT = 2**63  # row hashes are uniform below it
 MAXIMUM_COUNT = 255
 LOWEST_HASH_COUNT = 4  # of each file that is too small to have sampled rows
-HASH_FORMAT = "samples 10"  # must change with the hash of a row
+HASH_FORMAT = "samples 11"  # must change with the hash of a row
 
 Hash = Annotated[int, Meta(ge=0, le=HASH_LIMIT - 1)]
 Hashes = NDArray[np.uint64]
@@ -24,12 +24,9 @@ class HashSettings(Struct, frozen=True, array_like=True):
     salt: Hash
     key_columns: tuple[str, ...]  # empty stands for all columns
     column_types: ColumnTypes = {}
-    ignored_columns: tuple[str, ...] = ()  # not hashed; see `TableVersion.dropped_columns`
 
     def is_compatible(self, other: "HashSettings") -> bool:
         """Compare `column_types` only in common columns: no row of the other has the rest."""
-        if self.ignored_columns != other.ignored_columns:
-            return False
         return (self.salt, self.key_columns) == (other.salt, other.key_columns) and all(
             other.column_types.get(name, item) == item for name, item in self.column_types.items()
         )
@@ -43,12 +40,10 @@ class HashSample(Struct, frozen=True, array_like=True, gc=False):
     packed_counts: bytes  # the rows of each hash, up to `MAXIMUM_COUNT`
     digest: Hash  # the sum of the hashes of all rows, modulo `HASH_LIMIT`
     residue_mask: Hash  # has bit `hash % 63` of some rows: a lower bound of the distinct rows
-    has_identifier: bool = False  # an integer or text column differs in all of many examined rows
     lowest_hashes: tuple[Hash, ...] = ()  # up to `LOWEST_HASH_COUNT`, whatever `maximum_hash` is
     found_hashes: tuple[Hash, ...] = ()  # the request's `search_hashes` that these rows have
     search_digest: Hash = 0  # `compute_search_digest` of those `search_hashes`
     mistyped_columns: tuple[str, ...] = ()  # they do not convert, and are hashed as stored
-    content_digest: Hash = 0  # `digest` without partition values and times of day; 0 with a key
 
     def __post_init__(self) -> None:
         if len(self.packed_hashes) != 8 * len(self.packed_counts):
@@ -103,12 +98,10 @@ def merge_hash_samples(samples: list[HashSample]) -> HashSample:
         pack_counts(counts),
         sum(sample.digest for sample in samples) % HASH_LIMIT,
         int(np.bitwise_or.reduce([sample.residue_mask for sample in samples])),
-        any(sample.has_identifier for sample in samples),
         tuple(sorted({x for sample in samples for x in sample.lowest_hashes})[:LOWEST_HASH_COUNT]),
         tuple(sorted({x for sample in samples for x in sample.found_hashes})),
         samples[0].search_digest,
         tuple(sorted({name for sample in samples for name in sample.mistyped_columns})),
-        sum(sample.content_digest for sample in samples) % HASH_LIMIT,
     )
 
 

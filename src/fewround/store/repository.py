@@ -16,7 +16,7 @@ from fewround.protocol.api import FINAL_STATES, DatasetCreation, JobStatus
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot, TableVersion
-from fewround.protocol.deliveries import DeliveryRecord
+from fewround.protocol.deliveries import DeliveryRecord, RowIdentity
 from fewround.protocol.schema import Schema
 from fewround.store.audit_lines import audit_write
 from fewround.store.changelog import (
@@ -298,6 +298,7 @@ class Repository(JobRepository):
         request_id: str | None = None,
         table_versions: Mapping[str, TableVersion] | None = None,
         is_compaction: bool = False,
+        row_identity: RowIdentity | None = None,
     ) -> DatasetRecord:
         """Advance the dataset from `expected`, or raise `ConflictError` if it has changed.
 
@@ -321,6 +322,7 @@ class Repository(JobRepository):
             new_members=tuple(sorted(added.difference(members))),
             change_times=dict(change_times or {}),
             table_versions=dict(table_versions or {}),
+            row_identity=expected.row_identity or row_identity,
         )
         commits = {}  # saved unless a new snapshot records the key
         if idempotency_key and expected.latest_snapshot:

@@ -29,15 +29,12 @@ from fewround.coordinator.hashing.exchanges import (
 )
 from fewround.coordinator.hashing.index_cache import HashIndexCache, SnapshotIndex
 from fewround.coordinator.queries import WorkerQueries
-from fewround.datasets.delta_rule import compute_table_versions, list_unshared_columns
 from fewround.datasets.difference import Difference
-from fewround.datasets.globs import list_committed_names, match_globs
-from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
+from fewround.datasets.globs import match_globs
+from fewround.datasets.hash_index import Comparison, HashIndex, compute_maximum_hash
 from fewround.datasets.hash_runs import Entries, HashRun, mark_members, merge_entries
-from fewround.datasets.matches import Comparison
-from fewround.datasets.obstacles import create_file_obstacle
 from fewround.datasets.partition_spellings import create_partition_filter
-from fewround.datasets.repeats import check_repeated_rows, compute_required_match_count
+from fewround.datasets.repeats import choose_row_identity, find_repeats, report_repeats
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.datasets.small_files import (
     compute_small_row_limit,
@@ -50,7 +47,7 @@ from fewround.datasets.small_files import (
 from fewround.mapped_arrays import MappingCorruptionError, verify_on_exit
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.block_table import PackedBlocks
-from fewround.protocol.commit import Obstacle
+from fewround.protocol.deliveries import RowIdentity
 from fewround.protocol.hash_samples import (
     HASH_LIMIT,
     Hashes,
@@ -75,9 +72,7 @@ def create_hash_settings(store_id: str, dataset: DatasetRecord, schema: Schema) 
     """Derive the salt from `store_id`, which is random and never sent to a client."""
     salt = xxhash.xxh3_64_intdigest(f"{store_id}/{dataset.name}".encode()) % HASH_LIMIT
     column_types = {name: definition.type for name, definition in schema.items()}
-    tables = () if dataset.key_columns else dataset.table_versions.values()
-    ignored_columns = sorted({name for table in tables for name in table.dropped_columns})
-    return HashSettings(salt, dataset.key_columns, column_types, tuple(ignored_columns))
+    return HashSettings(salt, dataset.key_columns, column_types)
 
 
 class _BlockHashSamples:
@@ -107,10 +102,9 @@ class _BlockHashSamples:
                 await asyncio.shield(indexing)
 
     def _add_samples(self, samples: Mapping[str, HashSample], group: Sequence[HeldBlock]) -> None:
-        index, row_counts = self.index, {block.id: block.row_count for block in group}
-        run = HashRun.from_samples(
-            samples, map(row_counts.__getitem__, samples), index.maximum_hash
-        )
+        index, sampled = self.index, [block for block in group if block.id in samples]
+        samples = {block.id: samples[block.id] for block in sampled}
+        run = HashRun.from_samples(sampled, list(samples.values()), index.maximum_hash)
         if run.maximum_hash < index.maximum_hash:
             parts = index.iterate_partitions()
             self.unindexed += [part.select(part.hashes > run.maximum_hash) for part in parts]
@@ -141,37 +135,7 @@ class HashSampleCollector:
 
         `on_read` is called as each exchange for new blocks starts.
         """
-        versions = await asyncio.to_thread(compute_table_versions, difference)
-        next_dataset = replace(difference.dataset, table_versions=versions)
-        settings = create_hash_settings(store_id, next_dataset, change.schema)
-        compare = partial(self._compare_with_settings, driver, difference, change, on_read)
-        if unshared := await asyncio.to_thread(list_unshared_columns, difference):
-            ignored_columns = tuple(sorted(unshared.union(settings.ignored_columns)))
-            comparison = await compare(replace(settings, ignored_columns=ignored_columns))
-            for obstacle in comparison.obstacles:
-                if len({versions[x].table_id for x in obstacle.workers if x in versions}) > 1:
-                    return comparison
-        comparison = await compare(settings)
-        workers = (y for x in comparison.obstacles if x.code == "repeated_rows" for y in x.workers)
-        name_sets = {versions[x].dropped_columns if x in versions else () for x in workers}
-        if not settings.ignored_columns or settings.ignored_columns in name_sets:
-            return comparison
-        # The index omits each column that any table has dropped. Rows repeat only if they also
-        # match in all columns of the table of one of their files.
-        for names in sorted(name_sets):
-            comparison = await compare(replace(settings, ignored_columns=names))
-            if comparison.obstacles:
-                break
-        return comparison
-
-    async def _compare_with_settings(
-        self,
-        driver: Driver,
-        difference: Difference,
-        change: SchemaChange,
-        on_read: Callable[[], None],
-        settings: HashSettings,
-    ) -> RowComparison:
+        settings = create_hash_settings(store_id, difference.dataset, change.schema)
         compare = partial(self._compare_with_index, driver, settings, difference, change, on_read)
         try:
             return await compare()
@@ -195,8 +159,11 @@ class HashSampleCollector:
         request = _create_request(settings, state, blocks.row_count)
         # Without new blocks or types, the samples only prepare the index of a later commit.
         is_required = bool(difference.added) or bool(
-            change.list_changed_types()
-            and (difference.request.column_types or difference.dropped or difference.renamed)
+            change.list_changed_types() and (difference.request.column_types or difference.dropped)
+        )
+        dataset = difference.dataset
+        identity: RowIdentity | None = (
+            "all_columns" if dataset.key_columns else dataset.row_identity
         )
         exchanges = HashExchanges(driver, name, DELAY_TIMEOUT_SECONDS if is_required else 0.0)
         try:
@@ -207,37 +174,42 @@ class HashSampleCollector:
                 return RowComparison(obstacles)
             if restored.index.runs:
                 state = await self._cache.add_samples(name, state, restored.index)
+            if identity is None:
+                identity = await asyncio.to_thread(_choose_by_kept_blocks, state, difference)
             exchanges.on_start = on_read
-            new = await _collect_new_samples(exchanges, request, difference, state.index)
-            pairs = await _search_kept_blocks(exchanges, request, difference, new.index, state)
+            searches = identity != "none"
+            new = await _collect_new_samples(exchanges, request, difference, state.index, searches)
+            pairs = set[tuple[str, str]]()
+            if searches:
+                pairs = await _search_kept_blocks(exchanges, request, difference, new.index, state)
         except HashingError as error:
-            obstacle = create_file_obstacle("comparison_failed", error.files)
-            return RowComparison([obstacle] if is_required else [])
+            return RowComparison([error.create_obstacle()] if is_required else [])
         finally:
             self._start_idle_task(name, self._save_when_idle(driver, name))
         if obstacles := await asyncio.to_thread(change.check_conversions, new.mistyped):
             return RowComparison(obstacles)
 
         @verify_on_exit([*state.list_storages(), *(run.storage for run in new.index.runs)])
-        def compare_samples() -> list[Obstacle]:
-            known = state.truncate(new.index.maximum_hash)
+        def compare_samples() -> RowComparison:
+            known = state.truncate(new.index.maximum_hash).index
             comparison = Comparison(
-                blocks,
-                known.index,
-                known.statistics,
-                known.index.find_blocks(difference.dropped),
+                known,
+                known.find_blocks(difference.dropped),
                 new.index,
                 compute_small_row_limit(request.maximum_hash),
                 merge_entries(new.unindexed),
             )
-            return list(check_repeated_rows(difference, comparison, pairs))
+            partners, chosen = find_repeats(comparison, identity, pairs)
+            obstacles = list(report_repeats(difference, partners, chosen))
+            if dataset.key_columns or dataset.row_identity or obstacles:
+                return RowComparison(obstacles, record_commit)
+            return RowComparison(obstacles, record_commit, chosen)
 
         def record_commit() -> None:
             self._cache.record_commit(state, difference, new.index)
             self._start_idle_task(name, self._save_when_idle(driver, name))
 
-        obstacles = await asyncio.to_thread(compare_samples) if new.index.runs else []
-        return RowComparison(obstacles, record_commit)
+        return await asyncio.to_thread(compare_samples)
 
     def prepare_index(
         self,
@@ -286,6 +258,13 @@ class HashSampleCollector:
         await self._cache.save_index(dataset)
 
 
+def _choose_by_kept_blocks(state: SnapshotIndex, difference: Difference) -> RowIdentity | None:
+    """Return the row identity of a dataset whose earlier commits chose none, if it keeps rows."""
+    with verify_on_exit(state.list_storages()):
+        kept = state.index.remove_blocks(state.index.find_blocks(difference.dropped))
+        return choose_row_identity(kept) if kept.runs else None
+
+
 def _create_request(settings: HashSettings, state: SnapshotIndex, row_count: int) -> HashRequest:
     """Workers add the margin again, so new samples have the rate of the index."""
     maximum_hash = remove_rate_margin(state.index.maximum_hash)
@@ -320,21 +299,19 @@ async def _search_kept_blocks(
     """Return each very small new block with the committed blocks that have its rows.
 
     This reads the key columns of the whole dataset, or without a key all columns of the partitions
-    of those new blocks. One repeated key suffices, but otherwise all search hashes must be found.
+    of those new blocks.
     """
     has_key = bool(template.settings.key_columns)
-    match_count = compute_required_match_count(committed.index, committed.statistics, has_key)
-    if not (match_count and committed.index.runs and new.runs):
+    if not (committed.index.runs and new.runs):
         return set()
 
     def list_hashes() -> dict[str, list[int]]:
-        entries = list_undecided_hashes(new, committed.index, match_count, has_key)
+        entries = list_undecided_hashes(new, committed.index)
         hashes = defaultdict(list)
         order = np.argsort(entries.blocks)
         keys = new.get_ids(entries.blocks[order])
         for key, value in zip(keys, entries.hashes[order].tolist(), strict=True):
-            names = list_committed_names(difference.blocks[key])
-            if not match_globs(difference.request.allow_repeats, names):
+            if not match_globs(difference.request.allow_repeats, [difference.blocks[key].path]):
                 hashes[key].append(value)
         return hashes
 
@@ -358,7 +335,7 @@ async def _search_kept_blocks(
             if (block := difference.latest.get(key)) and is_searched(key, block):
                 block_ids[value].add(key)
 
-    if not has_key and request.search_hashes[-1] <= committed.index.maximum_hash:
+    if request.search_hashes[-1] <= committed.index.maximum_hash:
         await asyncio.to_thread(search_index)
     else:
         blocks = (x for key, x in difference.latest.entries.iterate_items() if is_searched(key, x))
@@ -370,18 +347,24 @@ async def _search_kept_blocks(
     return {
         (key, block_id)
         for key, values in hashes.items()
-        if has_key or all(map(block_ids.get, values))
         for value in values
         for block_id in block_ids[value]
     }
 
 
 async def _collect_new_samples(
-    exchanges: HashExchanges, template: HashRequest, difference: Difference, committed: HashIndex
+    exchanges: HashExchanges,
+    template: HashRequest,
+    difference: Difference,
+    committed: HashIndex,
+    searches: bool,
 ) -> _BlockHashSamples:
-    """Small blocks come first: their `lowest_hashes` are search hashes for all new blocks."""
+    """Return the samples of the new blocks.
+
+    With `searches`, small blocks come first: their `lowest_hashes` are search hashes for all.
+    """
     blocks, maximum_hash = difference.blocks, template.maximum_hash
-    row_limit = compute_small_row_limit(maximum_hash)
+    row_limit = compute_small_row_limit(maximum_hash) if searches else 0
     list_hashes = partial(list_search_hashes, maximum_hash=maximum_hash, row_limit=row_limit)
     holders, row_count, counts = set[str](), 0, Counter[bool]()  # by whether a block is small
 

@@ -16,10 +16,12 @@ from fewround.coordinator.core.exchange import ExchangeRun
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import JobFailedError
 from fewround.coordinator.queries import WorkerQueries
-from fewround.errors import RefusalError
+from fewround.datasets.truncation import TruncatedList
+from fewround.errors import RefusalError, abbreviate_names
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
 from fewround.protocol.codec import encode_value
+from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.hash_samples import HASH_LIMIT, HashSample, merge_hash_samples
 from fewround.protocol.messages import RowRange
@@ -39,6 +41,19 @@ class HashingError(Exception):
     def __init__(self, files: list[tuple[str, str, str]]) -> None:
         super().__init__(files)
         self.files = files
+
+    def create_obstacle(self) -> Obstacle:
+        examples = [
+            f"{path} on {worker} ({cause.rstrip('.')})" for path, worker, cause in self.files
+        ]
+        paths = TruncatedList[str](str).add_items({path for path, _, _ in self.files})
+        return Obstacle(
+            "comparison_failed",
+            "The rows of these files could not be hashed, so repeated rows cannot be ruled out: "
+            f"{abbreviate_names(sorted(examples), 5)}. Correct the cause, and commit again.",
+            tuple(paths.list_items()),
+            tuple(sorted({worker for _, worker, _ in self.files})),
+        )
 
 
 class HashSampleSource(Protocol):

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from fewround.coordinator.hashing.index_files import RunList, load_index, load_run_list, save_index
 from fewround.datasets.difference import Difference
-from fewround.datasets.hash_index import HashIndex, RepeatStatistics, compute_maximum_hash
+from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
 from fewround.datasets.hash_runs import BLOCK_RECORD, Indices, mark_members
 from fewround.mapped_arrays import MappedArrays, MappingCorruptionError
 from fewround.protocol.block_table import PackedBlocks
@@ -26,7 +26,6 @@ from fewround.store.records import HeldBlock
 # Lowering the sampling rate rewrites every run, so it waits until the rate is this far too high.
 _IDLE_RATE_EXCESS = 1.1
 _COMMIT_RATE_EXCESS = 1.25  # only a large delivery gets here, and its commit cannot wait
-_MAXIMUM_SUBTRACTED_ENTRIES = 2**20  # after a larger removal, the statistics are counted again
 
 BlockIds = NDArray[np.bytes_]
 
@@ -38,12 +37,10 @@ class SnapshotIndex:
     settings: HashSettings
     blocks: PackedBlocks[HeldBlock]
     index: HashIndex = field(default_factory=HashIndex)
-    statistics: RepeatStatistics = field(default_factory=RepeatStatistics)
     missing_ids: BlockIds = field(default_factory=lambda: np.zeros(0, BLOCK_RECORD["id"]))
 
     def list_storages(self) -> list[MappedArrays]:
-        orders = self.index.input_orders
-        return [run.storage for run in self.index.runs] + ([orders.storage] if orders else [])
+        return [run.storage for run in self.index.runs]
 
     def add_samples(self, added: HashIndex) -> "SnapshotIndex":
         """`added` has blocks that `index` lacks."""
@@ -52,25 +49,15 @@ class SnapshotIndex:
         missing_ids = self.missing_ids
         if len(missing_ids):
             missing_ids = missing_ids[~mark_members(missing_ids, added.get_column("id"))]
-        statistics = state.index.extend_statistics(state.statistics, added.iterate_partitions())
-        index = state.index.add_runs(added.runs)
-        return replace(state, index=index, statistics=statistics, missing_ids=missing_ids)
+        return replace(state, index=state.index.add_runs(added.runs), missing_ids=missing_ids)
 
     def remove_blocks(self, blocks: Indices) -> "SnapshotIndex":
-        if not len(blocks):
-            return self
-        index = self.index.remove_blocks(blocks)
-        if self.index.entry_count - index.entry_count > _MAXIMUM_SUBTRACTED_ENTRIES:
-            return self._replace_index(index)
-        statistics = index.extend_statistics(
-            self.statistics, [self.index.select_entries(blocks)], -1
-        )
-        return replace(self, index=index, statistics=statistics)
+        return replace(self, index=self.index.remove_blocks(blocks)) if len(blocks) else self
 
     def truncate(self, maximum_hash: int, excess: float = 1) -> "SnapshotIndex":
         if self.index.maximum_hash <= excess * maximum_hash:
             return self
-        return self._replace_index(self.index.truncate(maximum_hash))
+        return replace(self, index=self.index.truncate(maximum_hash))
 
     def follow_snapshot(self, blocks: PackedBlocks[HeldBlock]) -> "SnapshotIndex":
         """Update to `blocks`, in time proportional to the difference from `self.blocks`."""
@@ -87,15 +74,7 @@ class SnapshotIndex:
         missing_ids = self.missing_ids[~mark_members(self.missing_ids, np.array(removed, "S"))]
         missing_ids = np.r_[missing_ids, np.array(added, missing_ids.dtype)]
         state = self.remove_blocks(self.index.find_blocks(removed))
-        index = replace(state.index, input_orders=None)  # blocks may have been renamed
-        return replace(state, blocks=blocks, index=index, missing_ids=missing_ids)
-
-    def prepare_compaction_search(self) -> "SnapshotIndex":
-        """Precompute `input_orders` if most rows repeat, since every commit then needs them."""
-        index = self.index
-        if index.input_orders or not index.runs or not index.has_common_rows():
-            return self
-        return replace(self, index=replace(index, input_orders=index.order_inputs(self.blocks)))
+        return replace(state, blocks=blocks, missing_ids=missing_ids)
 
     def compare_all_blocks(self, blocks: PackedBlocks[HeldBlock]) -> "SnapshotIndex":
         keys = (key for key in blocks if not blocks.empty_ids or blocks[key].row_count)
@@ -103,9 +82,6 @@ class SnapshotIndex:
         state = self.remove_blocks(np.flatnonzero(~mark_members(indexed, expected)))
         missing_ids = expected[~mark_members(expected, indexed)]
         return replace(state, blocks=blocks, missing_ids=missing_ids)
-
-    def _replace_index(self, index: HashIndex) -> "SnapshotIndex":
-        return replace(self, index=index, statistics=index.compute_statistics())
 
 
 class HashIndexCache:
@@ -138,9 +114,7 @@ class HashIndexCache:
                 else:
                     state = SnapshotIndex(settings, NO_BLOCKS)
             column_types = state.settings.column_types | settings.column_types
-            merged = HashSettings(
-                settings.salt, settings.key_columns, column_types, settings.ignored_columns
-            )
+            merged = HashSettings(settings.salt, settings.key_columns, column_types)
             state = replace(state.follow_snapshot(blocks), settings=merged)
             excess = _COMMIT_RATE_EXCESS if state.index.runs else 1
             return state.truncate(add_rate_margin(maximum_hash), excess)
@@ -179,7 +153,7 @@ class HashIndexCache:
             if state is None:
                 raise MappingCorruptionError(f"The index of {dataset} has been discarded.")
             maximum_hash = add_rate_margin(compute_maximum_hash(state.blocks.row_count))
-            return state.truncate(maximum_hash, _IDLE_RATE_EXCESS).prepare_compaction_search()
+            return state.truncate(maximum_hash, _IDLE_RATE_EXCESS)
 
         async def write_files() -> None:
             async with self._save_lock:
@@ -187,7 +161,7 @@ class HashIndexCache:
                     return
                 index, names = state.index, [run.name for run in state.index.runs]
                 digest = None if len(state.missing_ids) else str(state.blocks.digest)
-                runs = RunList(state.settings, index.maximum_hash, names, state.statistics, digest)
+                runs = RunList(state.settings, index.maximum_hash, names, digest)
                 await asyncio.to_thread(save_index, self._directory / dataset, index, runs)
 
         try:
@@ -216,6 +190,5 @@ def _load_state(
     index = load_index(directory, run_list)
     is_intact = len(index.runs) == len(run_list.run_names)
     is_current = is_intact and run_list.snapshot_digest == str(blocks.digest)
-    statistics = run_list.statistics if is_intact else index.compute_statistics()
-    state = SnapshotIndex(run_list.settings, blocks, index, statistics)
+    state = SnapshotIndex(run_list.settings, blocks, index)
     return state if is_current else state.compare_all_blocks(blocks)

@@ -19,19 +19,18 @@ from fewround.cache_files import (
     save_cached_value,
     write_cache_file,
 )
-from fewround.datasets.hash_index import HashIndex, RepeatStatistics
+from fewround.datasets.hash_index import HashIndex
 from fewround.datasets.hash_runs import ARRAY_TYPES, HashRun
 from fewround.protocol.hash_samples import HASH_FORMAT, HashSettings
 
 _LIST_NAME = "runs"
-_FORMAT = f"hash index 1, {HASH_FORMAT}"
+_FORMAT = f"hash index 2, {HASH_FORMAT}"
 
 
 class RunList(Struct, frozen=True):
     settings: HashSettings
     maximum_hash: int
     run_names: list[str]
-    statistics: RepeatStatistics
     snapshot_digest: str | None  # if the runs have exactly the blocks of a snapshot
 
 
