@@ -217,7 +217,7 @@ def test_small_new_file_is_found_inside_a_committed_one_without_a_key(site):
     assert site.commit() == 4_000_007
 
 
-@pytest.mark.parametrize("label", ["north.bak", "North", "north - Copy"])
+@pytest.mark.parametrize("label", ["north.bak", "North", "north-copy"])
 def test_backup_of_a_partition_is_refused_although_the_key_has_its_column(site, label):
     site.write_file("region=north/part", POLICIES[0])
     site.cluster.client.create_dataset(site.name, 1, key=["policy_id", "region"])
