@@ -1,145 +1,29 @@
-"""Rows of totals are refused at any position, and data with similar labels is not."""
+"""Labelled totals are refused, a control total finds the others, and no other row is suspected."""
 
 import numpy as np
 import pandas as pd
+import pyarrow.dataset
 import pytest
 
+import fewround
+from fewround.cli.main import main
 from fewround.errors import RefusalError
+from fewround.tabular.csv_cells import CsvFormat
 from fewround.tabular.table_files import read_table
 
 
-def create_cells(seed):
+def create_cells(seed=0):
     generator = np.random.default_rng(seed)
     cells = pd.MultiIndex.from_product([list("ABC"), list("wxyz")], names=["region", "band"])
     values = {"exposure": generator.uniform(5, 90, 12), "claims": generator.poisson(4, 12)}
-    return pd.DataFrame(values, cells).reset_index()
+    return pd.DataFrame(values, cells).reset_index().round(2)
 
 
-@pytest.mark.parametrize("label", ["Total", "All", ""])
-@pytest.mark.parametrize(
-    "levels", [[["region", "band"]], [["band"]], [["region", "band"], ["band"]]]
-)
-@pytest.mark.parametrize("seed", range(3))
-def test_totals_are_refused_in_any_row_order(tmp_path, label, levels, seed):
-    parts = [cells := create_cells(seed)]
-    for names in levels:
-        labelled = cells.assign(**dict.fromkeys(names, label))
-        parts.append(labelled.groupby(["region", "band"], as_index=False).sum())
-    frame = pd.concat(parts[::-1]).round(2)
-    frame = frame.sample(frac=1, random_state=seed) if seed else frame
-    frame.to_csv(tmp_path / "a.csv", index=False)
-    with pytest.raises(RefusalError, match=r"totals|the last row"):
-        read_table(tmp_path / "a.csv")
+def sum_groups(frame, key):
+    return frame.groupby(key, as_index=False)[["exposure", "claims"]].sum()
 
 
-@pytest.mark.parametrize("label", ["Total", "Total loss", ""])
-@pytest.mark.parametrize("period", [2, 3, 4, 12])
-def test_observations_with_the_label_of_a_total_are_read(tmp_path, label, period):
-    for seed in range(30):
-        covers = np.where(np.arange(12) % period, "Partial", label)
-        frame = create_cells(seed).assign(cover=covers, year=2024, policies=1)
-        frame.to_csv(tmp_path / "a.csv", index=False)
-        assert len(read_table(tmp_path / "a.csv")) == len(frame)
-
-
-def test_small_integers_whose_sums_match_by_chance_are_read(tmp_path):
-    frame = pd.DataFrame({"years": [*range(13), *range(4, 11), 8, 10, 11]})
-    frame["second_age"] = [*range(30, 43), *[None] * 10]
-    frame = frame.assign(exposure=0.5, year=2024).sample(frac=1, random_state=0)
-    frame.to_csv(tmp_path / "a.csv", index=False)
-    assert len(read_table(tmp_path / "a.csv")) == len(frame)
-
-
-@pytest.mark.parametrize("seed", range(5))
-def test_unsorted_subtotals_of_one_column_are_refused_beside_means(tmp_path, seed):
-    cells = create_cells(seed).round(2).assign(year=2024)
-    functions = {"exposure": "sum", "claims": "mean", "year": "mean"}
-    frame = pd.concat([cells, cells.groupby("region", as_index=False).agg(functions)])
-    frame.sample(frac=1, random_state=seed).to_csv(tmp_path / "a.csv", index=False)
-    with pytest.raises(RefusalError, match="totals"):
-        read_table(tmp_path / "a.csv")
-
-
-@pytest.mark.parametrize("state_count", [6, 50])
-@pytest.mark.parametrize("layout", ["complete", "partial", "two_keys", "numeric_key", "shuffled"])
-@pytest.mark.parametrize("seed", range(4))
-def test_subtotals_apart_from_their_groups_are_refused(tmp_path, state_count, layout, seed):
-    generator = np.random.default_rng(seed)
-    states = np.arange(state_count).repeat(2)
-    exposure = generator.lognormal(6, 1.2, state_count)[states] * generator.lognormal(
-        0, 0.5, len(states)
-    )
-    rows = pd.DataFrame({"state": states, "year": 2024, "cover": ["basic", "full"] * state_count})
-    rows = rows.assign(exposure=exposure, claims=generator.poisson(0.08 * exposure))
-    if layout == "two_keys":
-        rows = rows.assign(state=states // 2, year=2024 + states % 2)
-    if layout != "numeric_key":
-        rows["state"] = rows["state"].map("S{}".format)
-    totals = rows.groupby(["state", "year"], as_index=False)[["exposure", "claims"]].sum()
-    table = pd.concat([rows, totals[::2] if layout == "partial" else totals])
-    table = table.assign(frequency=table["claims"] / table["exposure"]).round(2)
-    table = table.sample(frac=1, random_state=seed) if layout == "shuffled" else table
-    table.to_csv(tmp_path / "a.csv", index=False)
-    with pytest.raises(RefusalError, match="totals"):
-        read_table(tmp_path / "a.csv")
-    rows.replace({"cover": {"full": None}}).to_csv(tmp_path / "a.csv", index=False)
-    assert len(read_table(tmp_path / "a.csv")) == len(rows)
-
-
-@pytest.mark.xfail(strict=True, reason="So few terms can match by chance.")
-def test_subtotals_of_four_values_are_refused(tmp_path):
-    rows = ["state,cover,claims", "A,basic,1", "A,full,2", "B,basic,4", "B,full,1", "A,,3", "B,,5"]
-    (tmp_path / "a.csv").write_text("\n".join(rows))
-    with pytest.raises(RefusalError, match="totals"):
-        read_table(tmp_path / "a.csv")
-
-
-def test_running_claim_count_beside_mostly_empty_amounts_is_read(tmp_path):
-    claims = np.random.default_rng(6).poisson(0.05, (20_000, 5))
-    frame = pd.DataFrame({"prior_claims": (claims.cumsum(axis=1) - claims).ravel()})
-    frame["amount"] = np.where(claims.ravel(), 900.5, np.nan)
-    frame.to_csv(tmp_path / "a.csv", index=False)
-    assert len(read_table(tmp_path / "a.csv")) == len(frame)
-
-
-def test_policy_years_with_split_renewals_are_not_totals(tmp_path):
-    first = pd.DataFrame({"policy": np.arange(200), "year": 2023, "exposure": 1.0})
-    second = first.assign(year=2024, previous_premium=first["policy"] * 1.5)
-    parts = [second[:20].assign(exposure=exposure) for exposure in (0.25, 0.75)]
-    pd.concat([first, second[20:], *parts]).to_csv(tmp_path / "a.csv", index=False)
-    assert len(read_table(tmp_path / "a.csv")) == 420
-
-
-def test_adjacent_parts_of_equal_policy_years_are_not_subtotals(tmp_path):
-    shares = np.random.default_rng(1).uniform(0.1, 0.9, 50).round(2)
-    first = pd.DataFrame({"policy": np.arange(50), "year": 2023, "exposure": 1.0})
-    parts = [first.assign(year=2024, exposure=x, premium=300) for x in (shares, 1 - shares)]
-    table = pd.concat([first, *(x[:40] for x in parts)]).sort_values(["policy", "year"])
-    table.to_csv(tmp_path / "a.csv", index=False)
-    assert len(read_table(tmp_path / "a.csv")) == 130
-
-
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="Equal parts resemble a subtotal's.")
-def test_adjacent_halves_of_policy_years_are_not_subtotals(tmp_path):
-    first = pd.DataFrame({"policy": np.arange(50), "year": 2023, "exposure": 1.0})
-    half = first.assign(year=2024, exposure=0.5, premium=300)[:40]
-    table = pd.concat([first, half, half]).sort_values(["policy", "year"])
-    table.to_csv(tmp_path / "a.csv", index=False)
-    assert len(read_table(tmp_path / "a.csv")) == 130
-
-
-def test_equal_sums_count_beside_another_summed_column(tmp_path):
-    exposure = [1.5, 2.25, 3.0, 4.5, 5.75, 6.0]
-    rows = pd.DataFrame({"state": list("AAABBB"), "cover": list("xyzxyz"), "exposure": exposure})
-    rows["claims"] = [1, 2, 4, 4, 2, 1]
-    totals = rows.groupby("state", as_index=False)[["exposure", "claims"]].sum()
-    other = pd.DataFrame({"state": list("CD"), "cover": "x", "exposure": [0.3, 0.4], "claims": 3})
-    pd.concat([rows, totals, other]).to_csv(tmp_path / "a.csv", index=False)
-    with pytest.raises(RefusalError, match="totals"):
-        read_table(tmp_path / "a.csv")
-
-
-def create_split_policies(durations, claim_rate, seed):
+def create_split_policies(durations, claim_rate=0.2, seed=0):
     generator = np.random.default_rng(seed)
     rows = pd.DataFrame({"policy": 1000 + np.arange(len(durations)), "year": 2024, "premium": 300})
     first = generator.uniform(0.1, 0.4, len(rows)).round(2)
@@ -147,33 +31,122 @@ def create_split_policies(durations, claim_rate, seed):
     return rows.assign(claims=generator.poisson(claim_rate * rows["exposure"])).round(2)
 
 
-@pytest.mark.parametrize("claim_rate", [0, 0.2])
-@pytest.mark.parametrize("year", [2024, None])
-def test_equal_subtotals_of_policies_with_few_claims_are_refused(tmp_path, claim_rate, year):
-    rows = create_split_policies(np.ones(60), claim_rate, 0)
-    totals = rows.groupby("policy", as_index=False)[["exposure", "claims"]].sum()
-    pd.concat([totals[:30].assign(year=year), rows]).to_csv(tmp_path / "a.csv", index=False)
-    with pytest.raises(RefusalError, match="totals"):
-        read_table(tmp_path / "a.csv")
+@pytest.fixture
+def write_csv(tmp_path):
+    def write_frame(frame):
+        frame.to_csv(tmp_path / "a.csv", index=False)
+        return tmp_path / "a.csv"
+
+    return write_frame
+
+
+def run_partition(path, *options):
+    return main(["partition", str(path), str(path.parent / "data"), "--workers", "1", *options])
+
+
+@pytest.mark.parametrize(
+    "label", ["Total", "All", " SUBTOTAL: ", "Grand Total", "Sous-total", "Gesamtergebnis"]
+)
+@pytest.mark.parametrize(
+    "levels", [[["region", "band"]], [["band"]], [["region", "band"], ["band"]]]
+)
+@pytest.mark.parametrize("seed", range(2))
+def test_labelled_totals_are_refused_in_any_row_order(write_csv, label, levels, seed):
+    parts = [cells := create_cells(seed)]
+    for names in levels:
+        parts.append(sum_groups(cells.assign(**dict.fromkeys(names, label)), ["region", "band"]))
+    frame = pd.concat(parts[::-1])
+    with pytest.raises(RefusalError, match="is the label of a total"):
+        read_table(write_csv(frame.sample(frac=1, random_state=seed) if seed else frame))
+
+
+@pytest.mark.parametrize("pattern", ["{} Total", "Total {}", "Total for {}", "{} Ergebnis"])
+@pytest.mark.parametrize("key", ["region", "year"])
+def test_totals_that_name_their_group_are_refused(write_csv, pattern, key):
+    cells = create_cells().assign(year=[2023, 2024] * 6)
+    totals = sum_groups(cells, key)
+    frame = pd.concat([totals.assign(**{key: totals[key].map(pattern.format)}), cells])
+    with pytest.raises(RefusalError, match=f"in row 2 of column '{key}' is the label of a total"):
+        read_table(write_csv(frame))
+
+
+@pytest.mark.parametrize("label", ["Total loss", "Totalled", "Summer", "All risks", ""])
+def test_labels_that_resemble_a_total_are_read(write_csv, label):
+    frame = create_cells().assign(cover=["Partial", label] * 6)
+    assert len(read_table(write_csv(frame))) == len(frame)
+
+
+def test_kept_label_is_an_observation_and_keeps_no_other(write_csv, capsys):
+    frame = create_cells().assign(cover=["Partial", "Total"] * 6)
+    assert run_partition(path := write_csv(frame)) == 3
+    assert "--keep-label Total " in capsys.readouterr().err
+    assert run_partition(path, "--keep-label", "Total") == 0
+    assert pyarrow.dataset.dataset(path.parent / "data").count_rows() == len(frame)
+    with pytest.raises(RefusalError, match="'Sum' in row 2"):
+        read_table(write_csv(frame.assign(region="Sum")), CsvFormat(kept_labels=["Total"]))
+
+
+def test_predict_keeps_the_labels_of_its_fit(write_csv, tmp_path):
+    frame = create_cells().assign(cover=["Partial", "Total"] * 6)
+    fit = fewround.fit(frame, "claims ~ cover", exposure="exposure")
+    fit.save(fit_path := tmp_path / "fit.json")
+    words = ["predict", fit_path, write_csv(frame), "--output", tmp_path / "scores.csv"]
+    assert main(list(map(str, words))) == 0
+    predictions = pd.read_csv(tmp_path / "scores.csv")["prediction"]
+    np.testing.assert_allclose(predictions, fit.predict(frame))
+
+
+def test_unlabelled_last_row_that_sums_the_others_is_refused(write_csv):
+    cells = create_cells()
+    path = write_csv(pd.concat([cells, cells[["exposure", "claims"]].sum().to_frame().T]))
+    with pytest.raises(RefusalError, match="--keep-last-row"):
+        read_table(path)
+    assert len(read_table(path, CsvFormat(keeps_last_row=True))) == 13
+
+
+@pytest.mark.parametrize(
+    ("rows", "key", "constants"),
+    [
+        (create_cells(), "region", {}),
+        (create_cells()[[True, True, False, False] * 3], "region", {}),
+        (create_split_policies(np.ones(60)), "policy", {}),
+        (create_split_policies(np.ones(60), claim_rate=0), "policy", {"year": 9999}),
+    ],
+    ids=["cells", "few-terms", "equal-exposures", "own-code"],
+)
+def test_control_total_refuses_unlabelled_subtotals(write_csv, capsys, rows, key, constants):
+    option = f"--expect-total=exposure={rows['exposure'].sum():.2f}"
+    totals = sum_groups(rows, key).assign(**constants)
+    path = write_csv(pd.concat([totals[:2], rows]).sample(frac=1, random_state=0))
+    assert run_partition(path, option) == 3
+    assert "--expect-total states" in capsys.readouterr().err
+    assert not (path.parent / "data").exists()
+    assert run_partition(write_csv(rows), option) == 0
+
+
+@pytest.mark.parametrize(
+    ("total", "exit_code"),
+    [
+        ("x=3.75", 0),
+        ("x=4", 0),
+        ("x=3.8", 0),
+        ("x=3.76", 3),
+        ("x=3", 3),
+        ("y=1", 3),
+        ("label=0", 3),
+    ],
+)
+def test_control_total_holds_to_its_last_digit(tmp_path, total, exit_code):
+    pd.DataFrame({"x": [1.5, None, 2.25], "label": "a"}).to_parquet(path := tmp_path / "a.parquet")
+    assert run_partition(path, "--expect-total", total) == exit_code
 
 
 @pytest.mark.parametrize("order", [["year", "policy"], ["policy", "year"]])
-def test_policy_years_with_other_claims_than_their_renewals_are_read(tmp_path, order):
-    first, second = (create_split_policies(np.resize([1, 1, 0.5], 60), 0.2, x) for x in (0, 1))
-    first = first.groupby("policy", as_index=False)[["exposure", "claims"]].sum()
-    table = pd.concat([first.assign(year=2023), second[second["policy"] < 1050]])
-    table.sort_values(order).to_csv(tmp_path / "a.csv", index=False)
-    assert len(read_table(tmp_path / "a.csv")) == 160
-
-
-@pytest.mark.parametrize("policy_count", [200, 600])
-def test_column_that_is_no_sum_does_not_hide_varying_subtotals(tmp_path, policy_count):
-    generator = np.random.default_rng(0)
-    rows = pd.DataFrame({"policy": np.r_[:policy_count, :200] + 1000, "cover": "a"})
-    rows["premium"] = generator.uniform(100, 900, len(rows)).round(2)
-    totals = rows[rows.policy < 1200].groupby("policy", as_index=False).premium.sum()
-    frame = pd.concat([rows, totals]).sort_values("policy", kind="stable")
-    frame["discount"] = 10 * (generator.random(len(frame)) < 0.15)
-    frame.drop(columns=["policy"] * (policy_count == 200)).to_csv(tmp_path / "a.csv", index=False)
-    with pytest.raises(RefusalError, match="subtotals"):
-        read_table(tmp_path / "a.csv")
+@pytest.mark.parametrize("has_equal_halves", [False, True])
+def test_policy_years_that_equal_the_sum_of_their_renewals_are_read(
+    write_csv, order, has_equal_halves
+):
+    second = create_split_policies(np.ones(50))
+    second = second.assign(exposure=0.5) if has_equal_halves else second
+    frame = pd.concat([sum_groups(second, "policy").assign(year=2023), second])
+    assert len(read_table(write_csv(frame.sort_values(order)))) == 150

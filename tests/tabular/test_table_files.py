@@ -175,7 +175,7 @@ def test_date_format_settles_a_date(read_text, cell, date_format, expected):
         ("x\n" + "k. A.\n" * 9 + "12\n13.5\n", "'k. A.' in row 2"),
         ("x\n" + "-\n" * 9 + "12\n", "'-' in row 2"),
         ("region;years;claims\nNord;10,5;1\nSud;20,5;3\n合計;31;4\n", "sum .* 'years', 'claims'"),
-        ("id,x\n7,1.5\n8,2\nSomme,3.5\n", "sum .* 'x'"),
+        ("id,x\n7,1.5\n8,2\nRazem,3.5\n", "sum .* 'x'"),
         ("age,power,x\n" + "40,5,0.33\n" * 30 + "40,5,9.9\n", "sum .* 'x'"),
     ],
 )
@@ -274,9 +274,8 @@ def create_subtotals(label, is_above=False):
         ("x\n1E2\n1E400\n", "'1E400' in row 3"),
         ("x\n0.5\n202400000000000001\n202400000000000002\n", "in row 4"),
         ("x\nTRUE\nFalse\n#VALUE!\n", "'#VALUE!' in row 4"),
-        (create_subtotals("Total"), "row 8, with 'Total'"),
-        (create_subtotals("") + "\n,,81", "row 8, with ''"),
-        (create_subtotals("Summe", is_above=True), "row 2, with 'Summe'"),
+        (create_subtotals("Total"), "'Total' in row 8"),
+        (create_subtotals("Summe", is_above=True), "'Summe' in row 2"),
     ],
 )
 def test_file_that_would_lose_or_invent_values_is_refused(read_text, content, message):
@@ -307,11 +306,11 @@ def test_number_option_settles_codes(read_text):
     assert read_text("x\n4.1\n4.10\n", number_columns=["x"])["x"].to_pylist() == [4.1, 4.1]
 
 
-def test_label_total_without_a_sum_is_an_observation(read_text):
+def test_kept_label_total_is_an_observation(read_text):
     generator = random.Random(0)
     kinds = generator.choices(["Total", "Partial", ""], k=5000)
     text = "".join(f"{generator.randrange(4)},{kind}\n" for kind in [*kinds, "Total"])
-    assert len(read_text("claims,loss\n" + text)) == 5001
+    assert len(read_text("claims,loss\n" + text, kept_labels=["Total"])) == 5001
 
 
 def test_date_format_keeps_the_utc_offset(read_text):

@@ -38,6 +38,13 @@ def add_csv_arguments(parser: argparse.ArgumentParser) -> None:
         "--keep-last-row", action="store_true", help="read a last row that looks like totals"
     )
     group.add_argument(
+        "--keep-label",
+        action="append",
+        default=[],
+        metavar="LABEL",
+        help="read rows with a label such as Total as observations (repeatable)",
+    )
+    group.add_argument(
         "--skip-lines", type=parse_count, default=0, metavar="N", help="the lines before the header"
     )
     group.add_argument(
@@ -88,6 +95,7 @@ def create_csv_format(arguments: argparse.Namespace) -> CsvFormat:
         date_formats=[text for name, text in arguments.date_format if not name],
         column_date_formats={name: text for name, text in arguments.date_format if name},
         keeps_last_row=arguments.keep_last_row,
+        kept_labels=arguments.keep_label,
         skipped_line_count=arguments.skip_lines,
         text_columns=arguments.text,
         number_columns=arguments.number,

@@ -6,6 +6,7 @@ import re
 import shlex
 import typing
 from collections.abc import Iterable, Iterator
+from decimal import Decimal
 from pathlib import Path
 
 import msgspec
@@ -18,6 +19,7 @@ from fewround.client.validation import reword_expectation
 from fewround.synthetic.partition import partition_table
 from fewround.synthetic.settings import Layout, Settings
 from fewround.synthetic.writer import get_model_path, get_truth_path, write_dataset
+from fewround.tabular.control_totals import check_control_total
 from fewround.tabular.table_files import read_table
 
 # Each field of Settings with its option, metavariable and help.
@@ -138,7 +140,23 @@ def add_partition_arguments(parser: argparse.ArgumentParser) -> None:
     order = parser.add_mutually_exclusive_group()
     order.add_argument("--shuffle", action="store_true", help="assign rows at random")
     order.add_argument("--by", metavar="COLUMN", help="keep rows with equal values on one worker")
+    parser.add_argument(
+        "--expect-total",
+        type=parse_control_total,
+        action="append",
+        default=[],
+        metavar="COLUMN=VALUE",
+        help="refuse the file unless COLUMN sums to VALUE, to its last digit (repeatable)",
+    )
     add_csv_arguments(parser)
+
+
+def parse_control_total(argument: str) -> tuple[str, Decimal]:
+    name, _, text = argument.rpartition("=")
+    if not (name and re.fullmatch(r"-?[0-9]{1,30}(\.[0-9]{1,30})?", text)):
+        message = f"expected COLUMN=VALUE with a plain number such as 1234.5, got {argument!r}"
+        raise argparse.ArgumentTypeError(message)
+    return name, Decimal(text)
 
 
 def run_partition(arguments: argparse.Namespace) -> int:
@@ -146,6 +164,8 @@ def run_partition(arguments: argparse.Namespace) -> int:
     table = read_table(arguments.file, create_csv_format(arguments), blank_row_counts.append)
     if not len(table):
         raise UsageError(f"{arguments.file} has no rows.")
+    for column_name, total in arguments.expect_total:
+        check_control_total(table, column_name, total)
     stem = arguments.file.name.removesuffix(".gz").rsplit(".", 1)[0]
     name = arguments.dataset or re.sub(r"[^A-Za-z0-9_.-]+", "_", stem).strip("_.-") or "data"
     settings = create_settings(arguments, dataset=name, row_count=len(table))

@@ -36,6 +36,7 @@ class CsvFormat(Struct, frozen=True, kw_only=True):
     column_date_formats: Mapping[str, str] = {}  # by column; they override `date_formats`
     skipped_line_count: int = 0  # before the header
     keeps_last_row: bool = False  # even if it looks like a row of totals
+    kept_labels: Collection[str] = ()  # of observations, although they look like those of totals
     text_columns: Collection[str] = ()  # kept as text even if they look like numbers
     number_columns: Collection[str] = ()  # numbers even if they look like codes, or are all null
     typed_columns: Collection[str] | None = None  # if given, every other column is kept as text

@@ -33,6 +33,9 @@ class ScoredCsv:
         }
         model_format = replace(
             csv_format,
+            kept_labels=set(csv_format.kept_labels).union(
+                *(item.labels for item in known.values())
+            ),
             text_columns={*csv_format.text_columns, *text_names},
             number_columns={*csv_format.number_columns, *scorer.column_names},
             typed_columns=scorer.column_names if keeps_text else None,

@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 from fewround.tabular.csv_cells import Cells, CsvFile, CsvFormat, has_only_matches, match_values
 from fewround.tabular.csv_dates import convert_dates
 from fewround.tabular.csv_numbers import convert_numbers, detect_decimal_mark
-from fewround.tabular.csv_totals import check_last_row, check_subtotals
+from fewround.tabular.csv_totals import check_last_row, check_total_labels
 
 # Null only among numbers, dates and booleans. Among text, see `mark_null_labels`.
 MISSING = r"(?i)|na|n/a|#n/a|nan|null|none|\\n"
@@ -21,6 +21,8 @@ BOOLEAN = "(?i)true|false"
 
 def convert_columns(file: CsvFile, csv_format: CsvFormat) -> tuple[pa.Table, str]:
     """Return the table and the decimal mark. Raises ValueError for ambiguous cells or totals."""
+    for cells in file.columns:
+        check_total_labels(cells, csv_format)
     candidates = {
         cells.name: replace(cells, values=replace_by_null(cells.values, MISSING))
         for cells in file.columns
@@ -53,7 +55,6 @@ def convert_columns(file: CsvFile, csv_format: CsvFormat) -> tuple[pa.Table, str
         arrays[cells.name] = values.take(cells.indices)
     if len(file.columns[0].indices) and not csv_format.keeps_last_row:
         check_last_row(arrays)
-    check_subtotals(arrays)
     for problem in errors.values():
         raise problem
     return pa.table(arrays), mark
