@@ -183,7 +183,9 @@ def test_pure_premium_keeps_the_prices_of_an_earlier_severity_model():
     severity = create_legacy_fit(unordered, formula, family="gamma", weights="y")
     frequency = fewround.fit(table, "y ~ risk")
     expected = np.sum(frequency.predict(table) * severity.predict(table))
-    evaluation = fewround.evaluate(frequency, table, severity=severity)
+    evaluation = fewround.evaluate(
+        frequency, table, severity=severity, amount="cost * y", allow_different_data=True
+    )
     assert evaluation["expected"] == pytest.approx(expected)
     with pytest.raises(RefusalError, match="Fit a new severity model"):
         fewround.evaluate(fewround.fit(table, "y ~ I(risk > 'low')"), table, severity=severity)

@@ -36,6 +36,7 @@ def create_cache(*formulas):
         "y ~ x",
         "y ~ C(month) + x:C(a, Treatment(reference='q'))",
         "y ~ x + C(b, missing='none')",
+        "y ~ C(b, missing='?')",  # the reply has None for null rows, whatever their label
     ],
 )
 def test_reply_combines_the_inputs_of_earlier_formulas(formula):
@@ -52,7 +53,6 @@ def test_reply_combines_the_inputs_of_earlier_formulas(formula):
         ("y ~ C(a) + month", {}),
         ("y ~ C(x)", {}),
         ("y ~ C(b)", {}),  # its nulls are errors
-        ("y ~ C(b, missing='?')", {}),  # `claim_hash_sums` hashes the label
         ("y ~ log(x)", {}),
         ("x ~ C(a)", {}),
         ("y ~ x", {"where": "a != 'r'"}),

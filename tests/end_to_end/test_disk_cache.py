@@ -6,11 +6,9 @@ import shutil
 import subprocess
 import sys
 
-import pandas as pd
 import pyarrow as pa
 import pytest
 
-import fewround
 from fewround.cluster.formats import format_toml
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.stored_columns import StoredColumn, get_disk_keys
@@ -139,16 +137,3 @@ def test_only_a_large_commit_beyond_the_cache_stores_rows(streaming_cluster, tab
         entry_counts.append(len(set(list_entries(cluster)) - old_entries))
     assert entry_counts == [3, 0]  # the statistics, the head and the tail of one batch
     assert_matches_pooled_fit(fit_model(cluster).document, pa.concat_tables(tables), FORMULA)
-
-
-def test_stored_rows_of_a_commit_give_the_claim_hash_sums_of_all_rows(streaming_cluster, table):
-    client, new_rows = streaming_cluster.client, create_table(3 * ROW_COUNT, 1).to_pandas()
-    new_rows["claims"] *= new_rows.index % 4 == 0  # a head has each nonzero row of a sparse column
-    new_rows.to_parquet(streaming_cluster.data_root / "w0/claims/new.parquet", index=False)
-    client.commit_dataset("claims")
-    rows = pd.concat([table.to_pandas(), new_rows])
-    for formula, family in [(FORMULA, "poisson"), ("exposure ~ region + band + age", "gamma")]:
-        expected = fewround.fit(rows, formula, family=family).result.manifest.claim_hash_sums
-        assert expected.keys() == {"text:region", "number:band", "number:age"}
-        fit = client.fit("claims", formula, family=family)
-        assert fit.result.manifest.claim_hash_sums == expected

@@ -1,4 +1,4 @@
-"""Units, response conversions and periods of refits, and pure premiums of frames."""
+"""Units, response conversions and periods of refits."""
 
 import numpy as np
 import pandas as pd
@@ -53,11 +53,6 @@ def compute_period_ratio(root, column, labels):
         frame["months"] *= 2
     old_rows = pd.concat(frames[:-1])
     return refit_delivery(root, f"claims ~ C({column})", old_rows, frames[-1])["ratio"]
-
-
-def fit_severity(rows):
-    claim_rows = rows[rows.claims > 0]
-    return fewround.fit(claim_rows, "I(amount / claims) ~ area", family="gamma", weights="claims")
 
 
 @pytest.mark.parametrize("share", [0.05, 0.03])
@@ -121,33 +116,6 @@ def test_next_month_of_an_index_from_zero_is_scored(month_count):
     np.testing.assert_allclose(fit.predict(rows.assign(month=month_count)), expected)
 
 
-@pytest.mark.parametrize("where", [None, "age > 20"])
-def test_severity_of_all_claims_is_refused_on_a_test_frame(where):
-    rows = create_rows()
-    frequency = fewround.fit(rows[:16_000], "claims ~ area + fuel + age", where=where)
-    severity = fit_severity(rows)
-    with pytest.raises(fewround.RefusalError, match="severity"):
-        fewround.evaluate(frequency, rows[16_000:], severity=severity)
-
-
-@pytest.mark.parametrize("first_index", [1, 0])
-def test_severity_of_both_years_is_refused_on_the_second_year(first_index):
-    training, test = create_rows(1), create_rows(2)[first_index:]
-    frequency = fewround.fit(training, "claims ~ area + fuel + age", exposure="months")
-    severity = fit_severity(pd.concat([training, test]))
-    with pytest.raises(fewround.RefusalError, match="severity"):
-        fewround.evaluate(frequency, test, severity=severity)
-
-
-@pytest.mark.parametrize("decimal_count", [6, 3])
-def test_rate_weighted_by_a_rounded_exposure_has_a_pure_premium(decimal_count):
-    rows = create_rows()
-    rows["exposure"] = (rows.months / 12).round(decimal_count)
-    frequency = fewround.fit(rows, "I(claims / (months / 12)) ~ age", weights="exposure")
-    evaluation = fewround.evaluate(frequency, rows, severity=fit_severity(rows))
-    assert evaluation["actual"] == pytest.approx(rows.amount.sum())
-
-
 @pytest.mark.parametrize("extra_day_count", [1, 0])
 def test_new_month_with_three_expected_claims_is_merged(tmp_path, extra_day_count):
     rows = create_rows().assign(month=np.resize([203101, 203102], 20_000))
@@ -172,73 +140,7 @@ def test_replaced_rate_column_is_converted_to_a_count(tmp_path, dropped_columns)
     assert second.result.changes.rate_change == pytest.approx(0, abs=1e-3)
 
 
-@pytest.mark.parametrize("edits", [{}, {"months": 12}])
-def test_edited_subset_of_the_training_rows_has_a_pure_premium(edits):
-    rows, formula = create_rows(), "claims ~ area + fuel + age"
-    frequency = fewround.fit(rows, formula, exposure="months", where="age > 20")
-    subset = rows[:5000].query("age > 20").assign(**edits)
-    evaluation = fewround.evaluate(frequency, subset, severity=fit_severity(rows))
-    assert evaluation["actual"] == pytest.approx(subset.amount.sum())
-
-
 @pytest.mark.parametrize("latest", [95, 96])
 def test_period_96_is_the_latest_in_steps_of_24(tmp_path, latest):
     ratio = compute_period_ratio(tmp_path, "development_month", [24, 48, 72, latest, 120])
     assert ratio == pytest.approx(1, abs=0.15)
-
-
-@pytest.mark.parametrize("weights", ["years", "months"])
-def test_pure_premium_of_an_annual_rate_is_right_or_refused(weights):
-    rows = create_rows().eval("years = months / 12").eval("frequency = claims / years")
-    frequency, severity = fewround.fit(rows, "frequency ~ age", weights=weights), fit_severity(rows)
-    try:
-        evaluation = fewround.evaluate(frequency, rows, severity=severity)
-    except fewround.RefusalError:
-        assert weights == "months"
-    else:
-        assert evaluation["expected"] == pytest.approx(rows.amount.sum(), rel=0.01)
-
-
-@pytest.mark.parametrize("maximum_paid_count", [2, 1])
-def test_paid_count_has_a_pure_premium_in_a_segment(maximum_paid_count):
-    rows = create_rows()
-    rows["paid"] = rows.claims.mask(rows.age < 25, rows.claims.clip(upper=maximum_paid_count))
-    frequency = fewround.fit(rows, "claims ~ age", exposure="months")
-    options = {"family": "gamma", "weights": "paid", "where": "paid > 0"}
-    severity = fewround.fit(rows, "I(amount / paid) ~ area", **options)
-    evaluation = fewround.evaluate(frequency, rows, severity=severity, where="age < 25")
-    assert evaluation["actual"] == pytest.approx(rows.amount[rows.age < 25].sum())
-
-
-@pytest.mark.parametrize("where", ["claims > 0", "is_closed"])
-def test_common_holdout_has_a_pure_premium_with_a_severity_filter(where):
-    rows, holdout = create_rows().reset_index(names="policy"), "hash(policy) % 5 == 0"
-    frequency = fewround.fit(rows, "claims ~ age", exposure="months", holdout=holdout)
-    claim_rows = rows.query("claims > 0").assign(is_closed=True)
-    options = {"family": "gamma", "weights": "claims", "holdout": holdout, "where": where}
-    severity = fewround.fit(claim_rows, "I(amount / claims) ~ area", **options)
-    assert fewround.evaluate(frequency, rows, severity=severity)["actual"] > 0
-
-
-@pytest.mark.parametrize("is_date", [False, True])
-def test_common_holdout_of_a_date_and_a_timestamp_has_a_pure_premium(is_date):
-    rows, holdout = create_rows(), "hash(start) % 5 == 0"
-    rows["start"] = np.resize(pd.date_range("2030", periods=700), len(rows))
-    frequency = fewround.fit(rows, "claims ~ age", exposure="months", holdout=holdout)
-    claim_rows = (rows.assign(start=rows.start.dt.date) if is_date else rows).query("claims > 0")
-    options = {"family": "gamma", "weights": "claims", "holdout": holdout}
-    severity = fewround.fit(claim_rows, "I(amount / claims) ~ area", **options)
-    assert fewround.evaluate(frequency, rows, severity=severity)["actual"] > 0
-
-
-CONSTANT_WEIGHTS = pytest.mark.xfail(
-    strict=True, raises=fewround.RefusalError, reason="A weighted count has the same rows."
-)
-
-
-@pytest.mark.parametrize("weights", ["years", pytest.param("months", marks=CONSTANT_WEIGHTS)])
-def test_annual_rate_of_whole_years_has_the_amount(weights):
-    rows = create_rows().assign(years=1, months=12).eval("frequency = claims / years")
-    frequency = fewround.fit(rows, "frequency ~ age", weights=weights)
-    evaluation = fewround.evaluate(frequency, rows, severity=fit_severity(rows))
-    assert evaluation["actual"] == pytest.approx(rows.amount.sum())

@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from fewround import ClientError, Fit, RateChangeError, RefusalError
+from fewround import ClientError, Fit, RateChangeError
 from fewround.cli import job_commands
 from fewround.cli.main import main
 from tests.coordinator.processes import read_error_code
@@ -78,71 +78,6 @@ def test_edited_result_is_rejected_wherever_it_is_used(deployment, apply_edit):
 def test_commit_option_in_the_query_is_rejected(deployment):
     path = "/v1/datasets/policies/commits?dry_run=true"
     assert read_error_code(deployment[0], path, {"expect_rows": 8000}) == "invalid_request"
-
-
-def test_severity_of_a_later_snapshot_must_exclude_the_evaluated_claims(deployment):
-    client, fit = deployment[0].client, deployment[1]
-
-    def evaluate_new_rows(**options):
-        severity = client.fit("policies", "total ~ 1", family="gamma", exposure="claims", **options)
-        return client.evaluate(fit, severity=severity, snapshot="latest", where="night == 1")
-
-    with pytest.raises(RefusalError, match="to one snapshot"):
-        evaluate_new_rows(where="claims > 0")
-    assert evaluate_new_rows(where="claims > 0 and night == 0")["row_count"] == 4000
-    assert (
-        evaluate_new_rows(where="claims > 0", snapshot=fit.result.manifest.snapshot)["row_count"]
-        == 4000
-    )
-
-
-@pytest.fixture(scope="module")
-def is_leak_refused(tmp_path_factory):
-    """Yield a function of the last month of the frequency, the severity and the evaluation."""
-    root = tmp_path_factory.mktemp("months")
-    (directory := root / "worker" / "policies").mkdir(parents=True)
-
-    def write_month(month):
-        frame = create_policies(500, seed=month)
-        frame = frame.assign(delivery=month, total=frame.claims * frame.density)
-        frame.to_parquet(directory / f"{month}.parquet")
-
-    def is_refused(frequency_month, severity_month, month):
-        try:
-            client.evaluate(
-                frequencies[frequency_month],
-                severity=severities[severity_month],
-                snapshot=frequencies[month].result.manifest.snapshot,
-                where=f"delivery == {month}",
-            )
-        except RefusalError as error:
-            assert "to one snapshot" in str(error)
-            return True
-        return False
-
-    write_month(0)
-    with run_cluster(root, tmp_path_factory.mktemp("state")) as cluster:
-        client, frequencies, severities = cluster.client, [], []
-        options = {"family": "gamma", "exposure": "claims", "where": "claims > 0"}
-        for month in range(5):
-            if month:
-                write_month(month)
-                client.commit_dataset("policies")
-            frequencies.append(client.fit("policies", "claims ~ 1", exposure="exposure"))
-            severities.append(client.fit("policies", "total ~ 1", **options))
-        yield is_refused
-
-
-@pytest.mark.parametrize("month", [1, 2, 3])
-def test_leak_check_follows_the_commit_order(is_leak_refused, month):
-    assert is_leak_refused(month, month + 1, month + 1)
-    assert is_leak_refused(month - 1, month + 1, month)
-    assert not is_leak_refused(month, month - 1, month + 1)
-    assert not is_leak_refused(month, month + 1, month - 1)
-
-
-def test_rows_after_both_snapshots_are_no_leak(is_leak_refused):
-    assert not is_leak_refused(0, 1, 2)
 
 
 def test_description_keeps_the_holdout_out_under_another_filter(deployment):

@@ -78,7 +78,9 @@ def test_pure_premium_is_the_product_of_the_predictions(frequency, response, rol
     formula = f"{response} ~ C(area, Treatment('B')) + fuel + log(density) + age"
     options = {"family": "gamma", "where": "claims > 0", "holdout": SELECTION["holdout"]}
     severity = fewround.fit(POLICIES, formula, **options, **roles)
-    evaluation = fewround.evaluate(frequency, POLICIES, severity=severity, by="code")
+    evaluation = fewround.evaluate(
+        frequency, POLICIES, severity=severity, by="code", claim_count="claims"
+    )
     rows = HOLDOUT.assign(expected=expected_counts * severity.predict(HOLDOUT.assign(claims=1)))
     assert (evaluation["deviance"], evaluation["severity_job_id"]) == (None, severity.job_id)
     assert set(evaluation.tables) == {"C(area)", "fuel", "code", "age", "density"}

@@ -13,6 +13,7 @@ from fewround.model.design.design import Factor
 from fewround.model.design.periods import map_later_periods, order_periods
 from fewround.programs.fit import fit_model
 from fewround.programs.review.metrics import evaluate_fit
+from fewround.programs.review.pure_premium import PremiumOptions
 from fewround.programs.selection.term_tests import compute_term_changes
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.protocol.saved_fits import extract_saved_fit
@@ -68,7 +69,8 @@ def load_saved_fit(document):
 
 
 def evaluate_locally(document, frame, severity=None):
-    program = evaluate_fit(load_saved_fit(document), None, [], severity=load_saved_fit(severity))
+    options = severity and PremiumOptions(load_saved_fit(severity), "cost * claims", None, True)
+    program = evaluate_fit(load_saved_fit(document), None, [], premium_options=options)
     return msgspec.convert(run_program(program, split_frame(frame)), EvaluationResult)
 
 

@@ -293,7 +293,7 @@ def test_pure_premium_axis_names_the_amount():
     fit = fit_terms("region")
     severity = fewround.fit(ROWS, "value ~ 1", family="gamma", weights="claims")
     assert "Mean of claim amount" in fit.render_report(
-        fewround.evaluate(fit, ROWS, severity=severity)
+        fewround.evaluate(fit, ROWS, severity=severity, amount="value * claims")
     )
 
 

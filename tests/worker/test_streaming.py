@@ -143,7 +143,7 @@ async def test_only_the_first_fit_decodes_outside_its_one_round(tmp_path, monkey
         (FORMULA, {}, ""),
         ("y ~ C(a) + log(x + 1) + C(flag)", {"exposure": "z"}, ""),
         ("y ~ C(a) + I(x * z)", {}, "xyz"),
-        ("x ~ C(a) + z", {"family": "gamma"}, "axz"),  # for `claim_hash_sums`
+        ("x ~ C(a) + z", {"family": "gamma"}, ""),
         ("x ~ C(a) + z", {"family": "gaussian"}, ""),
         (FORMULA, {"weights": "z"}, "yz"),
         (FORMULA, {"where": "z > 0.2"}, "axyzyz"),

@@ -35,6 +35,7 @@ from fewround.protocol.results import (
 )
 
 SELECTION_KEYS = ("where", "holdout", "by", "dataset", "snapshot")
+_PREMIUM_KEYS = ("amount", "claim_count", "allow_different_data")
 
 
 def add_verify_arguments(parser: ArgumentParser) -> None:
@@ -86,6 +87,23 @@ def add_evaluate_arguments(parser: ArgumentParser) -> None:
     add_result_arguments(parser)
     parser.add_argument("severity", nargs="?", help="a severity fit, to evaluate the pure premium")
     add_selection_arguments(parser)
+    group = parser.add_argument_group("pure premium")
+    group.add_argument(
+        "--amount",
+        metavar="EXPRESSION",
+        help="the total cost of a row's claims (default: A, if the severity model is of I(A / N),"
+        " or of A with the exposure N, for the claim count N)",
+    )
+    group.add_argument(
+        "--claim-count",
+        metavar="EXPRESSION",
+        help="the number of a row's claims (default: the frequency model's, if that shows it)",
+    )
+    group.add_argument(
+        "--allow-different-data",
+        action="store_true",
+        help="accept fits of two snapshots or datasets, whose leak check is then unverified",
+    )
     parser.add_argument("--output", metavar="FILE", help="write the evaluation as JSON, atomically")
     add_manifest_argument(parser)
 
@@ -94,7 +112,9 @@ def run_evaluate(arguments: Namespace) -> int:
     check_output_path(arguments.output)
     fit = load_result(arguments.fit, arguments, FitResult)
     severity = arguments.severity and load_result(arguments.severity, arguments, FitResult)
-    content = evaluate_on_cluster(fit, arguments, choose_manifest_form(arguments), severity)
+    options = {key: getattr(arguments, key) for key in _PREMIUM_KEYS}
+    manifest = choose_manifest_form(arguments)
+    content = evaluate_on_cluster(fit, arguments, manifest, severity=severity, **options)
     return print_result(content, arguments)
 
 
@@ -122,10 +142,10 @@ def add_selection_arguments(parser: ArgumentParser) -> None:
 
 
 def evaluate_on_cluster(
-    fit: FitResult, arguments: Namespace, manifest: ManifestForm, severity: FitResult | None = None
+    fit: FitResult, arguments: Namespace, manifest: ManifestForm, **options: Any
 ) -> bytes:
     selection = {key: getattr(arguments, key) for key in SELECTION_KEYS}
-    return run_job(create_evaluation(fit, severity=severity, **selection), arguments, manifest)
+    return run_job(create_evaluation(fit, **selection, **options), arguments, manifest)
 
 
 def run_job(submission: dict[str, Any], arguments: Namespace, manifest: ManifestForm) -> bytes:

@@ -137,14 +137,30 @@ class Client:
         snapshot: str | None = None,
         holdout: str | None = None,
         severity: Fit | str | None = None,
+        amount: str | None = None,
+        claim_count: str | None = None,
+        allow_different_data: bool = False,
     ) -> Evaluation:
         """Return the deviance, lift, Gini and actual against expected of a fit or a job id.
 
         `holdout` selects within the fit's filter, which `where` replaces. With `severity`, the
-        figures are those of the two models' product, the pure premium.
+        figures are those of the two models' product, the pure premium. `amount` and `claim_count`
+        are the expressions for a row's total cost and number of claims, unless the two formulas
+        show them. `allow_different_data` accepts fits of two snapshots, without the leak check.
         """
         result = self._load_result(fit)
-        submission = create_evaluation(result, where, by, dataset, snapshot, holdout, severity)
+        submission = create_evaluation(
+            result,
+            where,
+            by,
+            dataset,
+            snapshot,
+            holdout,
+            severity=severity,
+            amount=amount,
+            claim_count=claim_count,
+            allow_different_data=allow_different_data,
+        )
         return Evaluation(self.run(submission))
 
     def describe(

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 from fewround.client.summary import format_merged_level
 from fewround.client.text import escape_text, format_columns, format_count, format_table
 from fewround.protocol.results import EvaluationResult, FitResult
+from fewround.results.premium_text import describe_pure_premium
 from fewround.results.summary_tables import (
     UNKNOWN_BLOCK_CHANGES,
     tabulate_changes,
@@ -140,7 +141,8 @@ def format_evaluation(evaluation: EvaluationResult) -> str:
         f" {format_count(evaluation.row_count, 'row')} of dataset"
         f" {evaluation.manifest.dataset}"
     )
-    footer = "\n".join([escape_text(summary), row_filter, ", ".join(figures)])
+    notes = map(escape_text, describe_pure_premium(evaluation))
+    footer = "\n".join([escape_text(summary), row_filter, *notes, ", ".join(figures)])
     return "\n\n".join([*sections, footer])
 
 

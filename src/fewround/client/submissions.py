@@ -37,25 +37,6 @@ def encode_fit_reference(fit: Fit | FitResult | str | None) -> Document | str | 
     return document
 
 
-def _encode_severity(
-    frequency: FitResult, severity: Fit | FitResult | str | None
-) -> Document | str | None:
-    """All frames have one snapshot id, so a frame with other claims is sent with another."""
-    document = encode_fit_reference(severity)
-    if severity is None or isinstance(severity, str):
-        return document
-    from fewround.protocol.results import FitResult
-    from fewround.results.shared_claims import has_same_claims
-
-    assert isinstance(document, dict)
-    result = severity if isinstance(severity, FitResult) else severity.result
-    own, other = frequency.manifest, result.manifest
-    has_same_id = (own.dataset, own.snapshot) == (other.dataset, other.snapshot)
-    if has_same_id and not has_same_claims(frequency, result, other):
-        document["snapshot"] = result.job_id
-    return document
-
-
 def create_commit_request(
     *,
     expect_rows: int | None = None,
@@ -103,6 +84,9 @@ def create_evaluation(
     snapshot: str | None = None,
     holdout: str | None = None,
     severity: Fit | FitResult | str | None = None,
+    amount: str | None = None,
+    claim_count: str | None = None,
+    allow_different_data: bool = False,
 ) -> Document:
     """On the fit's own dataset, the default `snapshot` is the fit's."""
     manifest = fit.manifest
@@ -116,7 +100,10 @@ def create_evaluation(
         "where": where,
         "by": list_strings(by),
         "holdout": holdout,
-        "severity": _encode_severity(fit, severity),
+        "severity": encode_fit_reference(severity),
+        "amount": amount,
+        "claim_count": claim_count,
+        "allow_different_data": allow_different_data,
     }
 
 

@@ -1,9 +1,7 @@
 """Look-ups in the repository that answer an unknown name with an API error."""
 
 import asyncio
-from collections.abc import Iterator, Mapping
-from itertools import chain
-from posixpath import dirname
+from collections.abc import Iterator
 
 import msgspec
 
@@ -18,7 +16,7 @@ from fewround.protocol.block_table import sort_blocks
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.job_kinds import JOB_KINDS, list_fit_references
 from fewround.protocol.results import FitResult, ManifestForm
-from fewround.protocol.saved_fits import SavedFit, extract_saved_fit, has_equal_claim_total
+from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
 from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
@@ -87,62 +85,6 @@ def _subtract_blocks(snapshot: Snapshot, known: Snapshot) -> Iterator[Block]:
     changes = snapshot.table.entries.compare_entries(known.table.entries)
     added = (block for _, old, block in changes if block and not old)  # no list of renamed ones
     return (block for block in added if block.row_count and not known.has_block(block.id))
-
-
-async def find_severity_blocks(
-    repository: Repository, fits: Mapping[str, SavedFit], snapshot: Snapshot
-) -> frozenset[str]:
-    """Return the ids of the blocks whose rows may be in the severity fit's snapshot alone."""
-    if (severity := fits.get("severity")) is None:
-        return frozenset()
-    frequency = fits["fit"]
-    others = (severity.dataset, severity.snapshot), (snapshot.dataset, snapshot.id)
-    if (frequency.dataset, frequency.snapshot) in others:
-        return frozenset()
-    new_blocks = await list_new_blocks(repository, frequency, snapshot)
-    dataset = repository.datasets.get(severity.dataset)
-    has_same_claims = severity.dataset != snapshot.dataset and has_equal_claim_total(
-        frequency, severity
-    )
-    if new_blocks is None or dataset is None or severity.snapshot not in dataset.snapshots:
-        if has_same_claims:
-            return frozenset()
-        blocks = snapshot.blocks if new_blocks is None else new_blocks  # a fit's are unknown
-        return await asyncio.to_thread(lambda: frozenset(x.id for x in blocks if x.row_count))
-    # Only a commit that removed the severity fit's own blocks shows that their rows have left.
-    records = dataset.snapshots
-    is_earlier = severity.dataset == frequency.dataset and any(
-        name == dataset.name and records[key].sequence < records[frequency.snapshot].sequence
-        for name, key in others
-    )
-    known = await repository.load_snapshot(frequency.dataset, frequency.snapshot)
-    fitted = await repository.load_snapshot(severity.dataset, severity.snapshot)
-
-    def select_blocks() -> frozenset[str]:
-        lost = [x for x in _subtract_blocks(fitted, known) if not snapshot.has_block(x.id)]
-        rewrites: list[Block] = []
-        if lost and not has_same_claims:
-            rewrites = _find_rewrites(lost, new_blocks, known) if is_earlier else new_blocks
-        shared = [block for block in new_blocks if fitted.has_block(block.id)]
-        return frozenset(block.id for block in shared + rewrites)
-
-    return await asyncio.to_thread(select_blocks)
-
-
-def _find_rewrites(lost: list[Block], new_blocks: list[Block], known: Snapshot) -> list[Block]:
-    """Return the `new_blocks` with a path, directory or row counts of `lost` that `known` lacks."""
-
-    def list_features(block: Block) -> tuple[str, str, int]:
-        return block.path, dirname(block.path), block.row_count
-
-    features = set(chain.from_iterable(map(list_features, lost)))
-    features.difference_update(
-        chain.from_iterable(map(list_features, known.table.iterate_blocks()))
-    )
-    row_counts = {block.row_count for block in lost}
-    if not row_counts <= {block.row_count for block in new_blocks}:  # some recur by chance
-        features -= row_counts
-    return [block for block in new_blocks if not features.isdisjoint(list_features(block))]
 
 
 async def _load_fit(repository: Repository, job_id: str) -> SavedFit:

@@ -516,7 +516,6 @@ class JobService:
         kind = get_job_kind(submission)
         if kind.previous_field and (previous := fits.get(kind.previous_field)):
             new_blocks = await catalog.list_new_blocks(repository, previous, snapshot)
-        severity_block_ids = await catalog.find_severity_blocks(repository, fits, snapshot)
         await repository.load_blocks(repository.datasets[status.dataset])
         members = repository.datasets[status.dataset].members
         candidate = LatestCommit(members, cast(PackedBlocks[HeldBlock], snapshot.table))
@@ -542,7 +541,7 @@ class JobService:
             has_local_paths=dataset.worker_local_paths,
             get_latest_commit=get_latest_commit,
         )
-        program = create_program(submission, fits, new_blocks, severity_block_ids)
+        program = create_program(submission, fits, new_blocks)
         levels = self._levels if kind.uses_cached_levels else LevelsCache()
         execution = Execution(self._driver, job, program, set(members), levels, is_committed)
         self.active[status.job_id].execution = execution

@@ -11,6 +11,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+import xxhash
 from threadpoolctl import threadpool_limits
 
 from fewround.columns.hashing import hash_rows
@@ -19,7 +20,6 @@ from fewround.expressions.nodes import create_column
 from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
 from fewround.model.sketch import SketchKey
-from fewround.notebook.claim_digests import compute_claim_digests
 from fewround.notebook.frame_rows import Frame, FramePart
 from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.execution import run_request
@@ -30,7 +30,6 @@ from fewround.protocol.results import (
     FRAME_BLOCK_ID,
     Coverage,
     ExchangeEntry,
-    FitManifest,
     FitResult,
     ManifestBlock,
     Result,
@@ -69,9 +68,7 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
                 column_names.update(step.request.list_columns())
             step = resume_program(program, aggregates, snapshot)
         sums = list(executor.map(partial(_sum_row_hashes, sorted(column_names)), parts))
-    claim_digests = None
-    if isinstance(step, FitResult) and step.model.link == "log":
-        claim_digests = compute_claim_digests(load_model(step)[0].roles, frame, parts)
+    is_premium_part = isinstance(step, FitResult) and step.model.link == "log"
     if isinstance(step, FitResult):
         _warn_of_partition_columns(load_model(step)[0], frame)
     result = complete_result(
@@ -84,22 +81,17 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
         rounds=[entry for entry in entries if isinstance(entry, RoundEntry)],
         blocks=[ManifestBlock(FRAME_BLOCK_ID, FRAME_BLOCK_ID, frame.row_count, (_WORKER,))],
         column_digests=_merge_row_hashes(sums),
-        claim_digests=claim_digests,
+        numeric_digests=_hash_numeric_columns(frame) if is_premium_part else {},
     )
     return add_checksum(result)
 
 
-def compute_frame_manifest(fit: FitResult, frame: Frame) -> FitManifest:
-    """Return the manifest of `fit`, with the snapshot and digests of the nonempty `frame`."""
-    parts, names = frame.divide_rows(), list(fit.manifest.column_digests)
-    return msgspec.structs.replace(
-        fit.manifest,
-        dataset=_DATASET,
-        snapshot=_SNAPSHOT_ID,
-        snapshot_row_count=frame.row_count,
-        column_digests=_merge_row_hashes([_sum_row_hashes(names, part) for part in parts]),
-        claim_digests=compute_claim_digests(load_model(fit)[0].roles, frame, parts),
-    )
+def _hash_numeric_columns(frame: Frame) -> dict[str, str]:
+    """Return digests that identify `frame` although two models read different columns of it."""
+    return {
+        name: xxhash.xxh3_64_hexdigest(np.ascontiguousarray(values).data)
+        for name, values in frame.iterate_numeric_columns()
+    }
 
 
 def _merge_row_hashes(sums: Sequence[Counter[str]]) -> dict[str, str]:

@@ -16,19 +16,16 @@ from fewround.client.submissions import (
     create_term_tests,
 )
 from fewround.errors import RefusalError
-from fewround.notebook.execution import compute_frame_manifest, run_on_frame
+from fewround.notebook.execution import run_on_frame
 from fewround.notebook.frame_rows import Frame
 from fewround.programs.jobs import create_program
 from fewround.protocol.api import AnySubmission
 from fewround.protocol.job_kinds import list_fit_references
 from fewround.protocol.results import (
-    FRAME_BLOCK_ID,
-    FitResult,
     Result,
     convert_to_document,
     encode_json,
 )
-from fewround.results.shared_claims import has_no_other_claims, has_same_claims
 
 _DATASET = "frame"
 _CLUSTER_OPTIONS = frozenset(
@@ -63,16 +60,25 @@ def evaluate(
     by: str | Iterable[str] = (),
     holdout: str | None = None,
     severity: Fit | None = None,
+    amount: str | None = None,
+    claim_count: str | None = None,
+    allow_different_data: bool = False,
 ) -> Evaluation:
     """Return the deviance, lift, Gini and actual against expected of `fit` on the rows of `frame`.
 
     The arguments and the result are those of `Client.evaluate`.
     """
-    request = create_evaluation(fit.result, where, by, holdout=holdout, severity=severity)
-    rows, block_ids = Frame(frame), frozenset[str]()
-    if isinstance(severity, Fit):
-        block_ids = _find_severity_blocks(fit.result, severity.result, rows)
-    return Evaluation(convert_to_document(_run_job(request, rows, block_ids)))
+    request = create_evaluation(
+        fit.result,
+        where,
+        by,
+        holdout=holdout,
+        severity=severity,
+        amount=amount,
+        claim_count=claim_count,
+        allow_different_data=allow_different_data,
+    )
+    return Evaluation(convert_to_document(_run_job(request, Frame(frame))))
 
 
 def describe(
@@ -103,19 +109,7 @@ def terms(fit: Fit, frame: Any, add: str | Iterable[str] = ()) -> TermTests:
     )
 
 
-def _find_severity_blocks(
-    frequency: FitResult, severity: FitResult, frame: Frame
-) -> frozenset[str]:
-    """Return the block of `frame`, unless it or `severity` has the same claims as `frequency`."""
-    if not frame.row_count or has_no_other_claims(frequency, severity):
-        return frozenset()
-    is_fitted = has_same_claims(frequency, severity, compute_frame_manifest(frequency, frame))
-    return frozenset(() if is_fitted else [FRAME_BLOCK_ID])
-
-
-def _run_job(
-    request: object, frame: Frame, severity_block_ids: frozenset[str] = frozenset()
-) -> Result:
+def _run_job(request: object, frame: Frame) -> Result:
     """Validate the `request` that `Client` would send, and run its program on `frame`."""
     try:
         submission: AnySubmission = msgspec.json.decode(encode_request(request), type=AnySubmission)
@@ -126,4 +120,4 @@ def _run_job(
         if isinstance(reference, str):
             raise TypeError(f"without a cluster, {name} must be a Fit object, not a job id")
         fits[name] = reference
-    return run_on_frame(create_program(submission, fits, None, severity_block_ids), frame)
+    return run_on_frame(create_program(submission, fits, None), frame)

@@ -37,8 +37,8 @@ from fewround.passes.refit.rate_changes import DeliveryRequest, RateChangeReques
 from fewround.passes.refit.response_matches import ResponseMatchRequest
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import StoredRoundRequest
-from fewround.passes.review.condition_counts import ConditionCountsRequest
 from fewround.passes.review.description import SchemaRequest
+from fewround.passes.review.expression_sums import ExpressionSumsRequest
 from fewround.passes.review.score_ranges import ScoreRangeRequest
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.codec import create_decoder
@@ -68,7 +68,7 @@ AnyRequest = (
     | RowExtremesRequest
     | SchemaRequest
     | ScoreProductsRequest
-    | ConditionCountsRequest
+    | ExpressionSumsRequest
     | ScoreRangeRequest
     | SeparationRequest
     | ShapeRequest

@@ -189,8 +189,6 @@ def describe_fit(
         manifest=create_manifest(
             FitManifest,
             excluded_row_count=bound.excluded_row_count,
-            claim_total=round(float(bound.totals.claim_total), 0) or None,
-            claim_hash_sums=bound.claim_hash_sums,
             pilot=pilot,
             diagnostics=_describe_diagnostics(convergence, options.tolerance),
         ),

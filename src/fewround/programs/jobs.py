@@ -11,6 +11,7 @@ from fewround.programs.refit.changes import Bounds
 from fewround.programs.refit.refit import compare_fit, refit_model
 from fewround.programs.review.description import describe_dataset
 from fewround.programs.review.metrics import evaluate_fit
+from fewround.programs.review.pure_premium import PremiumOptions
 from fewround.programs.selection.term_tests import compute_term_changes
 from fewround.protocol.api import (
     AnySubmission,
@@ -33,19 +34,15 @@ def create_program(
     submission: AnySubmission,
     fits: Mapping[str, SavedFit],
     new_blocks: Sequence[Block] | None,
-    severity_block_ids: frozenset[str] = frozenset(),
 ) -> Program:
     """`fits` has each fit of `list_fit_references`. `new_blocks` refer to the previous fit."""
-    return require_equal_zone_rules(
-        _select_program(submission, fits, new_blocks, severity_block_ids)
-    )
+    return require_equal_zone_rules(_select_program(submission, fits, new_blocks))
 
 
 def _select_program(
     submission: AnySubmission,
     fits: Mapping[str, SavedFit],
     new_blocks: Sequence[Block] | None,
-    severity_block_ids: frozenset[str],
 ) -> Program:
     match submission:
         case FitSubmission():
@@ -60,8 +57,9 @@ def _select_program(
             if where == fits["fit"].model.fitted_condition:  # as a report requests
                 where = upgrade_condition(fits["fit"], where)
             fits = {name: upgrade_conditions(fit) for name, fit in fits.items()}
-            severity = fits.get("severity")
-            return evaluate_fit(fits["fit"], where, by, holdout, severity, severity_block_ids)
+            declared = submission.amount, submission.claim_count, submission.allow_different_data
+            options = PremiumOptions(fits["severity"], *declared) if "severity" in fits else None
+            return evaluate_fit(fits["fit"], where, by, holdout, options)
         case RecomputationSubmission():
             return recompute_fit(submission.fit)
         case DescriptionSubmission():

@@ -116,8 +116,16 @@ class EvaluationSubmission(Submission, frozen=True, kw_only=True, tag="evaluate"
     holdout: str | None = None  # selects within the filter; it replaces the fit's holdout
     severity: FitReference | None = None  # multiplies the fit to a pure premium
     by: tuple[str, ...] = ()  # columns or factor expressions, besides the model's own
+    amount: str | None = None  # the total cost of a row's claims
+    claim_count: str | None = None  # their number
+    allow_different_data: bool = False  # of `severity` and the fit; leaks are then not checked
 
     def __post_init__(self) -> None:
+        is_declared = (self.amount, self.claim_count) != (None, None) or self.allow_different_data
+        if is_declared and self.severity is None:
+            raise ValueError(
+                "`amount`, `claim_count` and `allow_different_data` need a `severity` fit"
+            )
         if (self.job_id is None) == (self.fit is None):
             raise ValueError("An evaluation needs either `job_id` or `fit`")
 

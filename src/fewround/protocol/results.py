@@ -122,14 +122,18 @@ class Manifest(Record, kw_only=True):
     submitter: str | None = None  # the name of the submission's token, if it has one
     excluded_row_count: Count | None = None
     column_digests: dict[str, str] = {}  # of a data frame: the content of each column that was read
-    claim_sample: ClaimSample | None = None  # not written, but earlier checksums cover it
-    # Of a data frame's fit with the log link: the positive values of each numeric column, in all
-    # rows, in those with a positive response, and in the selections of `notebook.claim_digests`.
+    numeric_digests: dict[str, str] = {}  # of a log-link fit's data frame: each numeric column
+    # Only earlier releases wrote these two fields, and their checksums cover them.
+    claim_sample: ClaimSample | None = None
     claim_digests: dict[str, Annotated[tuple[str, ...], Meta(min_length=2)]] | None = None
 
     @property
     def is_compact(self) -> bool:
         return self.snapshot_digest is not None
+
+    @property
+    def is_frame(self) -> bool:
+        return bool(self.blocks) and self.blocks[0].id == FRAME_BLOCK_ID
 
     @property
     def block_count(self) -> int:
@@ -203,8 +207,8 @@ class FitManifest(Manifest, kw_only=True):
     refit: RefitEntry | None = None
     next_basis: SavedBasis | None = None  # where idle workers compute the next refit's sums
     expected_jump: ExpectedJump | None = None
-    claim_total: float | None = None  # of the fitted rows, rounded to an integer; see `RowTotals`
-    # By "text:COLUMN" or "number:COLUMN" of a predictor; see `ClaimRows.sum_hashes`.
+    # Only release 0.5.0 wrote these two fields, and its checksums cover them.
+    claim_total: float | None = None
     claim_hash_sums: dict[str, tuple[float, ...]] | None = None
 
 
@@ -527,6 +531,10 @@ class EvaluationResult(Result, kw_only=True, tag="evaluate"):
     lift: list[Group]
     tables: list[GroupTable]
     severity_job_id: str | None = None  # the fit that multiplies the other to a pure premium
+    # Of a pure premium: its declared or default roles, and whether both fits had the same data.
+    amount: str | None = None
+    claim_count: str | None = None
+    leak_check: Literal["verified", "unverified"] | None = None
     log_likelihood: float | None = None  # only of a negative binomial; comparable across shapes
 
 

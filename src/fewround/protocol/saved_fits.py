@@ -42,8 +42,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     dispersion: float = 1.0
     pearson_dispersion: float | None = None
     operand_ranges: list[dict[str, Any]] = []  # see `FitResult`
-    claim_total: float | None = None  # see `FitManifest`
-    claim_hash_sums: dict[str, tuple[float, ...]] | None = None
+    frame_digests: dict[str, str] = {}  # see `_collect_frame_digests`; empty for a snapshot
 
 
 def extract_saved_fit(fit: FitResult) -> SavedFit:
@@ -65,33 +64,21 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         dispersion=fit.dispersion,
         pearson_dispersion=fit.pearson_dispersion,
         operand_ranges=fit.operand_ranges,
-        claim_total=manifest.claim_total,
-        claim_hash_sums=manifest.claim_hash_sums,
+        frame_digests=_collect_frame_digests(manifest),
     )
 
 
-def has_equal_claim_total(
-    frequency: SavedFit | FitManifest, severity: SavedFit | FitManifest
-) -> bool:
-    """Return whether fits of two datasets count equally many claims, with equal predictors."""
-    if has_different_claim_hashes(frequency, severity):
-        return False
-    totals = frequency.claim_total, severity.claim_total
-    return frequency.dataset != severity.dataset and all(totals) and totals[0] == totals[1]
-
-
-def has_different_claim_hashes(
-    first: SavedFit | FitManifest, second: SavedFit | FitManifest
-) -> bool:
-    """Return whether two fits have equally many claims, which differ in a common predictor."""
-    own, other = first.claim_hash_sums or {}, second.claim_hash_sums or {}
-    is_different = not all(_has_equal_variant(own[x], other[x]) for x in own.keys() & other.keys())
-    return is_different and first.claim_total == second.claim_total
-
-
-def _has_equal_variant(first: tuple[float, ...], second: tuple[float, ...]) -> bool:
-    """A sum is zero if all counts were rounded to zero. The tolerance covers float32 weights."""
-    return any(abs(x - y) < 1e-7 * x for x, y in zip(first, second, strict=False))
+def _collect_frame_digests(manifest: FitManifest) -> dict[str, str]:
+    """Return what identifies a data frame. Two frames differ if they differ at a common key."""
+    if not manifest.is_frame:
+        return {}
+    groups = {
+        "column": manifest.column_digests,
+        "numeric": manifest.numeric_digests,
+        "positive": {name: digests[0] for name, digests in (manifest.claim_digests or {}).items()},
+    }
+    digests = {f"{kind}:{name}": group[name] for kind, group in groups.items() for name in group}
+    return {"row_count": str(manifest.snapshot_row_count)} | digests
 
 
 def _list_approved_levels(fit: FitResult) -> dict[str, list[Label]]:

@@ -1,14 +1,10 @@
 """Numbers that a model computes from text or dates, as columns that can have an axis."""
 
-import ast
-from contextlib import suppress
-
 from msgspec.structs import replace
 
-from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import EvaluationError
-from fewround.expressions.syntax import parse_expression, parse_syntax
+from fewround.expressions.source_text import find_source_text
 from fewround.model.design.design import Design
 from fewround.results.curves import COMPARISONS, evaluate_on_columns
 
@@ -28,7 +24,8 @@ def derive_columns(design: Design) -> tuple[Design, dict[str, Expression]]:
     arguments = {name: spline.argument for name, spline in design.splines.items()}
     arguments |= {name: columns[0].arguments[0] for name, columns in design.polynomials.items()}
     for name, argument in arguments.items():
-        if text := _find_source((design.specification.terms or {}).get(name, name), argument):
+        source = (design.specification.terms or {}).get(name, name)
+        if text := find_source_text(source, argument):
             names[argument] = text
     taken = {*list_columns(*(x.expression for x in design.variables))}
     taken.update(factor.name for factor in design.factors)
@@ -66,15 +63,6 @@ def list_integer_columns(design: Design, derived: dict[str, Expression]) -> set[
     return names | {
         name for name, x in derived.items() if x.operator in {*_CONDITIONS, "year", "month"}
     }
-
-
-def _find_source(text: str, expression: Expression) -> str | None:
-    """Return the part of the operand `text` that denotes `expression`."""
-    for node in ast.walk(parse_syntax(text)):
-        with suppress(RefusalError):
-            if isinstance(node, ast.expr) and parse_expression(ast.unparse(node)) == expression:
-                return ast.unparse(node)
-    return None
 
 
 def _reads_numbers(expression: Expression) -> bool:

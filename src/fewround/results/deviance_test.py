@@ -5,7 +5,7 @@ from fewround.model.design.type_conflicts import find_conflicting_columns
 from fewround.model.formula.combinations import Feature, find_conflict
 from fewround.model.formula.parser import parse_model
 from fewround.protocol.comparison import DevianceTest
-from fewround.protocol.results import FRAME_BLOCK_ID, FitResult, Manifest
+from fewround.protocol.results import FitResult, Manifest
 from fewround.protocol.schema import ColumnType
 from fewround.results.manifests import compute_row_digest
 from fewround.results.nesting import ModelSpace
@@ -55,8 +55,7 @@ def _has_deviance_test(fit: FitResult) -> bool:
 
 def _have_same_rows(first: Manifest, second: Manifest) -> bool:
     """Paths do not matter. A frame's fit of an earlier release has no digests, so it is unknown."""
-    is_frame = any(block.id == FRAME_BLOCK_ID for block in first.blocks)
-    is_known = not is_frame or all(x.column_digests for x in (first, second))
+    is_known = not first.is_frame or all(x.column_digests for x in (first, second))
     is_same_digest = compute_row_digest(first) == compute_row_digest(second)
     return is_same_digest and is_known and first.may_share_rows(second)
 

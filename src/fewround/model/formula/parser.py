@@ -174,6 +174,12 @@ def parse_where(text: str | None) -> Input | None:
     return None if text is None else Input(text, parse_expression(text))
 
 
+def parse_role(text: str | None, name: str) -> Input | None:
+    """Parse the option `name`, whose `text` is a column's name or an expression."""
+    _check_text(name, text)
+    return _parse_role(text)
+
+
 def parse_factor(text: str) -> Component:
     """Parse a column's name, a call of `C`, or an expression such as a call of `cut`."""
     _check_text("factor", text)

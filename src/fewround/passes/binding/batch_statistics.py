@@ -75,10 +75,6 @@ class BatchStatistics(Struct):
             roles = copy_column_types(Roles(response=roles.response), roles)
             events = {name: self.events[name]}
             totals = self._read_columns(structs.replace(request, roles=roles), events).totals
-        elif family.name == "gamma":
-            if roles.exposure or roles.offset:
-                return None
-            totals.claim_total = self.row_count
         totals.row_count = totals.weight_total = self.row_count
         return replace(
             result,

@@ -28,7 +28,6 @@ from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import EncodedBatch, Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import Family, get_family
-from fewround.passes.binding.claim_rows import HASH_SUM_COUNT, ClaimRows, find_claim_rows
 from fewround.passes.contract import ColumnRequest, DesignRequest
 from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import DataError, FloatArray, Label, Range
@@ -49,7 +48,6 @@ class InputQuery(Struct, frozen=True):
     unknown_labels: tuple[Label, ...] = ()  # of a factor; their rows are errors
     unknown_label_hint: str = ""  # a sentence for their message
     level_limit: int | None = None  # a task stops evaluating the input once it has more levels
-    missing_label: Label = None  # of a factor, for `InputSummary.claim_hash_sums`
 
 
 def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
@@ -69,8 +67,6 @@ class InputSummary:
     total: float = 0.0  # this and `square_total` are estimates
     square_total: float = 0.0
     float32_labels: set[Label] = field(default_factory=set)  # see `Factor`
-    # Of a plain column; see `ClaimRows.sum_hashes`.
-    claim_hash_sums: tuple[float, ...] = (0.0,) * HASH_SUM_COUNT
 
 
 @dataclass(slots=True)
@@ -80,7 +76,6 @@ class RowTotals:
     row_count: int = 0
     weight_total: float = 0.0  # of the prior weights
     saturated_log_likelihood: float = 0.0  # 0 for a family with a dispersion parameter
-    claim_total: float = 0.0  # see `find_claim_rows`
 
     def add_batch(self, batch: EncodedBatch, family: Family) -> None:
         # A recomputation imports this module, and must not import the kernels.
@@ -177,25 +172,20 @@ class _Profiler:
         self._result.excluded_row_count += batch.row_count - selection.selected_row_count
         self._result.observation_count += selection.row_count
         if selection.row_count:
-            claims = None
             if self._family:
                 response, *roles = selection.evaluate_roles(plan.roles, self._family)
                 if response and not selection.errors:
                     rows = EncodedBatch(selection.row_count, (), (), response, *roles)
                     self._result.totals.add_batch(rows, self._family)
-                    if claims := find_claim_rows(rows, self._family):
-                        self._result.totals.claim_total += float(claims.counts.sum())
             for index, item in enumerate(inputs):
-                self._add_input(selection, index, item, claims)
+                self._add_input(selection, index, item)
         names = self._column_names if selection.selected_row_count else plan.condition_names
         self._result.present_columns.update(name for name in names if name in batch.columns)
         self._result.absent_columns.update(name for name in names if name not in batch.columns)
         if self._family:
             self._result.errors += selection.errors
 
-    def _add_input(
-        self, selection: Selection, index: int, item: Input, claims: ClaimRows | None
-    ) -> None:
+    def _add_input(self, selection: Selection, index: int, item: Input) -> None:
         query, summary = self._request.queries[index], self._result.summaries[index]
         if query.level_limit is not None and len(summary.levels) > query.level_limit:
             return
@@ -203,9 +193,6 @@ class _Profiler:
         if column is None:
             summary.kinds.add("invalid")
             return
-        if claims and item.expression.operator == "column" and index not in self._oversized:
-            sums = claims.sum_hashes(column, query.kind == "factor", query.missing_label)
-            summary.claim_hash_sums = tuple(np.add(summary.claim_hash_sums, sums).tolist())
         if column.nulls is not None:
             summary.levels.add(None)
             if is_entirely_null(column):

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import replace
-from functools import partial
 
 from msgspec import structs
 
@@ -23,7 +22,6 @@ from fewround.passes.binding.levels import (
 from fewround.passes.pilot.stored_rows import (
     HEADS,
     TAILS,
-    StoredHead,
     get_entry_keys,
     has_events,
     thin_committed_batch,
@@ -165,7 +163,7 @@ def _summarize_part(
             return None
         if stored[keys[0]].observation_count == statistics.row_count:
             known = {key: query for key, query in missing.items() if statistics.has_query(query)}
-            add_entries(known, partial(_summarize_stored_queries, statistics, part))
+            add_entries(known, statistics.summarize_queries)
     missing = {key: query for key, query in missing.items() if key not in stored}
     if thinned and thinned.heads is None:
         batches = list(part.rows.iterate_batches(thinned.names, True))
@@ -177,26 +175,6 @@ def _summarize_part(
     kept = dict(list(stored.items())[-_MAXIMUM_ENTRY_COUNT:]) | {keys[0]: stored[keys[0]]}
     part.save_value(name, kept)
     return join_entries([stored[key] for key in keys])
-
-
-def _summarize_stored_queries(
-    statistics: BatchStatistics, part: StoredPart, request: LevelsRequest
-) -> LevelsResult | None:
-    """Add `claim_hash_sums` from the commit's head, or return None if it needs the rows."""
-    assert request.specification is not None
-    if (family := get_family(request.specification)).name == "gamma":  # every row has claims
-        return None
-    result = statistics.summarize_queries(request)
-    if result is None or family.has_dispersion_parameter or not request.queries:
-        return result
-    if not (heads := part.load_value(HEADS, list[StoredHead])):
-        return None
-    claims = request.summarize_batches(
-        Batch("", 0, len(x.is_drawn), x.columns, statistics.column_names) for x in heads
-    )
-    for summary, item in zip(result.summaries, claims.summaries, strict=True):
-        summary.claim_hash_sums = item.claim_hash_sums
-    return None if claims.errors else result
 
 
 def _find_stored_rows(

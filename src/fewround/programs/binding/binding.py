@@ -68,7 +68,6 @@ class BoundDesign:
     totals: RowTotals
     merged_levels: list[MergedLevel]
     operand_ranges: tuple[Variable, ...] = ()  # see `FitResult`
-    claim_hash_sums: dict[str, tuple[float, ...]] | None = None  # see `FitManifest`
 
 
 @dataclass(frozen=True, slots=True)
@@ -291,8 +290,7 @@ def _create_bound_design(
     design: Design, statistics: ColumnStatistics, merged_levels: list[MergedLevel]
 ) -> BoundDesign:
     row_counts = (statistics.selected_row_count, statistics.excluded_row_count)
-    hash_sums = statistics.claim_hash_sums or None
-    return BoundDesign(design, *row_counts, statistics.totals, merged_levels, (), hash_sums)
+    return BoundDesign(design, *row_counts, statistics.totals, merged_levels)
 
 
 def _create_extra_factor(component: Component, statistics: ColumnStatistics) -> Factor:
@@ -310,8 +308,7 @@ def _list_queries(components: Sequence[Component]) -> list[InputQuery]:
     for component in components:
         item = Input(component.name, component.expression)
         if component.kind == "factor":
-            label = component.missing_label
-            queries.append(InputQuery(item, "factor", label is not None, missing_label=label))
+            queries.append(InputQuery(item, "factor", component.missing_label is not None))
         else:
             queries.append(
                 InputQuery(item, "inferred" if component.kind == "inferred" else "number")

@@ -67,7 +67,6 @@ class ColumnStatistics:
     totals: RowTotals
     numbers: dict[Expression, NumberSummary]
     factors: dict[str, LabelSummary]  # by `InputQuery.input.name`
-    claim_hash_sums: dict[str, tuple[float, ...]]  # see `FitManifest`
 
 
 def create_levels_request(
@@ -130,13 +129,9 @@ def summarize_inputs(
         for key, x in schema.items()
     }
     counts = selected_row_count, excluded_row_count, result.totals
-    statistics = ColumnStatistics(resolve_roles(roles, column_names), *counts, {}, {}, {})
+    statistics = ColumnStatistics(resolve_roles(roles, column_names), *counts, {}, {})
     for query, summary in zip(queries, result.summaries, strict=True):
         expression = resolve_alternatives(query.input.expression, column_names)
-        sums = summary.claim_hash_sums
-        if any(sums[:2]) and expression.operator == "column":  # a value that is not null was hashed
-            kind = "text" if "string" in summary.kinds else "number"
-            statistics.claim_hash_sums[f"{kind}:{expression.constants[0]}"] = sums
         if summary.extremes:
             statistics.numbers[expression] = _summarize_number(summary, count)
             _check_spread(query.input, statistics.numbers[expression])

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import numpy as np
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
@@ -27,7 +28,7 @@ from fewround.programs.review.metric_groups import (
     describe_histogram,
     merge_bands,
 )
-from fewround.programs.review.pure_premium import multiply_models
+from fewround.programs.review.pure_premium import PremiumOptions, multiply_models
 from fewround.protocol.aggregate import FloatArray, Range
 from fewround.protocol.exchange import Program, Steps, run_exchange
 from fewround.protocol.results import (
@@ -56,13 +57,11 @@ def evaluate_fit(
     where: str | None,
     by: Sequence[str],
     holdout: str | None = None,
-    severity: SavedFit | None = None,
-    severity_block_ids: frozenset[str] = frozenset(),
+    premium_options: PremiumOptions | None = None,
 ) -> Program:
-    """Evaluate `fit`, or its product with `severity`, on the rows of `where` and `holdout`.
+    """Evaluate `fit`, or its product with a severity fit, on the rows of `where` and `holdout`.
 
     If `where` is None, `fit.model.where` applies, and `holdout` defaults to `fit.model.holdout`.
-    See `multiply_models` for `severity_block_ids`.
     """
     check_by_count(by)
     design, estimate = _load_working_model(fit)
@@ -72,13 +71,12 @@ def evaluate_fit(
     for condition in (where, holdout):  # each must be valid by itself
         parse_where(condition)
     where = join_conditions(where, holdout)
-    fitted = [design]
-    if severity is not None:
-        other, other_estimate = _load_working_model(severity)
-        fitted.append(other)
-        design, estimate = yield from multiply_models(
-            design, estimate, other, other_estimate, where, severity_block_ids
-        )
+    fitted, premium = [design], None
+    if premium_options:
+        severity, severity_estimate = _load_working_model(premium_options.severity)
+        fitted.append(severity)
+        premium = yield from multiply_models(fit, design, severity, premium_options, where)
+        design, estimate = premium.design, np.concatenate([estimate, severity_estimate])
     for saved in fitted:
         yield from check_saved_labels(saved)
     conditions = [item.expression] if (item := parse_where(where)) else []
@@ -86,10 +84,17 @@ def evaluate_fit(
     design = replace(design, roles=add_evaluation_nodes(design.roles, fitted, conditions, values))
     bandings, extra_factors = yield from choose_groupings(design, where, by)
     result = yield from _evaluate_rows(
-        design, estimate, where, bandings, extra_factors, severity is not None
+        design, estimate, where, bandings, extra_factors, premium is not None
     )
-    if severity is not None:
-        result = replace(result, deviance=None, severity_job_id=severity.job_id)
+    if premium_options and premium:
+        result = replace(
+            result,
+            deviance=None,
+            severity_job_id=premium_options.severity.job_id,
+            amount=premium.amount,
+            claim_count=premium.claim_count,
+            leak_check=premium.leak_check,
+        )
     return replace(result, fit_job_id=fit.job_id)
 
 

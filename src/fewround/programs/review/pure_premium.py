@@ -1,44 +1,76 @@
 """A frequency model times a severity model, as one model of the claim amount."""
 
-from functools import partial, reduce
-from typing import Any
+from dataclasses import dataclass
+from typing import Any, Literal
 
-import numpy as np
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import list_columns, list_summands
+from fewround.expressions.nodes import list_columns
 from fewround.model.design.column_types import add_column_types, copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.legacy_columns import add_evaluation_nodes
 from fewround.model.design.selection import ColumnPlan
-from fewround.model.design.type_conflicts import find_conflicting_columns, find_hash_conflicts
+from fewround.model.design.type_conflicts import find_conflicting_columns
 from fewround.model.formula.parser import parse_where
-from fewround.programs.review.claim_counts import (
-    COUNT_ROUNDING,
-    convert_frequency_roles,
-    find_amount,
+from fewround.programs.review.leaks import (
+    check_hashed_types,
+    check_rows_are_unseen,
+    check_same_data,
 )
-from fewround.programs.review.leaks import check_hash_conflicts, check_rows_are_unseen
-from fewround.programs.review.row_queries import create_call, find_ranges
-from fewround.protocol.aggregate import FloatArray
+from fewround.programs.review.premium_roles import (
+    complete_roles,
+    convert_frequency_roles,
+    parse_declared_role,
+    remove_claim_count,
+)
+from fewround.programs.review.row_queries import create_call
 from fewround.protocol.exchange import Steps
+from fewround.protocol.saved_fits import SavedFit
 from fewround.protocol.specification import ModelSpecification
 
 
-def multiply_models(
-    frequency: Design,
-    frequency_estimate: FloatArray,
-    severity: Design,
-    estimate: FloatArray,
-    where: str | None,
-    severity_block_ids: frozenset[str] = frozenset(),
-) -> Steps[tuple[Design, FloatArray]]:
-    """Return the design and the working parameters of the product. Its terms may be aliased.
+@dataclass(frozen=True, slots=True)
+class PremiumOptions:
+    """The severity fit of an evaluation, and the fields of `EvaluationSubmission` about it."""
 
-    `where` selects the rows on which it will be evaluated. The rows of `severity_block_ids` may be
-    in the snapshot of `severity` and not in that of `frequency`.
-    """
+    severity: SavedFit
+    amount: str | None = None
+    claim_count: str | None = None
+    allows_different_data: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class PurePremium:
+    design: Design  # with the frequency model's parameters first; its terms may be aliased
+    amount: str
+    claim_count: str
+    leak_check: Literal["verified", "unverified"]
+
+
+def multiply_models(
+    fit: SavedFit, frequency: Design, severity: Design, options: PremiumOptions, where: str | None
+) -> Steps[PurePremium]:
+    """Return the product of the designs of `fit` and `options.severity` on `where`."""
+    _check_links(frequency, severity)
+    roles = _merge_roles(frequency, severity, where)
+    selection = copy_column_types(Roles(where=parse_where(where)), roles)
+    amount = yield from parse_declared_role("amount", options.amount, selection)
+    count = yield from parse_declared_role("claim_count", options.claim_count, selection)
+    amount, count = complete_roles(frequency, severity, amount, count)
+    has_same_data = check_same_data(fit, options.severity, amount, options.allows_different_data)
+    roles = yield from convert_frequency_roles(roles, frequency, count, selection)
+    if has_same_data:
+        yield from check_rows_are_unseen(frequency.roles, severity.roles, selection, count)
+    offset = yield from remove_claim_count(severity, amount, count, selection)
+    design = _merge_terms(frequency, severity, _add_severity_roles(roles, offset, amount, count))
+    _check_outcomes_are_not_predictors(design, frequency.roles, severity.roles, amount, count)
+    return PurePremium(
+        design, amount.name, count.name, "verified" if has_same_data else "unverified"
+    )
+
+
+def _check_links(frequency: Design, severity: Design) -> None:
     for name, design in (("frequency", frequency), ("severity", severity)):
         if design.specification.link != "log":
             message = (
@@ -49,15 +81,9 @@ def multiply_models(
     if frequency.specification.family == "gamma":
         message = "The first model has the gamma family. Name the frequency model first."
         raise RefusalError("invalid_model", message, ["frequency"])
-    roles = _merge_roles(frequency, severity, where)
-    selection = copy_column_types(Roles(where=parse_where(where)), roles)
-    roles, count = yield from convert_frequency_roles(roles, severity.roles, selection)
-    yield from check_rows_are_unseen(
-        frequency.roles, severity.roles, selection, count, severity_block_ids
-    )
-    severity_roles = yield from _convert_count_offset(severity.roles, selection, count)
-    amount = yield from find_amount(roles, severity_roles, selection, count)
-    roles = _add_severity_roles(roles, severity_roles, count, amount or count)
+
+
+def _merge_terms(frequency: Design, severity: Design, roles: Roles) -> Design:
     factors = list(frequency.factors)
     factor_indices = [_add_factor(factors, factor) for factor in severity.factors]
     offset = len(frequency.parameter_names)
@@ -72,7 +98,7 @@ def multiply_models(
         )
         for term in severity.terms
     ]
-    design = replace(
+    return replace(
         frequency,
         # The gaussian family accepts any finite response; `Scoring.is_product` sets the link.
         specification=ModelSpecification(
@@ -84,16 +110,6 @@ def multiply_models(
         parameter_names=(*frequency.parameter_names, *severity.parameter_names),
         roles=roles,
     )
-    _check_outcomes_are_not_predictors(design, frequency.roles, severity_roles)
-    if amount is None:
-        message = (
-            f"The severity model has no claim count that equals {count.name} in the evaluated rows,"
-            " so the claim amounts are unknown. Fit the frequency model to the claim count, and"
-            " the severity model to the amount divided by that count, as in I(amount / claims),"
-            " without an exposure."
-        )
-        raise RefusalError("invalid_model", message, ["severity"])
-    return design, np.concatenate([frequency_estimate, estimate])
 
 
 def _merge_roles(frequency: Design, severity: Design, where: str | None) -> Roles:
@@ -128,7 +144,7 @@ def _merge_column_types(frequency: Design, severity: Design) -> Roles:
             " Fit both with one type of it."
         )
         raise RefusalError("invalid_model", message, conflicts)
-    check_hash_conflicts(find_hash_conflicts(frequency.roles, severity.roles, plan.expressions))
+    check_hashed_types(frequency.roles, severity.roles, plan.expressions)
     roles = add_column_types(frequency.roles, other_types)
     roles = replace(roles, new_value_nodes=tuple(dict.fromkeys(own_nodes + other_nodes)))
     return replace(roles, legacy_columns=tuple(sorted(own_names | (other_names & names))))
@@ -144,72 +160,32 @@ def _add_factor(factors: list[Factor], factor: Factor) -> int:
     return len(factors) - 1
 
 
-def _add_severity_roles(roles: Roles, severity: Roles, count: Input, amount: Input) -> Roles:
-    """Return `roles` with the claim amount as the response, and with both models' offsets.
-
-    `severity.where` is ignored. So is `severity.exposure`: the frequency model predicts that count.
-    """
-    own_count = severity.exposure or severity.weights or count
-    if severity.exposure and severity.weights not in (None, severity.exposure):
-        message = (
-            f"The severity model has the exposure {severity.exposure.name} and other weights, so"
-            " its claim count is ambiguous. Give it the claim count as its only one of the two."
-        )
-        raise RefusalError("invalid_model", message, ["severity"])
-    is_claim_free = create_call(
-        "or", *(create_call("equal", x.expression, 0) for x in (count, own_count))
-    )
+def _add_severity_roles(roles: Roles, offset: Input | None, amount: Input, count: Input) -> Roles:
+    """Return `roles` with `amount` as the response, and the severity model's `offset` added."""
+    is_claim_free = create_call("equal", count.expression, 0)
     is_absent = create_call("and", create_call("isnull", amount.expression), is_claim_free)
     filled = create_call("where", create_call("fillna", is_absent, False), 0, amount.expression)
-    offset = roles.offset or severity.offset
-    if roles.offset and severity.offset:
-        total = create_call("add", roles.offset.expression, severity.offset.expression)
-        offset = Input(f"{roles.offset.name} + {severity.offset.name}", total)
-    return replace(roles, response=Input(amount.name, filled), offset=offset)
+    if roles.offset and offset:
+        total = create_call("add", roles.offset.expression, offset.expression)
+        offset = Input(f"{roles.offset.name} + {offset.name}", total)
+    return replace(roles, response=Input(amount.name, filled), offset=offset or roles.offset)
 
 
-def _convert_count_offset(severity: Roles, selection: Roles, count: Input) -> Steps[Roles]:
-    """Turn a summand of the offset that equals log(claim count) into the exposure."""
-    if severity.offset is None or severity.exposure:
-        return severity
-    own_count = severity.weights or count
-    logarithm = create_call("log", own_count.expression)
-    has_claim = create_call("fillna", create_call("greater", own_count.expression, 0), False)
-    summands = list_summands(severity.offset.expression)
-    differences = (create_call("abs", create_call("subtract", x, logarithm)) for x in summands)
-    errors = yield from find_ranges(
-        selection, *(create_call("where", has_claim, x, 0) for x in differences)
-    )
-    for index, error in enumerate(errors):
-        if error and error.maximum < COUNT_ROUNDING:
-            others = summands[:index] + summands[index + 1 :]
-            total = reduce(partial(create_call, "add"), others) if others else None
-            offset = total and Input(severity.offset.name, total)
-            return replace(severity, exposure=own_count, offset=offset)
-    if any(errors) and severity.weights is None:
-        message = (
-            f"The severity model's offset {severity.offset.name} may contain the observed claim"
-            " count, since the model has no other. Give it the claim count as exposure or weights,"
-            " and keep only what is known before a claim in the offset."
-        )
-        raise RefusalError("invalid_model", message, ["severity"])
-    return severity
-
-
-def _check_outcomes_are_not_predictors(product: Design, frequency: Roles, severity: Roles) -> None:
-    """Refuse a predictor that reads all columns of a claim count or of the claim amount."""
+def _check_outcomes_are_not_predictors(
+    product: Design, frequency: Roles, severity: Roles, amount: Input, count: Input
+) -> None:
+    """Refuse a predictor that reads all columns of a claim count or of a claim amount."""
 
     def get_columns(*items: Input | None) -> set[str]:
         return set(list_columns(*(item.expression for item in items if item)))
 
-    known = get_columns(frequency.exposure, frequency.weights)
-    counts = [
-        get_columns(x) - known for x in (frequency.response, severity.weights, severity.exposure)
-    ]
-    outcomes = [*counts, get_columns(severity.response).difference(known, *counts)]
+    known = get_columns(product.roles.exposure, frequency.weights)
+    count_inputs = count, frequency.response, severity.weights, severity.exposure
+    counts = [get_columns(item) - known for item in count_inputs]
+    amounts = [get_columns(item).difference(known, *counts) for item in (amount, severity.response)]
     predictors: list[Any] = [*product.factors, *product.variables, product.roles.offset]
     for item in filter(None, predictors):
-        for outcome in outcomes:
+        for outcome in (*counts, *amounts):
             if outcome and outcome <= get_columns(item):
                 message = (
                     f"{item.name} is computed from {', '.join(sorted(outcome))}, which is unknown"

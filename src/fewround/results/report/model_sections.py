@@ -9,6 +9,7 @@ import msgspec
 from fewround.protocol.results import EvaluationResult, FitResult, Group
 from fewround.protocol.spline_notes import describe_splines
 from fewround.results.effects import has_fitted_rows
+from fewround.results.premium_text import describe_pure_premium
 from fewround.results.report.charts import (
     Series,
     create_level_chart,
@@ -88,6 +89,7 @@ def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: s
     )
     if evaluation.severity_job_id:
         note += f" These are claim amounts, with the severity of job {evaluation.severity_job_id}."
+        note = " ".join([note, *describe_pure_premium(evaluation)])
     figures = {
         "Rows": format_number(evaluation.row_count),
         "Actual": format_number(evaluation.actual),
@@ -109,6 +111,8 @@ def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: s
         cards.append(
             replace(_describe_groups(fit, evaluation, table.name, groups), note="; ".join(notes))
         )
+    if evaluation.leak_check == "unverified":
+        suffix += ", without a leak check"
     return Section(anchor, f"Actual against expected{suffix}", note, cards, figures)
 
 

@@ -1,0 +1,170 @@
+"""The claim amount and the claim count of a pure premium, and their roles in its two models."""
+
+import math
+from functools import partial, reduce
+
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression, list_summands, resolve_alternatives
+from fewround.expressions.source_text import find_source_text
+from fewround.model.design.design import Design, Input, Roles
+from fewround.model.formula.parser import parse_role
+from fewround.programs.binding.column_statistics import profile_inputs
+from fewround.programs.review.row_queries import (
+    create_call,
+    create_claim_test,
+    create_indicator,
+    find_ranges,
+    sum_expressions,
+)
+from fewround.protocol.exchange import Steps
+
+_ROW_TOLERANCE = 1e-3  # relative; a stored logarithm or exposure may be rounded
+_TOTAL_TOLERANCE = 0.01  # relative; a stored rate and its weights may be rounded
+
+
+def parse_declared_role(name: str, text: str | None, selection: Roles) -> Steps[Input | None]:
+    """Return the column `text` if the rows have it, and otherwise the expression `text`."""
+    item = parse_role(text, name)
+    if item is None or item.expression.operator != "alternative":
+        return item
+    column_names = set(map(str, (yield from profile_inputs(selection, [item])).present_columns))
+    return Input(item.name, resolve_alternatives(item.expression, column_names))
+
+
+def complete_roles(
+    frequency: Design, severity: Design, amount: Input | None, count: Input | None
+) -> tuple[Input, Input]:
+    """Return `amount` and `count`, with the default of each that is None, or refuse the models."""
+    roles, (numerator, divisor) = frequency.roles, _split_response(frequency)
+    if count is None:
+        candidates = filter(None, (roles.response, None if roles.exposure else numerator))
+        count = next((item for item in candidates if _find_amount(severity, item)), None)
+    if count is None and (roles.exposure or not (roles.weights or divisor)):
+        count = roles.response
+    amount = amount or (count and _find_amount(severity, count))
+    if amount is None or count is None:
+        missing = [name for name, item in (("amount", amount), ("claim_count", count)) if not item]
+        message = (
+            f"The two models do not show a row's {' and '.join(missing).replace('_', ' ')}. State"
+            " the total cost of its claims and their number, as in --amount 'mean_cost * claims'"
+            " --claim-count claims (amount=..., claim_count=...)."
+        )
+        raise RefusalError("invalid_model", message, missing)
+    return amount, count
+
+
+def _find_amount(severity: Design, count: Input) -> Input | None:
+    """Return A if `severity` is a model of `I(A / count)`, or of A with the exposure `count`."""
+    roles, (numerator, divisor) = severity.roles, _split_response(severity)
+    if _is_same(divisor, count):
+        return None if roles.exposure else numerator
+    summands = list_summands(roles.offset.expression) if roles.offset else []
+    has_count = _is_same(roles.exposure, count) or create_call("log", count.expression) in summands
+    return roles.response if has_count else None
+
+
+def convert_frequency_roles(
+    roles: Roles, frequency: Design, count: Input, selection: Roles
+) -> Steps[Roles]:
+    """Return `roles`, which are those of `frequency`, such that the prediction is a claim count.
+
+    The weights of a model of counts stay, so they also weight the amount. A rate gets its divisor,
+    or else its weights, as the exposure.
+    """
+    response, weights = roles.response, roles.weights
+    numerator, divisor = _split_response(frequency)
+    assert response is not None
+    if roles.exposure or _is_same(response, count):
+        return roles
+    if divisor and _is_same(numerator, count):
+        multipliers = tuple(dict.fromkeys([*roles.multipliers, divisor]))
+        return replace(roles, exposure=divisor, weights=None, multipliers=multipliers)
+    if weights is None:
+        return roles
+    product = create_call("multiply", response.expression, weights.expression)
+    expressions = count.expression, product, response.expression
+    total, weighted_total, unweighted_total = yield from sum_expressions(selection, *expressions)
+    if math.isclose(weighted_total, total, rel_tol=_TOTAL_TOLERANCE):
+        return replace(roles, exposure=weights, weights=None)
+    if math.isclose(unweighted_total, total, rel_tol=_TOTAL_TOLERANCE):
+        (extremes,) = yield from find_ranges(selection, weights.expression)
+        if extremes.minimum == extremes.maximum:  # each row is one unit of exposure
+            return replace(roles, weights=None)
+    message = (
+        f"The claim count {count.name} has the total {total:,.6g}, but the frequency model's"
+        f" response {response.name} times its weights {weights.name} has {weighted_total:,.6g}."
+        " State the count that this model predicts with --claim-count: its response if that is a"
+        " count, or its response times its weights if it is a rate per unit of them."
+    )
+    raise RefusalError("invalid_model", message, ["claim_count"])
+
+
+def remove_claim_count(
+    severity: Design, amount: Input, count: Input, selection: Roles
+) -> Steps[Input | None]:
+    """Return the offset of `severity` for one claim. Verify that any exposure equals `count`."""
+    exposure, offset = severity.roles.exposure, severity.roles.offset
+    if exposure:
+        logarithm = create_call("log", exposure.expression)
+        if _is_same(exposure, count) or (yield from _match_count([logarithm], count, selection)):
+            return offset
+        message = (
+            f"The severity model's exposure {exposure.name} differs from the claim count"
+            f" {count.name} in the evaluated rows. If it counts claims, state it with"
+            " --claim-count. Otherwise, give the severity model the claim count as its exposure."
+        )
+        raise RefusalError("invalid_model", message, ["severity"])
+    if offset is None or _is_same(_split_response(severity)[1], count):
+        return offset
+    summands = list_summands(offset.expression)
+    for own_count in filter(None, (count, severity.roles.weights)):
+        if matches := (yield from _match_count(summands, own_count, selection)):
+            summands.remove(matches[0])
+            add = partial(create_call, "add")
+            return Input(offset.name, reduce(add, summands)) if summands else None
+    if _is_same(severity.roles.response, amount):
+        message = (
+            f"The severity model's offset {offset.name} may contain the observed claim count, since"
+            " its response is the amount. Give it the claim count as its exposure, and keep only"
+            " what is known before a claim in the offset."
+        )
+        raise RefusalError("invalid_model", message, ["severity"])
+    return offset
+
+
+def _match_count(
+    logarithms: list[Expression], count: Input, selection: Roles
+) -> Steps[list[Expression]]:
+    """Return those of `logarithms` that equal log(`count`) in each selected row with a claim."""
+    expected, has_claim = create_call("log", count.expression), create_claim_test(count)
+    errors = (create_call("abs", create_call("subtract", item, expected)) for item in logarithms)
+    matches = (
+        create_indicator(has_claim, create_call("less", error, _ROW_TOLERANCE)) for error in errors
+    )
+    claim_row_count, *match_counts = yield from sum_expressions(
+        selection, create_indicator(has_claim), *matches
+    )
+    pairs = zip(logarithms, match_counts, strict=True)
+    return [item for item, match_count in pairs if match_count == claim_row_count]
+
+
+def _split_response(design: Design) -> tuple[Input | None, Input | None]:
+    """Return the numerator and the divisor of the response, or None twice if it is no quotient."""
+    response = design.roles.response
+    if response is None or response.expression.operator != "divide":
+        return None, None
+    text = (design.specification.terms or {}).get(response.name, response.name)
+    numerator, divisor = (
+        Input(find_source_text(text, item) or text, item) for item in response.expression.arguments
+    )
+    return numerator, divisor
+
+
+def _is_same(first: Input | None, second: Input) -> bool:
+    """Return whether two inputs have one expression. A column's second constant is only a hint."""
+    if first is None or first.expression.operator != "column":
+        return first is not None and first.expression == second.expression
+    own, other = first.expression, second.expression
+    return other.operator == "column" and own.constants[0] == other.constants[0]
