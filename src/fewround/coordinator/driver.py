@@ -27,7 +27,9 @@ from fewround.coordinator.core.events import (
 from fewround.coordinator.core.machine import Core
 from fewround.coordinator.core.worker_registry import Liveness
 from fewround.coordinator.errors import ApiError, JobFailedError
+from fewround.datasets.table_copies import TableCopies
 from fewround.errors import RefusalError
+from fewround.protocol.api import CommitRequest
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.messages import (
     CoordinatorMessage,
@@ -37,6 +39,9 @@ from fewround.protocol.messages import (
     Scan,
     ScanReply,
 )
+from fewround.store.records import DatasetRecord
+
+_MAXIMUM_VERSION_SCAN_COUNT = 3  # a table may pass the stated version between two scans
 
 SendMessage = Callable[[str, CoordinatorMessage], int]
 
@@ -79,15 +84,33 @@ class Driver:
         self.handle_event(event)
 
     async def scan_dataset(
-        self, dataset: str, awaited_workers: frozenset[str] = frozenset()
+        self,
+        dataset: str,
+        awaited_workers: frozenset[str] = frozenset(),
+        table_versions: Mapping[str, int] | None = None,
     ) -> dict[str, Inventory]:
         """Return a fresh inventory of each worker that is not silent."""
         self._check_leadership()
         request_id = secrets.token_hex(8)
         self._scans[request_id] = asyncio.get_running_loop().create_future()
         scan = self._scans[request_id]
-        self.handle_event(InventoriesRequested(request_id, dataset, awaited_workers))
+        self.handle_event(
+            InventoriesRequested(request_id, dataset, awaited_workers, table_versions or {})
+        )
         return await asyncio.shield(scan)
+
+    async def scan_stated_versions(
+        self, dataset: DatasetRecord, request: CommitRequest, inventories: dict[str, Inventory]
+    ) -> dict[str, Inventory]:
+        """Return `inventories`, or new ones that also have the stated version of each table."""
+        queried: dict[str, int] = {}
+        for _ in range(_MAXIMUM_VERSION_SCAN_COUNT) if request.table_versions else ():
+            copies = await asyncio.to_thread(TableCopies, dataset.table_state, request, inventories)
+            if (queries := copies.list_version_queries()).items() <= queried.items():
+                break
+            queried |= queries
+            inventories = await self.scan_dataset(dataset.name, table_versions=queried)
+        return inventories
 
     def abort_scans(self) -> None:
         """End the waits of HTTP requests, which the end of the leadership does not cancel."""

@@ -2,10 +2,10 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import Any
 
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import Delivery
+from fewround.protocol.tables import TableState
 
 
 @dataclass(frozen=True, slots=True)
@@ -14,6 +14,6 @@ class Resolution:
 
     delivery: Delivery | None = None
     obstacles: list[Obstacle] = field(default_factory=list)
-    # By name, all table records to save with the snapshot. None keeps the dataset's records.
-    tables: Mapping[str, Any] | None = None
-    block_tables: Mapping[str, str] = field(default_factory=dict)  # by the id of an addition
+    tables: TableState | None = None  # to save with the snapshot; None keeps the dataset's
+    # By identity, the table of each addition, and of each kept block whose table changes.
+    block_tables: Mapping[str, str] = field(default_factory=dict)

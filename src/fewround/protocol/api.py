@@ -33,6 +33,7 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     table_versions: dict[str, Annotated[int, Meta(ge=0)]] = {}  # by table, or "" for the only one
     tables: dict[str, str] = {}  # by table, the worker with its authoritative copy
     remove_tables: tuple[str, ...] = ()
+    needs_table_versions: bool = False  # if the dataset has several tables; a run sets it
     dry_run: bool = False
     expect_rows: RowCount | None = None
     files: dict[str, str | None] | None = None  # each path with its expected hash, if known

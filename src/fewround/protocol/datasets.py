@@ -11,6 +11,7 @@ from msgspec.structs import force_setattr
 from fewround.protocol.block_table import Block as Block
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks, get_identity
 from fewround.protocol.schema import RowCount, Schema
+from fewround.protocol.tables import TableLog
 
 BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 _DecimalText = Annotated[str, Meta(pattern=r"\A-?[0-9]{1,76}(\.[0-9]{1,76})?\Z")]
@@ -52,14 +53,13 @@ class FileEntry(Struct, frozen=True, array_like=True, gc=False):
     piece: Piece | None = None
     modified_at: float = 0.0  # modification time in Unix seconds, which a copy may preserve
     schema_index: Annotated[int, Meta(ge=0)] = 0  # in `Inventory.schemas`
-    # Whether the latest version of its Delta table has the file; None if it is in no table.
-    # With False, it serves the snapshots that have its block, and no commit counts it.
+    # True if the latest version of its Delta table has the file, and None for a plain file. With
+    # False, as below `_retained/` or any hidden name, it holds its block, and no resolver adds it.
     is_live: bool | None = None
     move: DirectoryMove | None = None  # with which it may have arrived after `changed_at`
     created_at: float | None = None  # an upper bound, if its path is older than its last write
-    # Each column and other value that its partition value extends, with its id under that value.
-    original_ids: tuple[tuple[str, str, BlockId], ...] = ()
     replaced_id: BlockId | None = None  # the last other block that a scan found at its path
+    is_removed: bool = False  # the log of its Delta table lists it as removed
 
     @property
     def latest_arrival_time(self) -> float:
@@ -129,6 +129,14 @@ class IncompleteJob(Struct, frozen=True, order=True, array_like=True):
     present_paths: tuple[str, ...]
 
 
+class TableFiles(Struct, frozen=True, array_like=True):
+    """One version of a Delta table. Without a `log`, `problems` has the cause."""
+
+    log: TableLog | None
+    files: Sequence[FileEntry] = ()  # those with `is_live` are the version's
+    problems: tuple[FileProblem, ...] = ()  # of its live files
+
+
 class Inventory(Struct, frozen=True, omit_defaults=True):
     """What one worker has of one dataset, in path order."""
 
@@ -152,8 +160,9 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
     # By temporary path that may hide rows, an upper bound of its last file's creation time.
     temporary_times: dict[str, float] = {}
     earliest_temporary_times: dict[str, float] = {}  # the minimum of all times of its files
-    # For each set of blocks with equal bytes, the directory names in which their paths differ.
-    equal_partitions: tuple[tuple[str, ...], ...] = ()
+    is_table: bool = False  # the directory has a Delta log
+    table_log: TableLog | None = None  # its latest version, if the log is readable
+    stated_version: TableFiles | None = None  # only a commit's scan for an earlier version has it
     has_lossy_conversion: bool = False  # a Delta log and a directory name have unequal values
 
     def __post_init__(self) -> None:

@@ -45,8 +45,8 @@ class _Columns(Struct, array_like=True, gc=False):
     live_flags: list[bool | None]
     moves: list[DirectoryMove | None]
     creation_times: list[float | None]
-    original_ids: list[tuple[tuple[str, str, str], ...]]
     replaced_ids: list[str | None]
+    removal_flags: list[bool]
 
 
 _encode = msgspec.msgpack.Encoder().encode

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.codec import create_decoder
-from fewround.protocol.datasets import Inventory, StoreRevision
+from fewround.protocol.datasets import Inventory, StoreRevision, TableFiles
 from fewround.protocol.datasets import RowRange as RowRange
 from fewround.protocol.packing import PackedRanges
 from fewround.protocol.schema import DatasetName
@@ -63,6 +63,7 @@ class Scan(_Message, frozen=True):
     job_id: str | None
     needs_first_inventory: bool = False
     leader_state: LeaderState | None = None  # replaces a separate `LeaderState` message
+    table_version: int | None = None  # of a Delta table, whose files the reply must have too
 
 
 class Task(_Message, frozen=True):
@@ -158,6 +159,7 @@ class ScanReply(_Message, frozen=True):
     # On request: what the job's first scan found, under any leader, unless that is still current.
     first_inventory: Inventory | None = None
     delta: InventoryDelta | None = None  # on the wire: `inventory` has only the added files
+    stated_version: TableFiles | None = None  # for `Scan.table_version`
 
 
 class Contribution(_Message, frozen=True):

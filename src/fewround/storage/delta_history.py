@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 import xxhash
 from msgspec import Struct
 
-_CHECKSUM_COUNT = 256
+_CHECKSUM_COUNT = 2**16  # 45 days of a table with a version for each minute
 _CHECKPOINT_NAME = re.compile(r"(\d{20})\.checkpoint\..*")
 # Those of `deltalake`, whose counts of added files may include change data files.
 _ADDED_METRICS = ("num_added_files", "num_target_files_added", "numFilesAdded", "numRestoredFile")
@@ -70,7 +70,8 @@ class History:
     # That of the last version in which a removed file was live, if one of the versions states it.
     metadata: dict[str, TableMetadata] = field(default_factory=dict)
     checkpoint_removals: list[str] = field(default_factory=list)  # unless `is_complete`
-    checksums: tuple[int, ...] = ()  # as in `TableVersion`
+    checksums: list[int] = field(default_factory=list)  # the latest first
+    restore_version: int = -1  # as in `TableLog`
     # The checksum of each version that adds or removes a file.
     changed_versions: dict[int, int] = field(default_factory=dict)
     added_versions: dict[str, int] = field(default_factory=dict)  # the latest that adds its rows
@@ -86,7 +87,10 @@ def read_history(
     `sizes` has the size of each file in the log's `directory`.
     """
     matches = (_CHECKPOINT_NAME.fullmatch(name) for name, size in sizes.items() if size)
-    checkpoint_version = max((int(match[1]) for match in matches if match), default=-1)
+    versions = (int(match[1]) for match in matches if match)
+    checkpoint_version = max(
+        (number for number in versions if number <= latest_version), default=-1
+    )
     history, later_actions = History(last_deletion_version=latest_version), list[_Action]()
     removed_uris: list[str] = []  # those without an entry in `history.metadata`
     for version in range(latest_version, -1, -1):
@@ -122,7 +126,9 @@ def read_history(
         if history.last_deletion_version == version and not has_deletion:
             history.last_deletion_version = version - 1
         if len(history.checksums) < _CHECKSUM_COUNT:
-            history.checksums = (checksum, *history.checksums)
+            history.checksums.append(checksum)
+        if any((action.commit_info or {}).get("operation") == "RESTORE" for action in actions):
+            history.restore_version = max(history.restore_version, version)
         history.is_complete, later_actions = version == 0, actions
     for name in () if history.is_complete else sizes:
         if name.startswith(f"{checkpoint_version:020}.checkpoint."):

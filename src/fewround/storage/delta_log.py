@@ -3,7 +3,7 @@
 import os
 import posixpath
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Set
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
@@ -20,6 +20,7 @@ import xxhash
 from fewround.columns.definitions import describe_field
 from fewround.protocol.datasets import TableVersion
 from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema, encode_schema
+from fewround.protocol.tables import TableLog
 from fewround.storage.checksums import Signature, get_signature
 from fewround.storage.delta_history import History, TableMetadata, check_file_counts, read_history
 from fewround.storage.partitions import Partitions, parse_partitions
@@ -53,6 +54,9 @@ class DeltaLog:
     changed_at: float = 0.0  # the latest status change time in the log's directory
     signatures: frozenset[Signature] | None = None  # None if the next scan must read the log again
     table: TableVersion | None = None
+    table_log: TableLog | None = None
+    is_unsupported: bool = False  # `problem` names a feature, so a later copy does not remove it
+    schema_string: str = ""  # of the table, as its `metaData` action has it
     modified_ns: int = 0  # the latest modification time of a version or checkpoint
     column_names: frozenset[str] = frozenset()  # in lowercase, since Delta ignores their case
     decimal_partitions: tuple[tuple[str, str], ...] = ()  # as in `Inventory`
@@ -107,8 +111,12 @@ def read_delta_log(
     directory: Path,
     previous: DeltaLog | None = None,
     on_progress: Callable[[], None] = lambda: None,
+    version: int | None = None,
 ) -> DeltaLog | None:
-    """Return None unless `directory` is a Delta table, and `previous` if its log is unchanged."""
+    """Return None unless `directory` is a Delta table, and `previous` if its log is unchanged.
+
+    With `version`, the log's later files are ignored.
+    """
     log_directory = f"{directory}/{LOG_DIRECTORY}"
     if not os.path.lexists(log_directory):
         return None
@@ -120,6 +128,8 @@ def read_delta_log(
         if previous and previous.signatures == signatures:
             return previous
         is_recent = any(map(is_timestamp_recent, statuses.values()))
+        names = set(statuses)
+        statuses = {name: item for name, item in statuses.items() if _is_needed(name, version)}
         _check_version_sizes(statuses)
         sizes = {name: status.st_size for name, status in statuses.items()}
         version_times = {  # `chmod` and a repeated copy advance the status change time
@@ -127,8 +137,10 @@ def read_delta_log(
             for name, status in statuses.items()
             if _VERSION_NAME.fullmatch(name)
         }
-        with _hide_compactions(directory, sizes) as table_directory:
+        with _open_view(directory, sizes.keys(), names) as table_directory:
             log = _load_latest_version(table_directory, sizes, version_times, on_progress)
+        if log.table_log and version not in (None, log.table_log.version):
+            raise ValueError(f"it ends at version {log.table_log.version}")
         modified_ns = max(x.st_mtime_ns for name, x in statuses.items() if name[:20].isdecimal())
         return replace(
             log,
@@ -141,8 +153,10 @@ def read_delta_log(
             "It is a Delta table, and the package deltalake is not installed. "
             "Run `pip install 'fewround[delta]'`."
         )
+        return DeltaLog(problem=problem, changed_at=changed_at, is_unsupported=True)
     except _UnsupportedFeatureError as error:
         problem = f"It is a Delta table with {error}"
+        return DeltaLog(problem=problem, changed_at=changed_at, is_unsupported=True)
     except (KeyboardInterrupt, SystemExit):
         raise
     except BaseException as error:  # a panic in deltalake's Rust code is not an `Exception`
@@ -175,19 +189,26 @@ def _check_version_sizes(statuses: Mapping[str, os.stat_result]) -> None:
             raise ValueError(f"{name} is empty")
 
 
-@contextmanager
-def _hide_compactions(directory: Path, sizes: Mapping[str, int]) -> Iterator[Path]:
-    """Yield a directory with the table's log, but without its optional compaction files.
+def _is_needed(name: str, version: int | None) -> bool:
+    """Return whether the log's file `name` belongs to the history up to `version`.
 
-    `deltalake` prefers them to the versions, although it omits expired removals from them.
+    `deltalake` prefers a compaction file to the versions, but omits expired removals from it.
     """
-    names = [name for name in sizes if not name.endswith(".compacted.json")]
-    if len(names) == len(sizes):
+    if name.endswith(".compacted.json"):
+        return False
+    is_later = version is not None and name[:20].isdecimal() and int(name[:20]) > version
+    return version is None or not (is_later or name == "_last_checkpoint")
+
+
+@contextmanager
+def _open_view(directory: Path, names: Set[str], all_names: Set[str]) -> Iterator[Path]:
+    """Yield a directory whose log has only `names`, of the table's `all_names`."""
+    if names == all_names:
         yield directory
         return
     with TemporaryDirectory() as view:
         Path(view, LOG_DIRECTORY).mkdir()
-        for name in set(names) - {"."}:
+        for name in names - {"."}:
             Path(view, LOG_DIRECTORY, name).symlink_to(directory.absolute() / LOG_DIRECTORY / name)
         yield Path(view)
 
@@ -236,18 +257,28 @@ def _load_latest_version(
             str(metadata.id),
             created_at,
             table.version(),
-            history.checksums,
+            tuple(history.checksums[255::-1]),
             paths_digest,
             last_deletion_version=history.last_deletion_version,
             last_change=changes[-1] if changes else None,
             origin_checksum=changes[0][1] if changes and history.is_complete else 0,
         ),
+        table_log=TableLog(
+            table_id=str(metadata.id),
+            version=table.version(),
+            checksums=tuple(reversed(history.checksums)),
+            paths_digest=paths_digest,
+            last_change=changes[-1] if changes else None,
+            origin_checksum=changes[0][1] if changes and history.is_complete else 0,
+            restore_version=history.restore_version,
+        ),
+        schema_string=table.schema().to_json(),
         decimal_partitions=tuple(sorted(decimals)),
         utc_columns=frozenset(item.name for item in schema if getattr(item.type, "tz", None)),
         column_names=frozenset(map(str.lower, schema.names)),
         version_times=tuple(
             version_times[x] if x in history.changed_versions else None
-            for x in range(table.version() + 1 - len(history.checksums), table.version() + 1)
+            for x in range(table.version() + 1 - len(history.checksums[:256]), table.version() + 1)
         ),
         added_times={
             posixpath.normpath(unquote(uri)): version_times[version]

@@ -57,6 +57,8 @@ class Listing:
 
     files: dict[str, os.stat_result] = field(default_factory=dict)  # without the unchanged ones
     unchanged_paths: list[str] = field(default_factory=list)
+    skipped_paths: list[str] = field(default_factory=list, compare=False)  # hidden or unfinished
+    hidden_paths: set[str] = field(default_factory=set)  # the files that `add_hidden_files` adds
     problems: list[FileProblem] = field(default_factory=list)
     temporary_paths: list[str] = field(default_factory=list)
     temporary_times: dict[str, float] = field(default_factory=dict)  # as in `Inventory`
@@ -121,7 +123,8 @@ def list_files(
             is_table_root = log is not None and not ancestors
             if _HIVE_TRANSACTION_NAME.fullmatch(path.rpartition("/")[2]):
                 raise ValueError(_describe_table("part of a transactional Hive"))
-            visible_names, jobs = _list_directory(full_path, prefix, is_table_root)
+            visible_names, skipped_names, jobs = _list_directory(full_path, prefix, is_table_root)
+            listing.skipped_paths += [prefix + name for name in skipped_names]
             for name in visible_names:  # most paths of a rescan end in this short loop
                 on_progress()
                 child = prefix + name
@@ -201,8 +204,8 @@ def _select_table_files(
     """
     problems = [problem for problem in found.problems if problem.path == "."]
     if log.problem and not problems:
-        problems.append(FileProblem(".", log.problem))  # the time of its cause is unknown
-    listing = Listing(found.files, found.unchanged_paths, problems)
+        problems.append(FileProblem(".", log.problem, is_content_invalid=log.is_unsupported))
+    listing = Listing(found.files, found.unchanged_paths, found.skipped_paths, problems=problems)
     for path in chain(found.files, found.unchanged_paths) if log.table else ():
         if not log.has_path(path) and _DELTA_DATA_PATH.search(path):
             signature = (
@@ -225,6 +228,11 @@ def _select_table_files(
             else:
                 listing.files[path] = status
     return listing
+
+
+def count_unlisted_files(paths: Iterable[str], log: DeltaLog) -> int:
+    """Return how many `paths` are a Delta writer's data files that `log` does not mention."""
+    return sum(not log.has_path(path) and bool(_DELTA_DATA_PATH.search(path)) for path in paths)
 
 
 def _has_signature(root_name: str, path: str, signature: Signature) -> bool:
@@ -255,14 +263,16 @@ def _escape_path(path: str) -> str:
     return os.fsencode(path).decode(errors="backslashreplace")
 
 
-def _list_directory(directory: str, prefix: str, is_table_root: bool) -> tuple[list[str], JobFiles]:
-    """Return the names that may have the dataset's rows, and those of unfinished writes."""
+def _list_directory(
+    directory: str, prefix: str, is_table_root: bool
+) -> tuple[list[str], set[str], JobFiles]:
+    """Return the names that may have the dataset's rows, the others, and the writers' markers."""
     names = os.listdir(directory)  # noqa: PTH208
     if not is_table_root and (table_format := _detect_table_format(directory, names.__contains__)):
         raise ValueError(_describe_table(table_format))
     hidden = {name for name in names if name.startswith(("_", "."))}
     if not hidden:
-        return names, JobFiles(set(), set(), [])
+        return names, set(), JobFiles(set(), set(), [])
     jobs = classify_job_files(Path(directory), names, prefix)
     temporary = filter(_TEMPORARY_NAME.fullmatch, hidden)
     jobs.unfinished.update(
@@ -270,7 +280,7 @@ def _list_directory(directory: str, prefix: str, is_table_root: bool) -> tuple[l
     )
     hidden -= _find_partitions(Path(directory), hidden - jobs.unfinished, names)
     skipped = hidden | jobs.unfinished | jobs.removed
-    return [name for name in names if name not in skipped], jobs
+    return [name for name in names if name not in skipped], skipped, jobs
 
 
 def _find_partitions(directory: Path, hidden: set[str], names: list[str]) -> set[str]:

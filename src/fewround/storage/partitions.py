@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from fewround.columns.definitions import PARTITION_INTEGER, PARTITION_NULLS
 from fewround.columns.logical_types import TIME_OFFSET
 from fewround.columns.operations import TIME_KINDS, get_used_entries, mark_nan_as_null
+from fewround.protocol.deliveries import RETAINED_DIRECTORY
 from fewround.protocol.rows import Column
 
 # Column names with their unescaped text or None, sorted by name.
@@ -35,9 +36,10 @@ _MAXIMUM_UTC_OFFSET = np.timedelta64(14, "h")
 def parse_partitions(path: str) -> Partitions:
     """Return the partition values of the file at `path`, relative to its dataset's directory."""
     values: dict[str, str | None] = {}
-    for directory in PurePosixPath(path).parts[:-1]:
+    directories = PurePosixPath(path).parts[:-1]
+    for previous, directory in zip(("", *directories), directories, strict=False):
         escaped_name, separator, escaped_text = directory.partition("=")
-        if not (escaped_name and separator):
+        if not (escaped_name and separator) or previous == RETAINED_DIRECTORY:  # a delivery's name
             continue
         name, text = unquote(escaped_name, errors="strict"), unquote(escaped_text, errors="strict")
         value = None if text == _NULL_PARTITION else text

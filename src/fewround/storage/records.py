@@ -110,7 +110,7 @@ def inspect_file(
     partitions = get_partitions(path)
     with open_regular_file(directory / path) as descriptor:
         status = os.fstat(descriptor)
-        _check_magic(descriptor, status.st_size)
+        check_magic(descriptor, status.st_size)
         block_id, checksums = hash_file(descriptor, status.st_size, partitions, on_progress)
         signature = get_signature(status)
         if get_signature(os.fstat(descriptor)) != signature:
@@ -193,7 +193,7 @@ def list_row_group_boundaries(metadata: pq.FileMetaData) -> list[int]:
     return list(accumulate(row_counts, initial=0))
 
 
-def _check_magic(descriptor: int, size: int) -> None:
+def check_magic(descriptor: int, size: int) -> None:
     if os.pread(descriptor, 4, 0) != _PARQUET_MAGIC:
         raise ValueError("it is not an unencrypted Parquet file")
     if size < 12 or os.pread(descriptor, 4, size - 4) != _PARQUET_MAGIC:

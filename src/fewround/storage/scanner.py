@@ -23,8 +23,10 @@ from fewround.protocol.datasets import (
     FileEntry,
     FileProblem,
     Inventory,
+    TableFiles,
     hash_removed_path,
 )
+from fewround.protocol.file_table import find_file
 from fewround.protocol.schema import DatasetName
 from fewround.resources import count_usable_cores
 from fewround.storage.arrival_times import (
@@ -38,19 +40,19 @@ from fewround.storage.arrival_times import (
 from fewround.storage.birth_times import read_birth_time
 from fewround.storage.checksums import FileChangedError, Signature, get_signature
 from fewround.storage.delta_log import DeltaLog, read_delta_log
-from fewround.storage.directories import Listing, describe_read_error, list_files
-from fewround.storage.partition_copies import (
-    MINIMUM_COPY_ROW_COUNT,
-    PartitionValues,
-    compute_original_ids,
-    list_partition_values,
+from fewround.storage.directories import (
+    Listing,
+    count_unlisted_files,
+    describe_read_error,
+    list_files,
 )
+from fewround.storage.hidden_files import add_hidden_files
 from fewround.storage.partitions import Partitions, has_equal_values, parse_partitions
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
 _TIMESTAMP_RESOLUTION = 0.01  # seconds by which the times of files can lag behind the clock
-_RECORD_FORMAT = "records 16"  # must change with `_Record` and `BlockFile`
+_RECORD_FORMAT = "records 17"  # must change with `_Record` and `BlockFile`
 
 
 class _Record(Struct, frozen=True, array_like=True, gc=False):
@@ -67,7 +69,6 @@ class _Record(Struct, frozen=True, array_like=True, gc=False):
     unconverted_file: BlockFile | None = None
     move: DirectoryMove | None = None  # this and the next three are as in `FileEntry`
     created_at: float | None = None
-    original_ids: tuple[tuple[str, str, str], ...] = ()
     replaced_id: str | None = None
 
     def list_blocks(self) -> list[BlockFile]:
@@ -135,6 +136,7 @@ class Scanner:
                 }
             previous_time, start_time = state.listed_at, time.time() - _TIMESTAMP_RESOLUTION
             listing = list_files(directory, state.record_step, signatures, log)
+            add_hidden_files(directory, listing, state.record_step, signatures)
             if listing.files or listing.unchanged_paths:
                 state.listed_at = start_time
             keep_temporary_times(listing, state.listing)
@@ -148,10 +150,7 @@ class Scanner:
                 return state.inventory
             records = {path: previous[path] for path in listing.unchanged_paths}
             get_partitions = partial(_get_partitions, log, previous) if log else parse_partitions
-            values = list_partition_values(listing.directory_times)
-            records |= _create_records(
-                directory, listing.files, state.record_step, get_partitions, values
-            )
+            records |= _create_records(directory, listing.files, state.record_step, get_partitions)
             move_times = find_moved_files(listing, previous.keys(), previous_time)
             mounted_paths = find_mounted_files(listing, state.listing, previous_time)
             for path in listing.files.keys() - mounted_paths:
@@ -187,6 +186,27 @@ class Scanner:
                 self.generation += 1
             return state.inventory
 
+    def list_version_files(self, dataset: str, version: int) -> TableFiles:
+        """Return the files of a Delta table's `version`, as of the last scan."""
+        state = self._get_state(dataset)
+        log = read_delta_log(self.data_directory / dataset, None, state.record_step, version)
+        if not (log and log.table_log):
+            problem = log.problem if log else "It has no Delta log."
+            return TableFiles(None, problems=(FileProblem(".", problem),))
+        files, problems = [], []
+        for path, live_file in sorted(log.live_files.items()):
+            entry, record = find_file(state.inventory.files, path), (state.records or {}).get(path)
+            file = record.file if record else None
+            if entry and file and (file.partitions, file.size) == live_file[:2]:
+                files.append(replace(entry, is_live=True))
+            else:
+                message = (
+                    f"Version {version} lists it, but it is absent or differs. Finish the table's "
+                    "copy, or state a version whose files VACUUM has not deleted."
+                )
+                problems.append(FileProblem(path, message))
+        return TableFiles(log.table_log, tuple(files), tuple(problems))
+
     def get_step_count(self, dataset: str) -> int:
         """Return a number that changes whenever a scan examines a path or hashes more bytes."""
         return self._get_state(dataset).step_count
@@ -204,8 +224,12 @@ class Scanner:
 
     def list_current_files(self) -> list[BlockFile]:
         """Return those of `list_files` that a new snapshot can have."""
-        tables = [state.records or {} for state in list(self._states.values())]
-        records = (record for table in tables for record in table.values())
+        records = (
+            record
+            for state in list(self._states.values())
+            for path, record in (state.records or {}).items()
+            if path not in state.listing.hidden_paths
+        )
         return [record.file for record in records if record.file and record.is_live is not False]
 
     def invalidate_file(self, dataset: str, file: BlockFile, problem: str | None = None) -> None:
@@ -351,12 +375,9 @@ def _create_records(
     changed: dict[str, os.stat_result],
     on_progress: Callable[[], None],
     get_partitions: Callable[[str], Partitions],
-    partition_values: PartitionValues = frozenset(),
 ) -> dict[str, _Record]:
     records = {}
-    create_record = partial(
-        _create_record, directory, on_progress, get_partitions, partition_values
-    )
+    create_record = partial(_create_record, directory, on_progress, get_partitions)
     with ThreadPoolExecutor(count_usable_cores()) as executor:
         futures = {
             path: executor.submit(create_record, path, status)
@@ -381,18 +402,14 @@ def _create_record(
     directory: Path,
     on_progress: Callable[[], None],
     get_partitions: Callable[[str], Partitions],
-    partition_values: PartitionValues,
     path: str,
     status: os.stat_result,
 ) -> _Record:
     on_progress()
     signature = None if is_timestamp_recent(status) else get_signature(status)
     file, unconverted, problem = None, None, ""
-    original_ids: list[tuple[str, str, str]] = []
     try:
-        inspected = inspect_file(directory, path, on_progress, get_partitions)
-        original_ids += compute_original_ids(directory, inspected, partition_values, on_progress)
-        file = inspected
+        file = inspect_file(directory, path, on_progress, get_partitions)
         if get_partitions is not parse_partitions:
             unconverted = _inspect_unconverted_file(directory, file, on_progress)
     except FileChangedError:
@@ -410,7 +427,6 @@ def _create_record(
         modified_at,
         unconverted_file=unconverted,
         created_at=_read_creation_time(directory / path, status),
-        original_ids=tuple(original_ids),
     )
 
 
@@ -469,6 +485,8 @@ def _create_inventory(
     schema_indices = {schema: index for index, schema in enumerate(schemas)}
     for path in sorted(records):
         record = records[path]
+        if path in listing.hidden_paths:
+            record = replace(record, is_live=False)
         if (file := record.file) is None:
             if record.is_live is not False:
                 is_invalid = record.signature is not None
@@ -490,8 +508,8 @@ def _create_inventory(
                     record.is_live,
                     record.move,
                     record.created_at,
-                    record.original_ids,
                     record.replaced_id,
+                    log is not None and path in log.removed_files,
                 )
             )
     if unconverted:
@@ -502,12 +520,13 @@ def _create_inventory(
                 x.stop,
                 schema_index=schema_indices[x.schema],
                 is_live=False,
+                is_removed=log is not None and log.has_path(x.path),
             )
             for x in unconverted
         )
         entries.sort(key=lambda entry: entry.path)
     problems.sort(key=lambda problem: problem.path)
-    piece_paths = {entry.path for entry in entries if entry.piece}
+    piece_paths = {entry.path for entry in entries if entry.piece} - listing.hidden_paths
     temporary_paths = tuple(sorted(set(listing.temporary_paths) - piece_paths))
     removed_paths = log.removed_files.keys() - records.keys() if log else listing.removed_paths
     table = None
@@ -515,6 +534,11 @@ def _create_inventory(
         name_lists = {x.file.column_names for x in records.values() if x.is_live and x.file}
         names = sorted({name for name_list in name_lists for name in name_list})
         table = replace(log.table, dropped_columns=log.list_dropped_names(names))
+    table_log = log.table_log if log else None
+    if table_log and log:
+        paths = records.keys() - listing.hidden_paths - piece_paths
+        table_log = replace(table_log, unlisted_count=count_unlisted_files(paths, log))
+    visible = {path: record for path, record in records.items() if path not in listing.hidden_paths}
     return Inventory(
         tuple(entries),
         tuple(problems),
@@ -524,9 +548,10 @@ def _create_inventory(
         earliest_temporary_times=listing.earliest_temporary_times,
         schemas=schemas,
         table=table,
+        is_table=log is not None,
+        table_log=table_log,
         version_times=log.version_times if log else (),
-        linked_paths=() if log else _find_linked_paths(records),
-        equal_partitions=() if log else _find_equal_partitions(records),
+        linked_paths=() if log else _find_linked_paths(visible),
         incomplete_jobs=tuple(sorted(listing.incomplete_jobs)),
         decimal_partitions=log.decimal_partitions if log else (),
         utc_columns=utc_columns,
@@ -549,18 +574,6 @@ def _find_linked_paths(records: dict[str, _Record]) -> tuple[tuple[str, ...], ..
         if first.block_id != file.block_id and first.checksums == file.checksums:
             groups.setdefault(first.path, [first.path]).append(file.path)
     return tuple(sorted(tuple(sorted(paths)) for paths in groups.values()))
-
-
-def _find_equal_partitions(records: dict[str, _Record]) -> tuple[tuple[str, ...], ...]:
-    """For each set of blocks with equal bytes, return the directory names that differ."""
-    first_files: dict[bytes, BlockFile] = {}
-    groups: dict[bytes, list[BlockFile]] = {}
-    for file in (x.file for x in records.values() if x.file and x.file.partitions):
-        first = first_files.setdefault(file.checksums, file)
-        if first.block_id != file.block_id and file.stop >= MINIMUM_COPY_ROW_COUNT:
-            groups.setdefault(file.checksums, [first]).append(file)
-    names = ([set(file.path.split("/")[:-1]) for file in files] for files in groups.values())
-    return tuple(sorted({tuple(sorted(set.union(*x) - set.intersection(*x))) for x in names}))
 
 
 def _group_by_block(records: dict[str, _Record]) -> dict[str, list[BlockFile]]:

@@ -13,6 +13,7 @@ from fewround.protocol.commit import CommitOutcome, SnapshotSummary
 from fewround.protocol.datasets import TableVersion
 from fewround.protocol.deliveries import DeliveryRecord, RowIdentity
 from fewround.protocol.schema import Schema
+from fewround.protocol.tables import TableState
 
 STORE_FORMAT_VERSION = 5  # docs/store.md lists what the earlier versions lack
 
@@ -139,6 +140,7 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     new_members: tuple[str, ...] = ()  # those that a scan has added since the last commit
     # By worker, the committed version of its Delta table, which a replica may not have reached.
     table_versions: dict[str, TableVersion] = {}
+    table_state: TableState = TableState()
     # By worker, the latest status change time of its files in any commit that it answered.
     change_times: dict[str, float] = {}
     latest_snapshot: str | None = None

@@ -10,8 +10,9 @@ from dataclasses import dataclass, field
 from functools import partial
 
 import structlog
+from msgspec.structs import replace
 
-from fewround.protocol.datasets import FileProblem, Inventory
+from fewround.protocol.datasets import FileProblem, Inventory, TableFiles
 from fewround.protocol.messages import Scan, ScanReply
 from fewround.storage.reservation import estimate_decoded_bytes
 from fewround.storage.scanner import Scanner
@@ -21,6 +22,10 @@ from fewround.worker.idle import IdleQueue
 PROGRESS_CHECK_SECONDS = 1.0
 STALL_CHECK_COUNT = 30
 RESERVATION_TIMEOUT_SECONDS = 5.0
+_STALL_REASON = (
+    f"The scan has made no progress for {STALL_CHECK_COUNT * PROGRESS_CHECK_SECONDS:g} "
+    "seconds, so the worker's files are unknown. Check its volume for a hung mount."
+)
 
 logger = structlog.get_logger()
 
@@ -71,9 +76,12 @@ class InventoryService:
         if scan.job_id and first and not first.stall_reason:
             first = self._first_inventories.setdefault(scan.job_id, first)
         earlier = first if scan.needs_first_inventory and first is not state.inventory else None
-        return ScanReply(
+        reply = ScanReply(
             scan.scan_id, scan.dataset, scan.job_id, received_at, state.version, changed, earlier
         )
+        if scan.table_version is None:
+            return reply
+        return replace(reply, stated_version=await self._list_version_files(scan, state))
 
     def reserve_memory(self, timeout: float) -> asyncio.Task[object]:
         """Fault in the scanned files' cache memory. The returned task waits up to `timeout` s."""
@@ -91,6 +99,19 @@ class InventoryService:
         for job_id in self._first_inventories.keys() - job_ids:
             del self._first_inventories[job_id]
 
+    async def _list_version_files(self, scan: Scan, state: _ScanState) -> TableFiles:
+        assert scan.table_version is not None
+        reason = state.inventory.stall_reason if state.inventory else ""
+        if not reason:
+            list_files = partial(self._scanner.list_version_files, scan.dataset, scan.table_version)
+            files = asyncio.create_task(asyncio.to_thread(list_files))
+            state.idle_check_count = 0
+            while state.idle_check_count < STALL_CHECK_COUNT:
+                if (await asyncio.wait([files], timeout=PROGRESS_CHECK_SECONDS))[0]:
+                    return files.result()
+                self._count_idle_checks(scan.dataset, state)
+        return TableFiles(None, problems=(FileProblem(".", reason or _STALL_REASON),))
+
     def _count_idle_checks(self, dataset: str, state: _ScanState) -> None:
         step_count = self._scanner.get_step_count(dataset)
         state.idle_check_count = state.idle_check_count + 1 if step_count == state.step_count else 0
@@ -100,11 +121,7 @@ class InventoryService:
         if state.inventory and state.inventory.stall_reason:
             return
         logger.error("scan_stalled", dataset=dataset)
-        reason = (
-            f"The scan has made no progress for {STALL_CHECK_COUNT * PROGRESS_CHECK_SECONDS:g} "
-            "seconds, so the worker's files are unknown. Check its volume for a hung mount."
-        )
-        state.inventory, state.version = Inventory(stall_reason=reason), secrets.token_hex(8)
+        state.inventory, state.version = Inventory(stall_reason=_STALL_REASON), secrets.token_hex(8)
 
     async def _refresh_state(self, dataset: str, state: _ScanState, sequence: int) -> None:
         try:

@@ -260,4 +260,5 @@ def _replace_inventory(reply: ScanReply, problem: str) -> ScanReply:
         inventory=Inventory(problems=(FileProblem(".", problem),)),
         first_inventory=None,
         delta=None,
+        stated_version=None,
     )

@@ -113,6 +113,7 @@ class InventoriesRequested(Struct, frozen=True):
     request_id: str
     dataset: str
     awaited_workers: frozenset[str] = frozenset()  # even while briefly silent or disconnected
+    table_versions: Mapping[str, int] = {}  # by worker, its `Scan.table_version`
 
 
 class SnapshotCommitted(Struct, frozen=True):

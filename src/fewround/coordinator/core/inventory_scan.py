@@ -1,10 +1,13 @@
 """One scan of a dataset on every worker."""
 
-from collections.abc import Iterator, Set
+from collections.abc import Iterator, Mapping, Set
+
+from msgspec.structs import replace
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import Send
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
+from fewround.protocol.datasets import Inventory, TableFiles
 from fewround.protocol.messages import Scan, ScanReply
 
 RETRANSMISSION_SECONDS = 10.0
@@ -22,6 +25,7 @@ class InventoryScan:
         locations: BlockLocations,
         scan_ids: Iterator[int],
         awaited_workers: Set[str] = frozenset(),
+        table_versions: Mapping[str, int] | None = None,
     ) -> None:
         self.dataset = dataset
         self.pending: dict[str, float] = {}  # by worker, when its scan was first requested
@@ -32,6 +36,9 @@ class InventoryScan:
         self._scan_ids = scan_ids
         self._first_scan_id = next(scan_ids)
         self._awaited_workers = awaited_workers
+        self._table_versions = table_versions or {}
+        self._version_scan_ids: set[int] = set()  # of the requests that have a `table_version`
+        self._stated_versions: dict[str, TableFiles | None] = {}  # by worker
         self._created_at = self._retransmitted_at = registry.now
 
     def expect_reply(self, worker: str) -> None:
@@ -43,7 +50,22 @@ class InventoryScan:
         self.expect_reply(worker)
         version = self._locations.versions.get(worker)
         scan_id, is_pending = next(self._scan_ids), worker in self.pending
-        return Send(worker, Scan(scan_id, self.dataset, version, self._job_id, is_pending))
+        scan = Scan(scan_id, self.dataset, version, self._job_id, is_pending)
+        if worker in self._table_versions:
+            self._version_scan_ids.add(scan_id)
+        return Send(worker, replace(scan, table_version=self._table_versions.get(worker)))
+
+    def needs_own_request(self, worker: str) -> bool:
+        """Return whether the reply to another scan's request would lack the table's version."""
+        return worker in self._table_versions and worker in self.pending
+
+    def list_inventories(self) -> dict[str, Inventory]:
+        """Return those of the workers that have answered."""
+        known = self._locations.inventories
+        return {worker: known[worker] for worker in sorted(self.answered)} | {
+            worker: replace(known[worker], stated_version=files)
+            for worker, files in self._stated_versions.items()
+        }
 
     def request_all_scans(self) -> list[Send]:
         return [self.request_scan(worker) for worker in self._registry.list_workers(*Liveness)]
@@ -57,6 +79,10 @@ class InventoryScan:
         is_known = reply.version == self._locations.versions.get(worker)
         if not (is_fresh and is_known and worker in self.pending):
             return None
+        if worker in self._table_versions:
+            if reply.scan_id not in self._version_scan_ids:
+                return None
+            self._stated_versions[worker] = reply.stated_version
         self.answered.add(worker)
         return self.pending.pop(worker)
 

@@ -96,6 +96,7 @@ class Core:
                     scan.expect_reply(worker)
                 by_dataset = {scan.dataset: scan for scan in self._list_scans()}
                 scans = [run.scan for run in self.jobs.values() if run.needs_own_scan(worker)]
+                scans += [scan for scan in self._scans.values() if scan.needs_own_request(worker)]
                 scans += [scan for scan in by_dataset.values() if scan not in scans]
                 instructions += [scan.request_scan(worker) for scan in scans]
             case WorkerDisconnected(worker):
@@ -126,8 +127,9 @@ class Core:
                 self.jobs[event.job_id].request_exchange(request, self.epoch, self.planner)
             case JobClosed(job_id) if job_id in self.jobs:
                 instructions += self._close_job(job_id)
-            case InventoriesRequested(request_id, dataset, awaited_workers):
-                self._scans[request_id] = self._create_scan(dataset, None, awaited_workers)
+            case InventoriesRequested(request_id, dataset, awaited_workers, table_versions):
+                scan = self._create_scan(dataset, None, awaited_workers, table_versions)
+                self._scans[request_id] = scan
                 instructions += self._scans[request_id].request_all_scans()
             case SnapshotCommitted(snapshot):
                 locations = self._locations[snapshot.dataset]
@@ -204,17 +206,25 @@ class Core:
         for request_id, scan in list(self._scans.items()):
             if scan.is_complete():
                 del self._scans[request_id]
-                known = self._locations[scan.dataset].inventories
-                inventories = {worker: known[worker] for worker in sorted(scan.answered)}
-                instructions.append(ReportInventories(request_id, inventories))
+                instructions.append(ReportInventories(request_id, scan.list_inventories()))
         return instructions
 
     def _create_scan(
-        self, dataset: str, job_id: str | None, awaited_workers: Set[str] = frozenset()
+        self,
+        dataset: str,
+        job_id: str | None,
+        awaited_workers: Set[str] = frozenset(),
+        table_versions: Mapping[str, int] | None = None,
     ) -> InventoryScan:
         locations = self._locations[dataset]
         return InventoryScan(
-            dataset, job_id, self.registry, locations, self._scan_ids, awaited_workers
+            dataset,
+            job_id,
+            self.registry,
+            locations,
+            self._scan_ids,
+            awaited_workers,
+            table_versions,
         )
 
     def _list_scans(self) -> list[InventoryScan]:

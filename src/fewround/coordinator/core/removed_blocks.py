@@ -90,7 +90,7 @@ class RemovalCheck:
             self._registry.get_liveness(worker) is Liveness.READY
             and not inventory.stall_reason
             and all(
-                problem.is_content_invalid and problem.path not in paths
+                problem.is_content_invalid and problem.path not in paths and problem.path != "."
                 for problem in inventory.problems
             )
             # A volume that is not mounted looks like an empty directory.

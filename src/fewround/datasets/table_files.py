@@ -1,0 +1,195 @@
+"""Compares the live files of each table's version with the blocks of a snapshot. No I/O."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from fewround.datasets.globs import match_globs
+from fewround.datasets.table_copies import Table
+from fewround.errors import abbreviate_names
+from fewround.protocol.block_table import Block, PackedBlocks, get_identity
+from fewround.protocol.commit import Obstacle, ObstacleCode
+from fewround.protocol.datasets import UNCONVERTED_PREFIX, FileEntry, Inventory, TableFiles
+from fewround.protocol.deliveries import Addition
+from fewround.protocol.file_table import FileTable, find_file
+
+_PLAIN = ""  # in place of a table's name
+
+
+@dataclass(slots=True)
+class TableChanges:
+    additions: list[Addition] = field(default_factory=list)
+    removals: list[str] = field(default_factory=list)  # identities
+    block_tables: dict[str, str] = field(default_factory=dict)  # as in `Resolution`
+    obstacles: list[Obstacle] = field(default_factory=list)
+    has_removed_rows: bool = False
+    plain_count: int = 0  # of the parent's blocks that stay outside all tables
+    # Of the parent's plain blocks to which a log gives other partition values.
+    converted_paths: list[str] = field(default_factory=list)
+
+
+class TableBlocks:
+    """Collects the blocks of each table of the next snapshot."""
+
+    def __init__(self, parent: PackedBlocks[Any], remove_globs: Sequence[str]) -> None:
+        self._remove_globs = remove_globs
+        self._parent: defaultdict[str, dict[str, Block]] = defaultdict(dict)  # by table, identity
+        for identity, block in parent.entries.iterate_items():
+            self._parent[block.table][identity] = block
+        self._next: dict[str, list[Block]] = {}  # by table
+        self._adopted: set[str] = set()  # the plain blocks that a log lists as live or removed
+        self._changes = TableChanges()
+
+    def keep_table(self, name: str, recorded_name: str) -> None:
+        self._next[name] = list(self._parent[recorded_name].values())
+
+    def add_table(
+        self, table: Table, sources: Mapping[str, TableFiles], holders: Sequence[Inventory]
+    ) -> None:
+        """`sources` have the table's version. `holders` may have the files that they lack."""
+        committed = self._parent[table.recorded_name].values() if table.recorded_name else ()
+        # Delta never changes a file, so a copy with other bytes is only no holder.
+        fixed = {} if table.authority else {block.path: block for block in committed}
+        live: dict[str, Block] = {}
+        disputed = set()
+        for files in _omit_equal_copies(source.files for source in sources.values()):
+            for file in files:
+                if file.is_live:
+                    known = live.setdefault(file.path, fixed.get(file.path) or _create_block(file))
+                    if known.id != file.block_id:
+                        disputed.add(file.path)
+        missing = {}
+        for worker, source in sources.items():
+            for problem in source.problems:
+                copies = _find_copies(holders, problem.path)
+                if block := live.get(problem.path) or fixed.get(problem.path):
+                    live[problem.path] = block
+                elif copies and not table.authority:
+                    live[problem.path] = _create_block(copies[0])
+                elif problem.path != ".":
+                    missing[problem.path] = worker, problem
+        changed = [
+            path
+            for path in sorted(disputed)
+            if path not in fixed
+            or all(file.block_id != fixed[path].id for file in _find_copies(holders, path))
+        ]
+        if changed:
+            message = (
+                f"These live files of table {table.name} have other bytes or partition values than "
+                f"at the last commit, or on another copy: {abbreviate_names(changed)}. Restore "
+                f"them. To commit those of one copy, pass --table {table.name}=WORKER."
+            )
+            self._refuse("table_conflict", message, changed, sources)
+        if missing:
+            examples = (
+                f"{path} on {name} ({item.message})" for path, (name, item) in missing.items()
+            )
+            message = (
+                f"No worker has these files of table {table.name}: "
+                f"{abbreviate_names(examples, limit=3)}"
+            )
+            is_invalid = all(problem.is_content_invalid for _, problem in missing.values())
+            code: ObstacleCode = "unreadable_files" if is_invalid else "unfinished_delivery"
+            self._refuse(code, message, missing, sources)
+        self._next[table.name] = list(live.values())
+        self._adopt_blocks([*sources.values(), *holders])
+
+    def compute_changes(self) -> TableChanges:
+        changes = self._changes
+        old = {
+            key: (name, block)
+            for name, blocks in self._parent.items()
+            for key, block in blocks.items()
+        }
+        new: dict[str, tuple[str, Block]] = {}
+        repeated = []
+        for name, blocks in self._next.items():
+            for block in blocks:
+                identity = get_identity(block.id, block.path, block.row_count)
+                if (other := new.setdefault(identity, (name, block)))[1] is not block:
+                    repeated.append((other, (name, block)))
+        for identity, (name, block) in new.items():
+            old_name, old_block = old.get(identity, (_PLAIN, None))
+            if is_added := old_block is None or old_block.path != block.path:
+                changes.additions.append(Addition(block.id, block.path))
+                changes.removals += [identity] if old_block else []
+            if is_added or old_name != name:
+                changes.block_tables[identity] = name
+        for identity in old.keys() - new.keys():
+            name, block = old[identity]
+            if name or identity in self._adopted:
+                changes.removals.append(identity)
+                changes.has_removed_rows |= block.row_count > 0
+            else:
+                changes.plain_count += 1
+        changes.additions.sort(key=lambda addition: (addition.path, addition.block_id))
+        changes.removals.sort()
+        self._check_repeated_files(repeated)
+        kept = (old[key][1].path for key in new.keys() & old.keys()) if self._remove_globs else ()
+        if paths := sorted(path for path in kept if match_globs(self._remove_globs, [path])):
+            message = (
+                f"--remove matches live files of a Delta table: {abbreviate_names(paths)}. Only "
+                "the table's log removes its files, so delete their rows in the table."
+            )
+            self._refuse("table_conflict", message, paths)
+        return changes
+
+    def _adopt_blocks(self, copies: Sequence[TableFiles | Inventory]) -> None:
+        """Find the plain blocks that the table has had. Those that are not live leave."""
+        plain = self._parent[_PLAIN]
+        for files in _omit_equal_copies(copy.files for copy in copies) if plain else ():
+            for file in files:
+                path = file.path.removeprefix(UNCONVERTED_PREFIX)
+                identity = get_identity(file.block_id, path, file.row_count)
+                if identity in plain and (file.is_removed or file.is_live):
+                    if path != file.path and identity not in self._adopted:
+                        self._changes.converted_paths.append(path)
+                    self._adopted.add(identity)
+
+    def _check_repeated_files(
+        self, pairs: Sequence[tuple[tuple[str, Block], tuple[str, Block]]]
+    ) -> None:
+        """Each pair has two tables' names with their equal blocks."""
+        if shared := [(first, second) for first, second in pairs if first[0] != second[0]]:
+            (name, block), (other_name, _) = shared[0]
+            message = (
+                f"Tables {name} and {other_name} both have the file {block.path}. If they are "
+                "copies of one table, pass --table NAME=WORKER for only the authoritative one. "
+                "Otherwise delete the file's rows in one of them."
+            )
+            self._refuse("table_conflict", message, (first[1].path for first, _ in shared))
+        elif pairs:
+            examples = (f"{first[1].path} and {second[1].path}" for first, second in pairs)
+            message = (
+                f"Table {pairs[0][0][0]} has files with equal bytes, as after a retried append: "
+                f"{abbreviate_names(examples, limit=3)}. Restore the version before that append. "
+                "If the rows do repeat, compact the table."
+            )
+            self._refuse(
+                "invalid_change", message, (block.path for pair in pairs for _, block in pair)
+            )
+
+    def _refuse(
+        self, code: ObstacleCode, message: str, paths: Iterable[str], workers: Iterable[str] = ()
+    ) -> None:
+        self._changes.obstacles.append(
+            Obstacle(code, message, tuple(sorted(paths)), tuple(workers))
+        )
+
+
+def _create_block(file: FileEntry) -> Block:
+    return Block(file.block_id, file.path, file.row_count)
+
+
+def _find_copies(holders: Iterable[Inventory], path: str) -> list[FileEntry]:
+    files = (find_file(holder.files, path) for holder in holders)
+    return [file for file in files if file and file.is_live]
+
+
+def _omit_equal_copies(copies: Iterable[Sequence[FileEntry]]) -> Iterable[Sequence[FileEntry]]:
+    """Return `copies`, without those that their digests show to repeat another."""
+    return {
+        files.digest if isinstance(files, FileTable) else id(files): files for files in copies
+    }.values()

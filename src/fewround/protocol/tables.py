@@ -1,0 +1,76 @@
+"""The logs of Delta tables as workers report them, and the versions that a dataset has committed.
+
+A revision is a version number, which orders, and a checksum, which identifies. For Delta the
+checksum is that of the version's log file. Iceberg's sequence number and snapshot id fit as well.
+"""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+Revision = tuple[int, int]
+
+
+class TableLog(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One copy's history up to `version`. Copies keep a table's id, even if they diverge."""
+
+    table_id: str
+    version: int
+    checksums: tuple[int, ...] = ()  # ending with that of `version`; earlier ones have expired
+    paths_digest: int = 0  # of the live files; 0 if there is none
+    last_change: Revision | None = None  # the last that adds or removes a file, unless it expired
+    # Of the first such revision; 0 if it has expired. Shards of one empty table differ in it.
+    origin_checksum: int = 0
+    restore_version: int = -1  # of the last `RESTORE`
+    unlisted_count: int = 0  # of the writer's data files that the log does not mention
+
+    @property
+    def content_revision(self) -> Revision:
+        """The revision that identifies the live files. Each copy may run its own `VACUUM`."""
+        return self.last_change or (self.version, self.checksums[-1] if self.checksums else -1)
+
+    def has_revision(self, revision: Revision) -> bool | None:
+        """Return whether the history has `revision`, or None if that version has expired."""
+        version, checksum = revision
+        if (distance := self.version - version) >= len(self.checksums):
+            return None
+        return distance >= 0 and self.checksums[-1 - distance] == checksum
+
+    def has_ancestor(self, other: "TableLog") -> bool:
+        """Return whether the history proves that this is `other`, or a later version of it."""
+        revisions = [other.content_revision, *((other.version, x) for x in other.checksums[-1:])]
+        return self.table_id == other.table_id and any(map(self.has_revision, revisions))
+
+    def has_same_files(self, other: "TableLog") -> bool:
+        return (self.table_id, self.paths_digest) == (other.table_id, other.paths_digest)
+
+    def has_same_origin(self, other: "TableLog") -> bool:
+        """Return False if the logs have other ids, or show that their first files differ."""
+        origins = {self.origin_checksum, other.origin_checksum} - {0}
+        return self.table_id == other.table_id and len(origins) <= 1
+
+    def trim_history(self, version_count: int) -> "TableLog":
+        return replace(self, checksums=self.checksums[-version_count:])
+
+
+class TableRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The version of a table whose live files the latest snapshot has."""
+
+    log: TableLog  # with only its last checksum
+    workers: tuple[str, ...] = ()  # those that had a copy at the last commit
+
+
+class TableState(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    tables: dict[str, TableRecord] = {}  # by name, which is the table's id unless a user gave one
+    # The latest copies that --table or --remove-table has set aside, which are only holders.
+    superseded: tuple[TableLog, ...] = ()
+
+    def find_table(self, workers: Iterable[str]) -> str:
+        """Return the name of the table of which one of `workers` had a copy, or else ""."""
+        names = set(workers)
+        found = (name for name, table in self.tables.items() if names.intersection(table.workers))
+        return next(found, "")
+
+    def get_versions(self) -> dict[str, int]:
+        return {name: table.log.version for name, table in self.tables.items()}
