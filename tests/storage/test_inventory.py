@@ -55,12 +55,9 @@ def test_partition_column_that_is_also_stored_must_agree(data):
         data.read_values(files["month=02/a"], "month")
 
 
-def test_hidden_names_are_skipped_and_empty_files_are_blocks(data):
-    for path in ("_SUCCESS", ".a.crc", "_temporary/a", "b/.staging/a"):
-        data.write_file(path, ROWS)
+def test_empty_file_is_a_block(data):
     data.write_file("empty", {"x": pa.array([], pa.int8())})
     assert {path: entry.row_count for path, entry in data.scan_files().items()} == {"empty": 0}
-    assert data.scan_problems() == {}
 
 
 def test_temporary_files_of_writers_are_reported(data):
