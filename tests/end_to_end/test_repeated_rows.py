@@ -239,6 +239,20 @@ def test_key_finds_a_copy_with_another_load_time_or_partition(site, path, loaded
     assert site.commit() == total + ROW_COUNT
 
 
+@pytest.mark.parametrize(
+    ("path", "loaded_at"), [("month=1/retry", 120), ("backup/part", 60)], ids=["time", "partition"]
+)
+def test_keyless_copy_with_another_load_time_or_no_partition_is_found(site, path, loaded_at):
+    site.write_file("month=1/part", create_policies(1, loaded_at=60))
+    site.cluster.client.create_dataset(site.name, 1)
+    total = site.commit()
+    site.write_file(path, create_policies(1, loaded_at).sort_by("exposure"))
+    assert set(site.expect_refusal()["paths"]) == {"month=1/part", path}
+    assert site.commit(allow_repeats=path, dry_run=True) == total + ROW_COUNT
+    site.write_file(path, create_policies(2, loaded_at))
+    assert site.commit() == total + ROW_COUNT
+
+
 def test_equal_periods_commit_if_a_date_or_a_partition_tells_them_apart(site):
     total = site.commit_tables([create_policies(0, 86_400 * day) for day in (1, 2)])
     for month in (1, 2):

@@ -43,8 +43,8 @@ def create_index(files, salt, maximum_hash):
     return HashIndex(maximum_hash, (run,) if files else ())
 
 
-def create_comparison(committed, new, dropped, salt):
-    """Return the comparison of the files `new` with the index `committed`, less `dropped`."""
+def create_comparison(committed, kept, new, dropped, salt):
+    """Return the comparison of the files `new` with `committed`: `kept` and `dropped`."""
     maximum_hash = committed.maximum_hash
     row_limit = compute_small_row_limit(maximum_hash)
     index = create_index(new, salt, maximum_hash)
@@ -53,14 +53,15 @@ def create_comparison(committed, new, dropped, salt):
     )
     search = plan_hash_search(search_hashes, maximum_hash, sum(map(len, new.values())), len(new))
     found = list_unindexed_hashes(sample_files(new, salt, *search).values(), maximum_hash)
-    return Comparison(committed, committed.find_blocks(dropped), index, row_limit, found)
+    blocks = {name: Block(name, name, len(rows)) for name, rows in (kept | new).items()}
+    return Comparison(blocks, committed, committed.find_blocks(dropped), index, row_limit, found)
 
 
 def compare_files(kept, new, identity, salt=0, dropped=None):
     """Return the result of `find_repeats` for files by path."""
     maximum_hash = compute_maximum_hash(sum(map(len, [*kept.values(), *new.values()])))
     committed = create_index(kept | (dropped or {}), salt, maximum_hash)
-    return find_repeats(create_comparison(committed, new, dropped or {}, salt), identity)
+    return find_repeats(create_comparison(committed, kept, new, dropped or {}, salt), identity)
 
 
 def find_repeated_files(kept, new, identity="all_columns", *, salt=0, dropped=()):

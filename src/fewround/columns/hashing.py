@@ -31,7 +31,11 @@ _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
 
 def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashes:
     """Return a 63-bit hash of each row. A null, a NaN and an absent column are the same."""
-    sums = sum_column_hashes(columns, row_count, salt)
+    return mix_row_sums(sum_column_hashes(columns, row_count, salt), salt)
+
+
+def mix_row_sums(sums: Hashes, salt: int) -> Hashes:
+    """Replace the result of `sum_column_hashes` with the hashes of its rows."""
     for start in range(0, len(sums), _TILE_ROW_COUNT):
         tile = sums[start : start + _TILE_ROW_COUNT]
         np.right_shift(mix_words(tile, salt), np.uint64(1), out=tile)

@@ -59,6 +59,7 @@ class RowComparison:
     obstacles: list[Obstacle]
     record_commit: Callable[[], None] = lambda: None  # to be called if the snapshot is saved
     row_identity: RowIdentity | None = None  # if the comparison has chosen it
+    is_complete: bool = True  # False if some kept blocks had neither a sample nor a holder
 
 
 CompareRows = Callable[[Difference, SchemaChange], Awaitable[RowComparison]]

@@ -10,8 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.datasets.hash_index import MAXIMUM_COPIES, BlockPairs, Comparison
-from fewround.datasets.hash_runs import Indices, locate_values
+from fewround.datasets.hash_runs import Indices, locate_values, mark_members
 from fewround.protocol.hash_samples import HASH_LIMIT, Hashes
+from fewround.storage.partitions import parse_partitions
 
 MINIMUM_DISTINCT_ROWS = 16  # if rows may repeat, files with fewer can be equal by chance
 
@@ -36,8 +37,7 @@ def find_equal_files(comparison: Comparison, has_distinct_rows: bool) -> BlockPa
     """
     new, committed = comparison.new, comparison.committed
     blocks, digests = np.arange(new.block_count), new.get_column("digest")
-    is_tested = np.bitwise_count(new.get_column("residue_mask")) >= MINIMUM_DISTINCT_ROWS
-    is_tested |= has_distinct_rows
+    is_tested = _mark_diverse_files(comparison) | has_distinct_rows
     directories = new.get_column("directory")
     new_groups = _list_files(blocks, digests), _sum_directories(blocks, digests, directories)
     kept = np.zeros(0, np.int64)
@@ -64,6 +64,37 @@ def find_equal_files(comparison: Comparison, has_distinct_rows: bool) -> BlockPa
         (output,), members = doubled.list_blocks(group), whole.list_blocks(other)
         if output in members:
             yield from _pair_blocks([output], [block for block in members if block != output])
+
+
+def find_reloaded_files(comparison: Comparison, has_distinct_rows: bool) -> BlockPairs:
+    """Find each new file that equals another in its partition, apart from times of day.
+
+    With `has_distinct_rows`, one of the two may lack partition columns of the other.
+    """
+    new, committed = comparison.new, comparison.committed
+    digests = new.get_column("content_digest")  # 0 in a dataset with a key
+    tested = np.flatnonzero(_mark_diverse_files(comparison) & (digests != 0))
+    if not len(tested):
+        return
+    committed_digests = committed.get_column("content_digest")
+    kept = np.flatnonzero(mark_members(committed_digests, digests[tested]))
+    kept = kept[comparison.mark_kept(kept)]
+    files = _list_files(tested, digests[tested])
+    kept_files = _list_files(kept + new.block_count, committed_digests[kept])
+    for others in (files, kept_files):
+        for group, other in _match_groups(files, others):
+            pair = int(tested[group]), int(others.blocks[other])
+            paths = (comparison.blocks[key].path for key in comparison.get_ids(np.sort(pair)))
+            first, second = (dict(parse_partitions(path)) for path in paths)
+            is_equal = first | second == second | first if has_distinct_rows else first == second
+            if is_equal and pair[0] != pair[1]:
+                yield pair
+
+
+def _mark_diverse_files(comparison: Comparison) -> NDArray[np.bool_]:
+    """Return whether each new file has too many distinct rows to equal another one by chance."""
+    masks = comparison.new.get_column("residue_mask")
+    return np.asarray(np.bitwise_count(masks) >= MINIMUM_DISTINCT_ROWS)
 
 
 def _list_files(blocks: Indices, digests: Hashes) -> _Groups:

@@ -1,7 +1,7 @@
 """The hash samples of many blocks, as a few runs. A look-up takes time only for its hashes."""
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
@@ -23,6 +23,7 @@ from fewround.datasets.hash_runs import (
     merge_entries,
     merge_runs,
 )
+from fewround.protocol.block_table import Block
 from fewround.protocol.hash_samples import HASH_LIMIT, Hashes
 
 MAXIMUM_COPIES = 8  # the blocks with one hash or digest that a refusal names
@@ -173,6 +174,7 @@ class HashIndex:
 class Comparison:
     """The samples of a commit. `committed` has the blocks that stay, at the rate of `new`."""
 
+    blocks: Mapping[str, Block]  # of the next snapshot
     committed: HashIndex
     dropped: Indices  # the blocks of `committed` that do not stay
     new: HashIndex

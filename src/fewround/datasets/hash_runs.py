@@ -23,6 +23,7 @@ BLOCK_RECORD = np.dtype(
         ("id", "S32"),
         ("row_count", "i8"),
         ("digest", "u8"),
+        ("content_digest", "u8"),
         ("directory", "u8"),  # a hash of its directory when it was indexed
         ("residue_mask", "u8"),
         ("lowest_hash", "u8"),
@@ -118,7 +119,7 @@ class HashRun:
         blocks = np.zeros(len(parts), BLOCK_RECORD)
         for name in ("id", "row_count"):
             blocks[name] = [getattr(block, name) for block in sampled]
-        for name in ("digest", "residue_mask"):
+        for name in ("digest", "content_digest", "residue_mask"):
             blocks[name] = [getattr(part, name) for part in parts]
         directories = (dirname(block.path).encode() for block in sampled)
         blocks["directory"] = list(map(xxhash.xxh3_64_intdigest, directories))

@@ -4,12 +4,16 @@ docs/repeated-rows.md has the rules, and journal/repeated-rows.md their derivati
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
+from dataclasses import dataclass
 
 import numpy as np
 
-from fewround.datasets.difference import Difference
-from fewround.datasets.equal_files import MINIMUM_DISTINCT_ROWS, find_equal_files
+from fewround.datasets.equal_files import (
+    MINIMUM_DISTINCT_ROWS,
+    find_equal_files,
+    find_reloaded_files,
+)
 from fewround.datasets.globs import match_globs
 from fewround.datasets.hash_index import MAXIMUM_COPIES, BlockPairs, Comparison, HashIndex
 from fewround.datasets.hash_runs import (
@@ -22,13 +26,31 @@ from fewround.datasets.hash_runs import (
 from fewround.datasets.small_files import find_contained_small_files
 from fewround.datasets.truncation import TruncatedList
 from fewround.errors import abbreviate_names
+from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import RowIdentity
+from fewround.store.records import DatasetRecord, HeldBlock
 
 _COLLISION_PROBABILITY = 1e-6  # that hash collisions alone refuse a commit
 _MAXIMUM_EXAMPLE_COUNT = 5
 
 Partners = defaultdict[str, set[str]]  # by new block, the blocks that have some of its rows
+
+
+@dataclass(frozen=True)
+class ComparedChange:
+    """The blocks of `added` are compared with each other, and with the other ones of `blocks`."""
+
+    dataset: DatasetRecord
+    base: PackedBlocks[HeldBlock]  # the snapshot whose rows are known not to repeat
+    blocks: PackedBlocks[HeldBlock]  # the snapshot after the change
+    added: Set[str]
+    dropped: Set[str]
+    allow_repeats: tuple[str, ...]  # globs
+
+    def is_allowed(self, key: str) -> bool:
+        """Return whether the added block `key` may repeat rows."""
+        return match_globs(self.allow_repeats, [self.blocks[key].path])
 
 
 def find_repeats(
@@ -61,6 +83,7 @@ def find_repeats(
         for key, other_key in found_pairs:
             partners[key].add(other_key)
     pairs += find_equal_files(comparison, has_distinct_rows)
+    pairs += find_reloaded_files(comparison, has_distinct_rows)
     blocks = np.unique(np.array(pairs, np.int64))
     block_ids = dict(zip(blocks.tolist(), comparison.get_ids(blocks), strict=True))
     for block, other in pairs:
@@ -92,25 +115,24 @@ def count_collisions(pair_count: int, maximum_hash: int) -> int:
 
 
 def report_repeats(
-    difference: Difference, partners: Partners, identity: RowIdentity | None
+    change: ComparedChange, partners: Partners, identity: RowIdentity | None
 ) -> Iterator[Obstacle]:
     """Yield an obstacle for the `partners` that --allow-repeats does not match."""
-    blocks, key_columns = difference.blocks, difference.dataset.key_columns
+    blocks, key_columns = change.blocks, change.dataset.key_columns
     examples, named = [], set[str]()
     for key, others in partners.items():
-        if not match_globs(difference.request.allow_repeats, [blocks[key].path]):
+        if not change.is_allowed(key):
             names = ("itself" if other == key else blocks[other].path for other in others)
             examples.append(f"{blocks[key].path} (rows of {abbreviate_names(sorted(names), 3)})")
             named |= {key, *others}
     if not examples:
         return
     compared = f"the key ({', '.join(key_columns)})" if key_columns else "all columns"
+    remedy = "add --allow-repeats GLOB"
     if key_columns:
-        remedy = "correct the key with `fewround dataset create --key`"
-    elif identity == "none":
-        remedy = "add --allow-repeats GLOB"
-    else:
-        remedy = "run `fewround dataset create` with --row-identity none"
+        remedy += ", or correct the key with `fewround dataset create --key`"
+    elif identity != "none":
+        remedy += ", or run `fewround dataset create --row-identity none` if rows often repeat"
     yield Obstacle(
         "repeated_rows",
         f"These new files repeat rows, compared by {compared}: "

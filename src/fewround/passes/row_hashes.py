@@ -3,13 +3,15 @@
 import dataclasses
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fewround.columns.definitions import PANDAS_INDEX_PREFIX
-from fewround.columns.hashing import examine_rows, hash_rows, is_model_input
+from fewround.columns.hashing import examine_rows, is_model_input, mix_row_sums, sum_column_hashes
+from fewround.columns.operations import get_values
 from fewround.errors import RefusalError, suggest_match
 from fewround.model.design.column_types import ConversionError, convert_to_type
 from fewround.passes.binding.stored_levels import save_committed_batch
@@ -31,6 +33,7 @@ from fewround.protocol.schema import ColumnTypes
 from fewround.storage.disk_cache import DiskCache
 
 _FILTER_MASK = 2**20 - 1
+_DAY_MICROSECONDS = 86_400 * 10**6
 
 
 @dataclass(slots=True)
@@ -101,7 +104,7 @@ def sample_row_hashes(
     columns, mistyped_names = _convert_columns(batch, settings)
     if mistyped_names and batch.merged_ranges:  # the error has the pass repeated for single files
         raise RefusalError("invalid_value", f"{mistyped_names[0]!r} does not have its type.")
-    hashes = hash_rows(columns, batch.row_count, settings.salt)
+    hashes, content_hashes = _hash_rows(batch, columns, settings)
     samples, stop = [], 0
     is_found = _find_hashes(hashes, np.array(search_hashes, np.uint64)) if search_hashes else None
     search_digest = compute_search_digest(search_hashes)
@@ -113,9 +116,35 @@ def sample_row_hashes(
             found_hashes=tuple(found),
             search_digest=search_digest,
             mistyped_columns=mistyped_names,
+            content_digest=int(content_hashes[rows].sum()) % HASH_LIMIT,
         )
         samples.append(sample)
     return samples
+
+
+def _hash_rows(
+    batch: Batch, columns: dict[str, Column], settings: HashSettings
+) -> tuple[Hashes, Hashes]:
+    """Return the hashes of the rows, and those for `HashSample.content_digest`: none with a key."""
+    sum_hashes = partial(sum_column_hashes, row_count=batch.row_count, salt=settings.salt)
+    if settings.key_columns:
+        return mix_row_sums(sum_hashes(columns), settings.salt), np.zeros(0, np.uint64)
+    content, omitted = {}, {}
+    for name, column in columns.items():
+        if batch.columns[name].is_partition:
+            omitted[name] = column
+        elif column.kind == "timestamp":  # midnight stands for a date, not a time of loading
+            has_time = get_values(column) % np.int64(_DAY_MICROSECONDS) != 0
+            nulls = False if column.nulls is None else column.nulls
+            content[name] = dataclasses.replace(column, nulls=has_time | nulls)
+            omitted[name] = dataclasses.replace(column, nulls=~has_time | nulls)
+        else:
+            content[name] = column
+    sums = sum_hashes(content)
+    if not omitted:
+        return (hashes := mix_row_sums(sums, settings.salt)), hashes
+    hashes = mix_row_sums(sums + sum_hashes(omitted), settings.salt)
+    return hashes, mix_row_sums(sums, settings.salt)
 
 
 def _convert_columns(

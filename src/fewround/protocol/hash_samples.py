@@ -44,6 +44,7 @@ class HashSample(Struct, frozen=True, array_like=True, gc=False):
     found_hashes: tuple[Hash, ...] = ()  # the request's `search_hashes` that these rows have
     search_digest: Hash = 0  # `compute_search_digest` of those `search_hashes`
     mistyped_columns: tuple[str, ...] = ()  # they do not convert, and are hashed as stored
+    content_digest: Hash = 0  # `digest` without partition values and times of day; 0 with a key
 
     def __post_init__(self) -> None:
         if len(self.packed_hashes) != 8 * len(self.packed_counts):
@@ -102,6 +103,7 @@ def merge_hash_samples(samples: list[HashSample]) -> HashSample:
         tuple(sorted({x for sample in samples for x in sample.found_hashes})),
         samples[0].search_digest,
         tuple(sorted({name for sample in samples for name in sample.mistyped_columns})),
+        sum(sample.content_digest for sample in samples) % HASH_LIMIT,
     )
 
 

@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from itertools import islice
 from typing import Protocol
 
@@ -38,9 +38,10 @@ _HASHES_PER_BLOCK = 16  # the size of a sample's other fields
 class HashingError(Exception):
     """`files` has the path, a holder and the problem of each file that has no sample."""
 
-    def __init__(self, files: list[tuple[str, str, str]]) -> None:
+    def __init__(self, files: list[tuple[str, str, str]], unreachable_ids: Set[str]) -> None:
         super().__init__(files)
         self.files = files
+        self.unreachable_ids = unreachable_ids  # the blocks that no holder could read
 
     def create_obstacle(self) -> Obstacle:
         examples = [
@@ -105,7 +106,7 @@ class HashExchanges:
         samples = await asyncio.to_thread(_join_samples, blocks, aggregate.samples)
         if len(samples) < len(blocks):
             block = next(block for block in blocks if block.id not in samples)
-            raise HashingError([(block.path, block.holders[0], "a reply lacks its sample")])
+            raise HashingError([(block.path, block.holders[0], "a reply lacks its sample")], set())
         return samples
 
     async def _run_exchange(self, request: HashRequest, blocks: dict[str, HeldBlock]) -> Aggregate:
@@ -137,7 +138,9 @@ class HashExchanges:
             )
         except (RefusalError, JobFailedError):
             assert run.exchange
-            raise HashingError(self._describe_unreachable_files(run.exchange, blocks)) from None
+            unreachable_ids = {rows[0] for rows in run.exchange.unreachable}
+            causes = self._describe_unreachable_files(run.exchange, blocks)
+            raise HashingError(causes, unreachable_ids) from None
         finally:
             driver.close_job(job_id)
         files = {
@@ -151,7 +154,7 @@ class HashExchanges:
             )
         }
         if files:
-            raise HashingError(sorted(files))
+            raise HashingError(sorted(files), set())
         return merge_aggregates([entry.aggregate for entry in result.contributions])
 
     def _describe_unreachable_files(
@@ -175,6 +178,27 @@ class HashExchanges:
             for block in map(blocks.__getitem__, {rows[0] for rows in exchange.unreachable})
             for worker in block.holders
         ]
+
+
+class ReachableHashSamples:
+    """Omits the blocks that no holder can read now, and keeps the last such `error`."""
+
+    def __init__(self, source: HashSampleSource) -> None:
+        self._source = source
+        self.error: HashingError | None = None
+
+    async def collect_samples(
+        self, request: HashRequest, blocks: Sequence[HeldBlock]
+    ) -> dict[str, HashSample]:
+        while blocks:
+            try:
+                return await self._source.collect_samples(request, blocks)
+            except HashingError as error:
+                if not error.unreachable_ids:
+                    raise
+                self.error = error
+                blocks = [block for block in blocks if block.id not in error.unreachable_ids]
+        return {}
 
 
 def _join_samples(

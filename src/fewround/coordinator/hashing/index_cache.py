@@ -14,9 +14,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.coordinator.hashing.index_files import RunList, load_index, load_run_list, save_index
-from fewround.datasets.difference import Difference
 from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
 from fewround.datasets.hash_runs import BLOCK_RECORD, Indices, mark_members
+from fewround.datasets.repeats import ComparedChange
 from fewround.mapped_arrays import MappedArrays, MappingCorruptionError
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.hash_samples import HashSettings, add_rate_margin
@@ -127,10 +127,10 @@ class HashIndexCache:
         return await asyncio.shield(self._run_update(dataset, lambda _: state.add_samples(added)))
 
     def record_commit(
-        self, previous: SnapshotIndex, difference: Difference, added: HashIndex
+        self, previous: SnapshotIndex, change: ComparedChange, added: HashIndex
     ) -> None:
         """Advance the index to the next snapshot, when it is next used or saved."""
-        blocks, dropped = difference.blocks, list(difference.dropped)
+        blocks, dropped = change.blocks, list(change.dropped)
 
         def advance_state() -> SnapshotIndex:
             is_dropped = mark_members(previous.missing_ids, np.array(dropped, "S"))
@@ -138,7 +138,7 @@ class HashIndexCache:
             state = replace(state, blocks=blocks, missing_ids=state.missing_ids[~is_dropped])
             return state.add_samples(added)
 
-        self._deferred_updates[difference.dataset.name] = advance_state
+        self._deferred_updates[change.dataset.name] = advance_state
 
     async def discard_index(self, dataset: str) -> None:
         """Forget a corrupt index. The next use reads the verified files, or asks the workers."""

@@ -24,7 +24,7 @@ from fewround.datasets.hash_runs import ARRAY_TYPES, HashRun
 from fewround.protocol.hash_samples import HASH_FORMAT, HashSettings
 
 _LIST_NAME = "runs"
-_FORMAT = f"hash index 2, {HASH_FORMAT}"
+_FORMAT = f"hash index 3, {HASH_FORMAT}"
 
 
 class RunList(Struct, frozen=True):
