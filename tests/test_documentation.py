@@ -78,14 +78,14 @@ def test_documented_options_exist():
 
 
 def test_python_methods_are_documented():
-    names = [name for owner in (Client, Fit) for name in vars(owner) if not name.startswith("_")]
+    names = [name for owner in (Client, Fit) for name in dir(owner) if not name.startswith("_")]
     page = (ROOT / "docs" / "python.md").read_text()
     assert [name for name in names if not re.search(rf"[`.]{name}\b", page)] == []
 
 
 def test_routes_are_documented():
     source = "".join(path.read_text() for path in (ROOT / "src/fewround/coordinator").glob("*.py"))
-    routes = re.findall(r'web\.(get|post|delete)\(\s*"([^"]+)"', source)
+    routes = re.findall(r'web\.(get|post|put|patch|delete)\(\s*"([^"]+)"', source)
     patterns = [f"{verb.upper()} {re.sub('{.*?}', '[A-Z]+', path)}[`?]" for verb, path in routes]
     page = (ROOT / "docs" / "http-api.md").read_text()
     assert routes and [pattern for pattern in patterns if not re.search(pattern, page)] == []

@@ -2,6 +2,7 @@
 
 `Client` connects to a cluster. `describe`, `fit`, `terms` and `evaluate` work on a data frame,
 without a cluster. Both kinds of fit are a `Fit`, which predicts, compares and writes reports.
+`DeliveryWriter` writes a dataset's files, and the delivery that states them.
 """
 
 import importlib
@@ -10,6 +11,7 @@ __all__ = [
     "Client",
     "ClientError",
     "CommitRefusedError",
+    "DeliveryWriter",
     "Fit",
     "RateChangeError",
     "RefusalError",
@@ -29,11 +31,13 @@ if TYPE_CHECKING:
     from fewround.client.fit import Fit, RateChangeError
     from fewround.errors import RefusalError
     from fewround.notebook.functions import describe, evaluate, fit, terms
+    from fewround.producer.writer import DeliveryWriter
 
 _MODULES = {
     "Client": "fewround.client.client",
     "ClientError": "fewround.client.errors",
     "CommitRefusedError": "fewround.client.errors",
+    "DeliveryWriter": "fewround.producer.writer",
     "Fit": "fewround.client.fit",
     "RateChangeError": "fewround.client.fit",
     "RefusalError": "fewround.errors",

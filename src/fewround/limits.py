@@ -9,3 +9,6 @@ MAXIMUM_ROUND_COUNT = 200
 MAXIMUM_UNFINISHED_JOB_COUNT = 1_000
 MAXIMUM_MESSAGE_BYTES = 128 * 2**20
 MAXIMUM_REQUEST_BYTES = 32 * 2**20
+MAXIMUM_DELIVERY_CHANGE_COUNT = 4_000_000  # in all delivery files of one commit
+MAXIMUM_DELIVERY_BYTES = 2**30  # the same
+MAXIMUM_UPLOAD_BYTES = 4 * 2**20  # of each segment in which a delivery file is uploaded

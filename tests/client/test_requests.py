@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from fewround import Client, ClientError, RefusalError
-from fewround.client.client import encode_request
+from fewround.client.connection import encode_request
 from fewround.client.errors import CommitRefusedError
 from fewround.client.submissions import create_fit_submission
 from tests.support.coordinator_stub import run_stub, write_configuration
@@ -32,7 +32,7 @@ def test_commit_takes_path_objects_but_not_a_single_path(tmp_path):
         with pytest.raises(ClientError, match="lists no path"):
             client.commit_dataset("a", files=[])
     _, (_, _, body) = stub.requests
-    assert (body["parent"], len(body["idempotency_key"])) == ("s1", 32)
+    assert (body["parent"], len(body["request_id"])) == ("s1", 32)
 
 
 @pytest.mark.parametrize(

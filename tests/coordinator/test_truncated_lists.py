@@ -4,7 +4,7 @@ import asyncio
 
 import msgspec
 
-from fewround.cli.dataset_commands import format_commit, format_description
+from fewround.cli.dataset_text import format_commit, format_description
 from fewround.coordinator import datasets
 from fewround.datasets import rules, truncation
 from fewround.store.sqlite import SqliteStore

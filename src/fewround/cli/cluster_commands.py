@@ -4,7 +4,8 @@ import shlex
 from argparse import ArgumentParser, Namespace
 
 from fewround.cli.arguments import parse_count
-from fewround.cli.dataset_commands import add_dataset_options, format_commit
+from fewround.cli.dataset_commands import add_dataset_options
+from fewround.cli.dataset_text import format_commit
 from fewround.cli.output import EXIT_REFUSED, print_document, print_notice
 from fewround.client.text import format_count
 from fewround.cluster.local import start_cluster, stop_cluster

@@ -3,31 +3,26 @@
 from __future__ import annotations
 
 import sys
-from argparse import ArgumentParser, ArgumentTypeError, Namespace, _ActionsContainer
-from collections import Counter
+from argparse import ArgumentParser, BooleanOptionalAction, Namespace
 
 from fewround import TYPE_CHECKING
-from fewround.cli.arguments import (
-    UsageError,
-    add_client_arguments,
-    create_client,
-    parse_count,
-    parse_row_count,
+from fewround.cli.arguments import UsageError, add_client_arguments, create_client, parse_count
+from fewround.cli.commit_arguments import add_commit_options, collect_commit_options
+from fewround.cli.dataset_text import format_commit, format_description, format_section
+from fewround.cli.output import (
+    EXIT_FAILURE,
+    EXIT_REFUSED,
+    check_output_path,
+    print_document,
+    print_json,
+    print_notice,
 )
-from fewround.cli.output import EXIT_FAILURE, EXIT_REFUSED, print_document, print_json, print_notice
 from fewround.client.errors import CommitRefusedError
-from fewround.client.text import escape_text, format_count, format_submitter, format_time
+from fewround.client.text import escape_text
+from fewround.files import stream_atomically
 
 if TYPE_CHECKING:
     from typing import Any
-
-LISTED_LINE_COUNT = 20
-LOCATION_TITLES = {
-    "missing": "Missing",
-    "under_replicated": "Under-replicated",
-    "uncommitted": "Uncommitted",
-    "tombstoned": "Copies of removed or replaced blocks",
-}
 
 
 def add_dataset_show_arguments(parser: ArgumentParser) -> None:
@@ -60,12 +55,27 @@ def add_dataset_create_arguments(parser: ArgumentParser) -> None:
         "--workers", type=parse_count, required=True, metavar="N", help="workers that hold files"
     )
     add_dataset_options(parser)
+    add_commit_settings(parser)
+
+
+def add_commit_settings(parser: ArgumentParser) -> None:
     parser.add_argument(
+        "--require-deliveries",
+        action=BooleanOptionalAction,
+        help="refuse a commit that takes its files from a scan of the workers",
+    )
+    identity = parser.add_mutually_exclusive_group()
+    identity.add_argument(
+        "--row-identity",
+        choices=("all_columns", "none"),
+        help="without a key; with none, rows may repeat (default: chosen by the first commit)",
+    )
+    identity.add_argument(
         "--key",
         nargs="+",
         action="extend",
         metavar="COLUMN",
-        help="the columns that identify a row, by which commits find repeated rows (default: all)",
+        help="the columns that identify a row, by which commits find repeated rows",
     )
 
 
@@ -76,6 +86,8 @@ def run_dataset_create(arguments: Namespace) -> int:
         arguments.replicas,
         arguments.worker_local_paths,
         key=arguments.key,
+        row_identity=arguments.row_identity,
+        require_deliveries=arguments.require_deliveries,
     )
     return print_description(description, arguments)
 
@@ -83,91 +95,60 @@ def run_dataset_create(arguments: Namespace) -> int:
 def add_dataset_commit_arguments(parser: ArgumentParser) -> None:
     add_dataset_show_arguments(parser)
     add_commit_options(parser)
+    parser.add_argument("--idempotency-key", metavar="KEY", help="the same as --name")
     parser.add_argument(
-        "--idempotency-key", metavar="KEY", help="a repeated commit returns this one's snapshot"
+        "--output", metavar="FILE", help="with --dry-run: write the disks' changes as a delivery"
     )
-
-
-def add_commit_options(parser: _ActionsContainer) -> None:
-    parser.add_argument("--dry-run", action="store_true", help="only print the changes")
-    parser.add_argument(
-        "--expect-rows", type=parse_row_count, metavar="N", help="the snapshot's total rows"
-    )
-    parser.add_argument(
-        "--files", metavar="LIST", help="a text file with every path of the snapshot, one per line"
-    )
-    parser.add_argument(
-        "--incremental",
-        action="store_true",
-        help="--files lists only new and replaced files; others stay unless --remove matches them",
-    )
-    for option, description in (
-        ("--remove", "confirm that these paths are deleted"),
-        ("--reinstate", "accept an earlier version of these paths"),
-        ("--allow-repeats", "confirm that these new files' rows are distinct records"),
-    ):
-        parser.add_argument(option, action="append", default=[], metavar="GLOB", help=description)
-    parser.add_argument(
-        "--column-type",
-        action="append",
-        default=[],
-        type=parse_column_type,
-        metavar="NAME=TYPE",
-        help="change a column to number, boolean, text, date, timestamp[:ZONE] or 'low<high'",
-    )
-    parser.add_argument(
-        "--parent",
-        metavar="SNAPSHOT",
-        help="refuse if another snapshot is the latest; 'none' before the first commit",
-    )
-    parser.add_argument(
-        "--base",
-        action="append",
-        metavar="SNAPSHOT",
-        help="the preceding delivery's snapshot; refuse if a later one shows that this may be late",
-    )
-
-
-def parse_column_type(text: str) -> tuple[str, str]:
-    name, separator, type_text = text.partition("=")
-    if not (name and separator):
-        raise ArgumentTypeError(f"{text!r} does not have the form NAME=TYPE, such as zip=text")
-    return name, type_text
-
-
-def collect_commit_options(arguments: Namespace) -> dict[str, Any]:
-    """Return the arguments of `create_commit_request` that the command line sets."""
-    keys = ("expect_rows", "files", "remove", "reinstate", "allow_repeats", "parent", "base")
-    options = {key: value for key in keys if (value := getattr(arguments, key)) not in (None, [])}
-    if "files" in options:
-        from fewround.cli.input_files import read_file_list
-
-        options["files"] = read_file_list(arguments.files, arguments.incremental)
-    if arguments.incremental:
-        if "files" not in options:
-            raise UsageError("--incremental requires --files LIST, with the new and replaced paths")
-        options["incremental"] = True
-    if arguments.column_type:
-        options["column_types"] = dict(arguments.column_type)
-    return options
 
 
 def run_dataset_commit(arguments: Namespace) -> int:
-    return commit_and_print(arguments.name, arguments)
+    if arguments.output is not None and (arguments.delivery or not arguments.dry_run):
+        raise UsageError("--output writes what a scan proposes: pass --dry-run, without --delivery")
+    check_output_path(arguments.output)
+    outcome = request_commit(arguments.name, arguments, collect_commit_options(arguments))
+    exit_code = print_outcome(outcome, arguments.json)
+    if arguments.output is not None:
+        _write_proposal(outcome, arguments.output)
+    return exit_code
 
 
-def commit_and_print(dataset: str, arguments: Namespace) -> int:
-    options = collect_commit_options(arguments)
+def request_commit(dataset: str, arguments: Namespace, options: dict[str, Any]) -> dict[str, Any]:
+    """Return the outcome of a commit with `options`, even if it is refused."""
     try:
-        outcome = create_client(arguments).commit_dataset(
+        return create_client(arguments).commit_dataset(
             dataset, dry_run=arguments.dry_run, idempotency_key=arguments.idempotency_key, **options
         )
     except CommitRefusedError as error:
-        outcome = error.outcome
-        if arguments.json:
-            print_notice(format_commit(outcome))
-    print_document(outcome, format_commit(outcome), arguments.json)
-    return EXIT_REFUSED if outcome["status"] == "refused" else 0
+        return error.outcome
+
+
+def print_outcome(outcome: dict[str, Any], as_json: bool) -> int:
+    """Print a commit's outcome, and return the command's exit code."""
+    is_refused = outcome["status"] == "refused"
+    if is_refused and as_json:
+        print_notice(format_commit(outcome))
+    print_document(outcome, format_commit(outcome), as_json)
+    return EXIT_REFUSED if is_refused else 0
+
+
+def _write_proposal(outcome: dict[str, Any], path: str) -> None:
+    import msgspec
+
+    from fewround.protocol.deliveries import Delivery
+    from fewround.protocol.delivery_files import encode_delivery
+
+    if outcome["proposal"] is None:
+        raise OSError(f"cannot write {path}: this dry run proposes no delivery")
+    labels = {
+        change["previous_id"] or change["id"]: change["previous_path"] or change["path"]
+        for change in outcome["changes"]
+    }
+    lines = encode_delivery(msgspec.convert(outcome["proposal"], Delivery), labels)
+    stream_atomically(path, lambda file: file.writelines(lines))
+    print_notice(
+        f"Wrote the proposed delivery to {path}. Review it, and then run "
+        f"`fewround dataset commit {outcome['dataset']} --delivery {path}`."
+    )
 
 
 add_dataset_list_arguments = add_client_arguments
@@ -230,123 +211,3 @@ def run_dataset_missing(arguments: Namespace) -> int:
 def print_description(description: dict[str, Any], arguments: Namespace) -> int:
     print_document(description, format_description(description), arguments.json)
     return 0
-
-
-def format_section(
-    title: str, lines: list[str], limit: int | None = LISTED_LINE_COUNT, omitted_count: int = 0
-) -> list[str]:
-    """Return no line if `lines` is empty. The response itself lacks `omitted_count` entries."""
-    shown = lines[:limit]
-    omitted, hint = (
-        len(lines) - len(shown) + omitted_count,
-        "" if omitted_count else ", which --json lists",
-    )
-    shown += [f"and {omitted:,} more{hint}"] if omitted else []
-    return [f"{title}:", *(f"  {escape_text(line)}" for line in shown)] if lines else []
-
-
-def format_size(document: dict[str, Any]) -> str:
-    return (
-        f"{format_count(document['row_count'], 'row')} in "
-        f"{format_count(document['block_count'], 'block')}"
-    )
-
-
-def format_commit(outcome: dict[str, Any]) -> str:
-    dataset, changes = outcome["dataset"], outcome["changes"]
-    silent = format_section("Silent workers", outcome["silent_workers"])
-    if outcome["status"] == "refused":
-        causes = [f"{obstacle['code']}: {obstacle['message']}" for obstacle in outcome["obstacles"]]
-        title = f"The commit of {dataset} is refused, and nothing has changed"
-        return "\n".join(format_section(title, causes, None) + silent)
-    counts = Counter(change["kind"] for change in changes)
-    omitted = Counter(outcome["omitted_counts"])
-    counts.update({kind: omitted[kind] for kind in omitted.keys() - LOCATION_TITLES.keys()})
-    change_lines = [
-        f"{change['kind']:<10} {change['path']} ({format_count(change['row_count'], 'row')})"
-        for change in sorted(changes, key=lambda change: change["kind"] == "added")
-    ]
-    changed_types = format_column_types(outcome) if outcome["previous_snapshot"] else []
-    snapshot, size = f"snapshot {outcome['snapshot']} of {dataset}", format_size(outcome)
-    difference = f"{outcome['row_count'] - outcome['previous_row_count']:+,} rows"
-    conclusion = {
-        "committed": f"Committed {snapshot}: {size} ({difference})",
-        "unchanged": f"No change to {snapshot}: {size}",
-        "dry_run": f"Dry run: a commit would give {dataset} {size} ({difference})",
-    }
-    return "\n".join(
-        [
-            *format_section(
-                ", ".join(f"{counts[kind]:,} {kind}" for kind in counts),
-                change_lines,
-                omitted_count=counts.total() - len(changes),
-            ),
-            *format_section("New or changed columns", changed_types),
-            *format_section("Kept despite --remove, because they exist", outcome["retained"]),
-            *format_section(
-                "Left uncommitted", outcome["uncommitted"], omitted_count=omitted["uncommitted"]
-            ),
-            *format_section(
-                "Left out as copies of removed or replaced blocks",
-                list(map(format_location, outcome["tombstoned"])),
-                omitted_count=omitted["tombstoned"],
-            ),
-            *silent,
-            *format_under_replication(outcome),
-            conclusion[outcome["status"]],
-        ]
-    )
-
-
-def format_under_replication(outcome: dict[str, Any]) -> list[str]:
-    block_count = outcome.get("under_replicated_count")  # absent in the results of 0.3.0
-    hint = f"`fewround dataset show {outcome['dataset']}` lists them"
-    return [f"Under-replicated blocks: {block_count:,}; {hint}"] if block_count else []
-
-
-def format_column_types(document: dict[str, Any]) -> list[str]:
-    return [f"{name}: {text}" for name, text in document["column_types"].items()]
-
-
-def format_location(location: dict[str, Any]) -> str:
-    last_workers = ", ".join(location["last_workers"])
-    return (
-        f"{location['path']}  {location['id']}  {format_count(location['row_count'], 'row')}  "
-        f"held by {', '.join(location['workers']) or 'no worker'}"
-        + (f"; at the last commit by {last_workers}" if last_workers else "")
-    )
-
-
-def format_description(description: dict[str, Any]) -> str:
-    key = ", ".join(description["key_columns"])
-    lines = [
-        f"Dataset {description['name']}: {format_count(description['worker_count'], 'worker')} "
-        f"declared, {format_count(len(description['members']), 'member')}, "
-        f"{format_count(description['replica_count'], 'replica')}"
-        + (", worker-local paths" if description["worker_local_paths"] else "")
-        + (f", key ({escape_text(key)})" if key else ""),
-        f"Latest snapshot {description['snapshot']}: {format_size(description)}"
-        if description["snapshot"]
-        else f"No snapshot yet: `fewround dataset commit {description['name']}` makes the first",
-        *format_section("Columns", format_column_types(description)),
-        *format_section("Snapshots", list(map(format_snapshot, description["snapshots"]))),
-        *format_section("Silent workers", description["silent_workers"], None),
-    ]
-    for key, title in LOCATION_TITLES.items():
-        limit = None if key in ("missing", "under_replicated") else LISTED_LINE_COUNT
-        lines += format_section(
-            title,
-            list(map(format_location, description[key])),
-            limit,
-            description["omitted_counts"].get(key, 0),
-        )
-    unreadable = [
-        f"{file['path']} on {file['worker']}: {file['message']}"
-        for file in description["unreadable"]
-    ]
-    return "\n".join(lines + format_section("Unreadable", unreadable))
-
-
-def format_snapshot(snapshot: dict[str, Any]) -> str:
-    text = f"{snapshot['id']}  {format_time(snapshot['committed_at'])}  {format_size(snapshot)}"
-    return text + format_submitter(snapshot.get("submitter"))

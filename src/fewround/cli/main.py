@@ -37,6 +37,7 @@ COMMANDS = {
     "dataset list": ("dataset_commands", "List the datasets."),
     "dataset missing": ("dataset_commands", "Print the files to restore on a worker, for rsync."),
     "dataset retire": ("dataset_commands", "End a worker's membership of a dataset."),
+    "delivery create": ("delivery_command", "Write the delivery that states a producer's files."),
     "block list": ("block_command", "Print the paths and hashes of a directory's files."),
     "block split": ("block_command", "Split a file into pieces that other workers can hold."),
     "demo": ("demo_command", "Run a checked fit on generated data and a temporary cluster."),

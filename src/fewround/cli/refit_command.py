@@ -9,11 +9,8 @@ from fewround.cli.arguments import (
     add_output_argument,
     create_client,
 )
-from fewround.cli.dataset_commands import (
-    add_commit_options,
-    collect_commit_options,
-    commit_and_print,
-)
+from fewround.cli.commit_arguments import add_commit_options, collect_commit_options
+from fewround.cli.dataset_commands import print_outcome, request_commit
 from fewround.cli.fit_command import (
     JOB_OPTIONS,
     LIMIT_OPTIONS,
@@ -56,7 +53,8 @@ def run_refit(arguments: Namespace) -> int:
     client = create_client(arguments)
     if arguments.dry_run:
         print_notice("This is a dry run, so nothing is refitted or written.")
-        return commit_and_print(find_dataset(client, arguments.fit), arguments)
+        outcome = request_commit(find_dataset(client, arguments.fit), arguments, commit_options)
+        return print_outcome(outcome, arguments.json)
     settings = {key: getattr(arguments, key) for key in REFIT_OPTIONS}
     job = client.submit_refit(arguments.fit, commit=arguments.commit, **settings, **commit_options)
     return print_limited_result(client, job["job_id"], arguments)

@@ -5,7 +5,7 @@ import sys
 from argparse import Namespace
 from collections.abc import Callable
 
-from fewround.cli.dataset_commands import format_commit
+from fewround.cli.dataset_text import format_commit
 from fewround.cli.output import (
     EXIT_FAILURE,
     EXIT_REFUSED,

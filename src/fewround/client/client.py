@@ -4,13 +4,13 @@ from __future__ import annotations
 
 import json
 import os
-import re
 from collections.abc import Callable, Iterable, Mapping
 
 from fewround import TYPE_CHECKING
-from fewround.client.errors import ClientError, CommitRefusedError
+from fewround.client.connection import quote_segment
+from fewround.client.datasets import DatasetMethods
+from fewround.client.errors import ClientError
 from fewround.client.frames import Description, Evaluation, TermTests
-from fewround.client.settings import create_transport
 from fewround.client.submissions import (
     check_setting_names,
     create_commit_request,
@@ -21,7 +21,6 @@ from fewround.client.submissions import (
     create_term_tests,
     encode_fit_reference,
     is_file_name,
-    list_strings,
     omit_null_values,
 )
 
@@ -38,25 +37,13 @@ POLL_SECONDS = 0.25  # the interval between progress reports; a result is return
 _QUIET_POLL_SECONDS = 0.75  # without progress reports; below `PENDING_INTERVAL_SECONDS`
 
 
-class Client:
+class Client(DatasetMethods):
     """A connection to the cluster of the file `config`, by default that of FEWROUND_CONFIG.
 
     A request raises `ClientError` after `timeout` seconds without a serving coordinator.
     `on_notice` receives the reason of each wait; by default it is logged as a warning.
     Jobs with one `name` share one client's part of a busy cluster; the default name is random.
     """
-
-    def __init__(
-        self,
-        config: str | os.PathLike[str] | None = None,
-        *,
-        timeout: float = 60.0,
-        on_notice: Callable[[str], None] | None = None,
-        name: str | None = None,
-    ) -> None:
-        self._name = os.urandom(8).hex() if name is None else name
-        self._on_notice = on_notice or log_notice
-        self._transport = create_transport(config, timeout, self._on_notice)
 
     def fit(
         self, dataset: str, formula: str, *, manifest: ManifestForm = "full", **settings: Any
@@ -219,11 +206,10 @@ class Client:
             "request_id": os.urandom(16).hex(),
             **submission,
         }
-        commit, dataset = body.get("commit"), body.get("dataset")
-        if isinstance(commit, Mapping) and isinstance(dataset, str):
-            body["commit"] = self._add_parent(dataset, commit)
         if body.get("idempotency_key") is None:
             body["idempotency_key"] = os.urandom(16).hex()
+        if isinstance(body.get("commit"), Mapping) and isinstance(body.get("dataset"), str):
+            return self._send_commit("/v1/jobs", body["dataset"], body, "commit")
         return self._send_request("POST", "/v1/jobs", body)
 
     def wait(
@@ -280,82 +266,6 @@ class Client:
         """Declare the store current when no worker will connect, and return the status."""
         return self._send_request("POST", "/v1/store/confirm")
 
-    def create_dataset(
-        self,
-        name: str,
-        worker_count: int,
-        replica_count: int = 1,
-        worker_local_paths: bool = False,
-        *,
-        key: str | Iterable[str] | None = None,
-    ) -> Document:
-        """`key` names the columns that identify a row. It can also be changed after a commit."""
-        creation = {
-            "name": name,
-            "worker_count": worker_count,
-            "replica_count": replica_count,
-            "worker_local_paths": worker_local_paths,
-            "key_columns": None if key is None else list_strings(key),
-        }
-        if key is not None:  # so that a delayed request does not undo a later change of the key
-            creation["key_version"] = self.get_status()["key_versions"].get(name, 0)
-        return self._send_request("POST", "/v1/datasets", creation)
-
-    def commit_dataset(
-        self,
-        name: str,
-        *,
-        dry_run: bool = False,
-        idempotency_key: str | None = None,
-        **options: Any,
-    ) -> Document:
-        """Make the next snapshot. Raise `CommitRefusedError` if the commit is refused.
-
-        `options` are those of `create_commit_request`.
-        """
-        request = self._add_parent(name, create_commit_request(**options))
-        key = os.urandom(16).hex() if idempotency_key is None else idempotency_key
-        request |= {"dry_run": dry_run, "idempotency_key": key, "request_id": os.urandom(16).hex()}
-        outcome = self._send_request("POST", f"/v1/datasets/{quote_segment(name)}/commits", request)
-        if outcome["status"] == "refused":
-            raise CommitRefusedError(outcome)
-        return outcome
-
-    def get_dataset(self, name: str) -> Document:
-        return self._send_request("GET", f"/v1/datasets/{quote_segment(name)}")
-
-    def list_datasets(self) -> list[str]:
-        return list(self._send_request("GET", "/v1/datasets")["datasets"])
-
-    def find_missing_files(self, dataset: str, worker: str) -> Document:
-        """Return the `files` to copy to `worker`, each with its `path` and a `holder`."""
-        path = f"/v1/datasets/{quote_segment(dataset)}/workers/{quote_segment(worker)}/missing"
-        return self._send_request("GET", path)
-
-    def retire_worker(self, dataset: str, worker: str) -> Document:
-        """A worker that is silent when the call begins is not retired after it has returned."""
-        path = f"/v1/datasets/{quote_segment(dataset)}/workers/{quote_segment(worker)}"
-        description = self.get_dataset(dataset)
-        path += "?if_silent=true" if worker in description["silent_workers"] else ""
-        try:
-            return self._send_request("DELETE", path)
-        except ClientError as error:
-            if error.code != "not_found" or worker not in description["members"]:
-                raise
-            return self.get_dataset(dataset)  # a retransmission finds the worker already retired
-
-    def _add_parent(self, dataset: str, request: Mapping[str, Any]) -> Document:
-        """Return the commit `request` with a parent, so that it cannot undo a later commit."""
-        if (parent := request.get("parent")) is None:
-            path = f"/v1/datasets/{quote_segment(dataset)}/snapshots/latest"
-            parent = self._send_request("GET", path)["snapshot"] or "none"
-        return {**request, "parent": parent}
-
-    def _send_request(self, method: str, path: str, body: object = None) -> Document:
-        content = b"" if body is None else encode_request(body)
-        document: Document = json.loads(self._transport.send_request(method, path, content)[1])
-        return document
-
 
 def find_dataset(client: Client, fit: Fit | str) -> str:
     """Return the name of the dataset of a fit or a job id."""
@@ -365,32 +275,3 @@ def find_dataset(client: Client, fit: Fit | str) -> str:
 def check_manifest_form(manifest: str) -> None:
     if manifest not in ("full", "compact"):
         raise ValueError(f"manifest must be 'full' or 'compact', got {manifest!r}")
-
-
-def encode_request(body: object) -> bytes:
-    def convert_scalar(value: Any) -> object:
-        if hasattr(value, "tolist"):  # NumPy
-            return value.tolist()
-        raise TypeError(f"a request holds text, numbers and lists, not {value!r}")
-
-    try:
-        return json.dumps(body, default=convert_scalar, allow_nan=False).encode()
-    except ValueError:
-        raise ClientError("invalid_request", "every number of a request must be finite") from None
-
-
-def quote_segment(text: str) -> str:
-    """Percent-encode one segment of a path."""
-    if not text.strip("."):
-        raise ClientError("invalid_request", f"{text!r} is not a valid name or job id")
-    if re.fullmatch(r"[\w-]+", text, re.ASCII):  # the usual case, without the slow import
-        return text
-    from urllib.parse import quote
-
-    return quote(text, safe="", errors="replace")
-
-
-def log_notice(message: str) -> None:
-    import logging
-
-    logging.getLogger("fewround").warning("%s", message)

@@ -39,6 +39,12 @@ def encode_fit_reference(fit: Fit | FitResult | str | None) -> Document | str | 
 
 def create_commit_request(
     *,
+    delivery: str | os.PathLike[str] | Iterable[str | os.PathLike[str]] | None = None,
+    delivery_name: str | None = None,
+    previous: str | None = None,
+    table_versions: Mapping[str, int] | int | None = None,
+    tables: Mapping[str, str] | None = None,
+    remove_tables: str | Iterable[str] = (),
     expect_rows: int | None = None,
     files: Mapping[str, str | None] | Iterable[str] | None = None,
     incremental: bool = False,
@@ -49,10 +55,15 @@ def create_commit_request(
     parent: str | None = None,
     base: str | Iterable[str] | None = None,
 ) -> Document:
-    """`files` lists paths, or maps each to its hash: all of the snapshot, or with `incremental`
+    """Return the request for a commit, in which `delivery_files` has paths until it is sent.
+
+    `delivery` is the path of a delivery file, or several for a backlog or for parts. Without it,
+    a scan or the tables' logs give the delivery, with `delivery_name` and `previous`.
+    `table_versions` has the version of each Delta table, or of the only one. `tables` names the
+    worker with each table's authoritative copy.
+    `files` lists paths, or maps each to its hash: all of the snapshot, or with `incremental`
     only the new and replaced ones. `remove`, `reinstate` and `allow_repeats` are globs.
-    `parent` defaults to the snapshot that is the latest when the call begins.
-    `base` is the preceding delivery's snapshot, for a call that may be delayed.
+    Without `delivery`, `parent` defaults to the snapshot that is the latest when the call begins.
     `column_types` changes the types of columns, as in `{"zip": "text"}`.
     """
     if isinstance(files, str | os.PathLike):
@@ -63,7 +74,21 @@ def create_commit_request(
         if not (files or incremental):
             message = "files lists no path; it must have every path of the snapshot"
             raise ClientError("invalid_request", message)
+    paths = [delivery] if isinstance(delivery, str | os.PathLike) else list(delivery or ())
+    if delivery is not None and not paths:
+        raise ClientError("invalid_request", "delivery lists no file")
+    if not isinstance(table_versions, Mapping | None):
+        table_versions = {"": table_versions}
+    optional = {
+        "delivery_files": [os.fspath(path) for path in paths] or None,
+        "name": delivery_name,
+        "previous": previous,
+        "table_versions": dict(table_versions or {}) or None,
+        "tables": dict(tables or {}) or None,
+        "remove_tables": list_strings(remove_tables) or None,
+    }
     return {
+        **omit_null_values(optional),
         "expect_rows": expect_rows,
         "files": files,
         "incremental": incremental,

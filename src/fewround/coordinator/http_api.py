@@ -6,6 +6,7 @@ from typing import Annotated, Any
 import msgspec
 from aiohttp import web
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from fewround.coordinator import catalog
 from fewround.coordinator.access.audit import audit_logger
@@ -16,7 +17,14 @@ from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.middleware import create_json_response, get_submitter, require_leader
 from fewround.errors import suggest_match
-from fewround.protocol.api import FINAL_STATES, AnySubmission, CommitRequest, DatasetCreation
+from fewround.limits import MAXIMUM_REQUEST_BYTES
+from fewround.protocol.api import (
+    FINAL_STATES,
+    AnySubmission,
+    CommitRequest,
+    DatasetCreation,
+    RefitSubmission,
+)
 from fewround.protocol.results import ManifestForm
 from fewround.store.audit_lines import audit_write
 
@@ -43,6 +51,7 @@ def create_client_routes() -> list[web.RouteDef]:
         web.get("/v1/datasets/{name}", require_leader(_get_dataset)),
         web.get("/v1/datasets/{name}/snapshots/latest", require_leader(_get_latest_snapshot)),
         web.post("/v1/datasets/{name}/commits", require_leader(_commit_dataset)),
+        web.put("/v1/uploads/{digest}", require_leader(_save_upload)),
         web.get("/v1/datasets/{name}/workers/{worker}/missing", require_leader(_get_missing_files)),
         web.delete(
             "/v1/datasets/{name}/workers/{worker}",
@@ -57,6 +66,12 @@ async def _submit_job(request: web.Request, leader: Leader) -> web.Response:
     defaults = {"kind": "fit", "client": request.remote or ""}
     check_submission_size(await request.read())
     submission: AnySubmission = await _read_body(request, AnySubmission, defaults)
+    if isinstance(submission, RefitSubmission) and submission.commit:
+        # The store keeps the submission, so its deliveries count towards the limit on its size.
+        async with leader.uploads.expand_request(
+            submission.commit, MAXIMUM_REQUEST_BYTES
+        ) as commit:
+            submission = replace(submission, commit=commit)
     return create_json_response(await leader.jobs.submit_job(submission, get_submitter(request)))
 
 
@@ -116,7 +131,14 @@ async def _get_latest_snapshot(request: web.Request, leader: Leader) -> web.Resp
 async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
     name = _get_dataset_name(request, leader)
     commit: CommitRequest = await _read_body(request, CommitRequest, {})
-    return create_json_response(await run_commit(leader, name, commit, get_submitter(request).name))
+    async with leader.uploads.expand_request(commit) as whole_commit:
+        outcome = await run_commit(leader, name, whole_commit, get_submitter(request).name)
+    return create_json_response(outcome)
+
+
+async def _save_upload(request: web.Request, leader: Leader) -> web.Response:
+    await leader.uploads.save_segment(request.match_info["digest"], await request.read())
+    return create_json_response({})
 
 
 async def _get_missing_files(request: web.Request, leader: Leader) -> web.Response:

@@ -27,6 +27,7 @@ from fewround.coordinator.errors import ApiError
 from fewround.coordinator.jobs import JobService
 from fewround.coordinator.members import MemberRecorder
 from fewround.coordinator.standby import DatasetCaches
+from fewround.coordinator.uploads import Uploads
 from fewround.lru import LruCache
 from fewround.protocol.api import FINAL_STATES, ClusterStatus, WorkerStatus
 from fewround.protocol.commit import CommitOutcome
@@ -99,6 +100,7 @@ class Leader:
         self.under_replicated_counts: dict[str, int] = {}  # by dataset, at its last count
         self.refused_commits = LruCache[tuple[str, str], CommitOutcome](_REFUSED_COMMIT_COUNT)
         self.accepted_commits = LruCache[tuple[str, str], CommitOutcome](_ACCEPTED_COMMIT_COUNT)
+        self.uploads = Uploads()
         self.members = MemberRecorder(repository)
         self.admission_count = 0
         self._name = name

@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from fewround.client.client import encode_request
+from fewround.client.connection import encode_request
 from fewround.client.fit import Fit
 from fewround.client.frames import Description, Evaluation, TermTests
 from fewround.client.submissions import (

@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 
 from fewround.errors import Reason
-from fewround.protocol.deliveries import Delivery, DeliveryName, RowIdentity
+from fewround.protocol.deliveries import Delivery, DeliveryName, RowIdentity, UploadedFile
 from fewround.protocol.saved_fits import Identifier, SavedFit
 from fewround.protocol.schema import DatasetName, RowCount, parse_definition
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -28,6 +28,7 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     """Either `deliveries` state the next snapshot, or the other fields direct a resolver."""
 
     deliveries: tuple[Delivery, ...] = ()  # a backlog or parts, in any order
+    delivery_files: tuple[UploadedFile, ...] = ()  # the HTTP layer turns them into `deliveries`
     name: DeliveryName | None = None  # of the resolver's delivery; it overrides `idempotency_key`
     previous: DeliveryName | None = None  # of the resolver's delivery
     table_versions: dict[str, Annotated[int, Meta(ge=0)]] = {}  # by table, or "" for the only one
@@ -49,7 +50,7 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     request_id: RequestId | None = None  # a job's commit has the job's id
 
     def __post_init__(self) -> None:
-        if self.deliveries and (
+        if (self.deliveries or self.delivery_files) and (
             names := [name for name in _RESOLVER_FIELDS if getattr(self, name)]
         ):
             raise ValueError(

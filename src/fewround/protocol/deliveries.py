@@ -40,6 +40,13 @@ class Delivery(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     part_count: Annotated[int, Meta(ge=1)] = 1
 
 
+class UploadedFile(Struct, frozen=True, forbid_unknown_fields=True):
+    """A delivery file that a client has uploaded to the leader."""
+
+    name: Annotated[str, Meta(max_length=4096)]  # for error messages
+    digests: Annotated[tuple[str, ...], Meta(max_length=4096)]  # the SHA-256 of each segment
+
+
 class DeliveryRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A committed delivery. Each repetition of its name returns `snapshot` again."""
 

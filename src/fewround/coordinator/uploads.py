@@ -1,0 +1,101 @@
+"""Delivery files, which clients upload in segments and a commit's request names by digest."""
+
+import asyncio
+import hashlib
+from collections.abc import AsyncIterator, Iterable, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager
+
+import zstandard
+from msgspec.structs import replace
+
+from fewround.coordinator.errors import ApiError
+from fewround.limits import (
+    MAXIMUM_DELIVERY_BYTES,
+    MAXIMUM_DELIVERY_CHANGE_COUNT,
+    MAXIMUM_UPLOAD_BYTES,
+)
+from fewround.lru import LruCache
+from fewround.protocol.api import CommitRequest
+from fewround.protocol.deliveries import Delivery, UploadedFile
+from fewround.protocol.delivery_files import decode_delivery
+
+# Of compressed segments. A whole list of 1.5 million files takes about 30 MiB.
+_CAPACITY_BYTES = 256 * 2**20
+_ENTRY_BYTES = 256  # the key and the bookkeeping of one segment
+
+
+class Uploads:
+    """The segments that this leader has received. A client sends them again to the next one."""
+
+    def __init__(self) -> None:
+        self._segments = LruCache[str, bytes](_CAPACITY_BYTES, lambda s: len(s) + _ENTRY_BYTES)
+        # Decoded, a delivery takes twice the size of its file, so only one large one is in memory.
+        self._large_request_lock = asyncio.Lock()
+
+    async def save_segment(self, digest: str, content: bytes) -> None:
+        if len(content) > MAXIMUM_UPLOAD_BYTES:
+            raise ApiError(
+                "invalid_request",
+                f"An upload has at most {MAXIMUM_UPLOAD_BYTES:,} bytes, not {len(content):,}. "
+                "Split the file into segments.",
+            )
+        self._segments.put_value(digest, await asyncio.to_thread(_compress, digest, content))
+
+    @asynccontextmanager
+    async def expand_request(
+        self, request: CommitRequest, maximum_bytes: int = MAXIMUM_DELIVERY_BYTES
+    ) -> AsyncIterator[CommitRequest]:
+        """Yield `request` with the decoded `delivery_files` among its `deliveries`."""
+        if not (files := request.delivery_files):
+            yield request
+            return
+        digests = [digest for file in files for digest in file.digests]
+        sizes = map(zstandard.frame_content_size, self._get_segments(digests))
+        if (byte_count := sum(sizes)) > maximum_bytes:
+            raise ApiError(
+                "invalid_request",
+                f"The delivery files of this request exceed {maximum_bytes >> 20:,} MiB. "
+                f"`fewround dataset commit` takes up to {MAXIMUM_DELIVERY_BYTES >> 20:,} MiB.",
+            )
+        async with AsyncExitStack() as stack:
+            if byte_count > MAXIMUM_UPLOAD_BYTES:
+                await stack.enter_async_context(self._large_request_lock)
+            contents = [self._get_segments(file.digests) for file in files]
+            try:
+                decoded = await asyncio.to_thread(_decode_files, files, contents)
+                whole = replace(request, deliveries=request.deliveries + decoded, delivery_files=())
+            except ValueError as error:
+                raise ApiError("invalid_request", str(error)) from None
+            yield whole
+
+    def _get_segments(self, digests: Iterable[str]) -> list[bytes]:
+        segments = []
+        for digest in digests:
+            if (segment := self._segments.get_value(digest)) is None:
+                raise ApiError(
+                    "missing_upload",
+                    f"This leader lacks the segment {digest:.64}. Upload the delivery files again, "
+                    "and repeat the request.",
+                )
+            segments.append(segment)
+        return segments
+
+
+def _compress(digest: str, content: bytes) -> bytes:
+    if (actual := hashlib.sha256(content).hexdigest()) != digest:
+        raise ApiError("invalid_request", f"The SHA-256 of the upload is {actual}, not {digest}.")
+    # The compressor's result keeps the capacity for incompressible input, so it is copied.
+    return bytes(memoryview(zstandard.compress(content, 1)))
+
+
+def _decode_files(
+    files: Sequence[UploadedFile], contents: Sequence[list[bytes]]
+) -> tuple[Delivery, ...]:
+    deliveries, remaining_count = [], MAXIMUM_DELIVERY_CHANGE_COUNT
+    for file, segments in zip(files, contents, strict=True):
+        decompressor = zstandard.ZstdDecompressor()
+        stream = decompressor.stream_reader(b"".join(segments), read_across_frames=True)
+        delivery = decode_delivery(stream, file.name, remaining_count)
+        remaining_count -= len(delivery.additions) + len(delivery.removals)
+        deliveries.append(delivery)
+    return tuple(deliveries)

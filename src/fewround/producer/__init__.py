@@ -1,0 +1,1 @@
+"""The tools that run beside a producer's files, without a cluster."""

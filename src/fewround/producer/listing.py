@@ -1,0 +1,160 @@
+"""The additions of a delivery: the producer's files, found and hashed as workers do it."""
+
+import multiprocessing
+import os
+from collections.abc import Iterable, Sequence
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
+from pathlib import Path, PurePosixPath
+from typing import NamedTuple
+
+from fewround.errors import RefusalError
+from fewround.protocol.deliveries import RETAINED_DIRECTORY, Addition
+from fewround.resources import count_usable_cores
+from fewround.storage.checksums import FileChangedError
+from fewround.storage.directories import describe_read_error, list_files
+from fewround.storage.partitions import parse_partitions
+from fewround.storage.records import inspect_file
+
+_LISTED_PROBLEM_COUNT = 20
+# Threads contend for the GIL over small files. Fewer files take less than the start of a process.
+_MINIMUM_MULTIPROCESS_FILE_COUNT = 4_000
+_FILES_PER_TASK = 64
+_UNFINISHED = "It is a writer's temporary file. Wait until the producer has finished."
+
+
+class HashedFile(NamedTuple):
+    path: str
+    block_id: str
+    row_count: int
+    is_piece: bool
+
+
+def find_files(directory: Path, paths: Iterable[str] = ()) -> list[str]:
+    """Return the data files in `paths`, by default in all of `directory`, but no retained one.
+
+    Each of `paths` is a file or a directory, relative to `directory` as the results are.
+    """
+    found: set[str] = set()
+    problems: dict[str, str] = {}
+    for path in list(paths) or [""]:
+        if (directory / path).is_file():
+            found.add(path)
+            continue
+        prefix = f"{path}/" if path else ""
+        listing = list_files(directory / path, lambda: None, {})
+        found.update(prefix + name for name in listing.files)
+        problems |= {prefix + problem.path: problem.message for problem in listing.problems}
+        problems |= {prefix + name: _UNFINISHED for name in listing.temporary_paths}
+    raise_problems(directory, {key: problems[key] for key in problems if not is_retained(key)})
+    return sorted(path for path in found if not is_retained(path))
+
+
+def is_retained(path: str) -> bool:
+    return path.partition("/")[0] == RETAINED_DIRECTORY
+
+
+def resolve_path(directory: Path, path: str | os.PathLike[str]) -> str:
+    """Return `path` relative to `directory`, or "" for `directory` itself.
+
+    Raise `ValueError` if it is outside `directory`, or has a name that workers skip.
+    """
+    root = Path(os.path.normpath(directory.absolute()))
+    absolute = Path(os.path.normpath(root / path))
+    if not absolute.is_relative_to(root):
+        raise ValueError(f"{os.fspath(path)} is not in the directory {directory}")
+    parts = absolute.relative_to(root).parts
+    if any(is_hidden(name) for name in parts):
+        raise ValueError(
+            f"{os.fspath(path)} has a name that begins with '.' or '_', so workers skip it"
+        )
+    return "/".join(parts)
+
+
+def check_delivery_path(directory: Path, output: Path) -> None:
+    """Raise `ValueError` if workers would take the delivery file `output` for a data file."""
+    root, file = directory.resolve(), output.resolve()
+    if file.is_relative_to(root) and not any(map(is_hidden, file.relative_to(root).parts)):
+        raise ValueError(
+            f"the output {output} would count as a data file of {directory}. Write it elsewhere, "
+            "or begin its name with '_'."
+        )
+
+
+def is_hidden(name: str) -> bool:
+    """Return whether workers skip `name`. A partition column may begin with "_"."""
+    return name.startswith(".") or (name.startswith("_") and "=" not in name)
+
+
+def hash_files(
+    directory: Path, paths: Sequence[str], may_start_processes: bool = False
+) -> list[HashedFile]:
+    """Hash `paths` as `inspect_files` does. Raise `RefusalError` if one has a problem."""
+    results = inspect_files(directory, paths, may_start_processes)
+    raise_problems(
+        directory, {path: item for path, item in results.items() if isinstance(item, str)}
+    )
+    return [item for item in results.values() if isinstance(item, HashedFile)]
+
+
+def inspect_files(
+    directory: Path, paths: Sequence[str], may_start_processes: bool
+) -> dict[str, HashedFile | str]:
+    """Return each file's identity or the message of its problem, computed on all cores.
+
+    A new process imports the main module again, so only a command sets `may_start_processes`.
+    """
+    executor: Executor
+    if may_start_processes and len(paths) >= _MINIMUM_MULTIPROCESS_FILE_COUNT:
+        executor = ProcessPoolExecutor(count_usable_cores(), multiprocessing.get_context("spawn"))
+    else:
+        executor = ThreadPoolExecutor(count_usable_cores())
+    with executor:
+        results = executor.map(partial(_try_file, directory), paths, chunksize=_FILES_PER_TASK)
+        return dict(zip(paths, results, strict=True))
+
+
+def hash_file_as(file: Path, path: str) -> HashedFile:
+    """Return the identity that `file` has at `path`, whose directories have partition values."""
+    block = inspect_file(file.parent, file.name, get_partitions=lambda _: parse_partitions(path))
+    return HashedFile(path, block.block_id, block.stop - block.start, block.piece is not None)
+
+
+def list_additions(directory: Path, files: Iterable[HashedFile]) -> tuple[Addition, ...]:
+    """Return one addition for each block. Raise `RefusalError` if two files have equal rows."""
+    first_paths: dict[str, str] = {}
+    additions, problems = [], {}
+    for file in sorted(files, key=lambda file: (file.is_piece, file.path)):
+        first_path = first_paths.setdefault(file.block_id, file.path)
+        if first_path == file.path or not file.row_count:
+            additions.append(Addition(file.block_id, file.path))
+        elif not file.is_piece:
+            problems[file.path] = (
+                f"It has the bytes of {first_path}, so both are one block. Leave the copy out. If "
+                "its rows are other records, write it with `DeliveryWriter.write_table`."
+            )
+    raise_problems(directory, problems)
+    return tuple(additions)
+
+
+def raise_problems(directory: Path, problems: dict[str, str]) -> None:
+    """Raise `RefusalError` if `problems` has a message for any path."""
+    if problems:
+        paths = sorted(problems)
+        lines = [f"  {PurePosixPath(p)}: {problems[p]}" for p in paths[:_LISTED_PROBLEM_COUNT]]
+        if len(paths) > len(lines):
+            lines.append(f"  and {len(paths) - len(lines):,} more")
+        message = "\n".join([f"Cannot deliver the files in {directory}:", *lines])
+        raise RefusalError("invalid_value", message, paths)
+
+
+def _try_file(directory: Path, path: str) -> HashedFile | str:
+    """Return the file's identity, or the message of its problem."""
+    try:
+        return hash_file_as(directory / path, path)
+    except FileChangedError:
+        return "It is being written. Wait until the producer has finished."
+    except OSError as error:
+        return describe_read_error(error)
+    except ValueError as error:
+        return f"It cannot be used: {str(error).strip().rstrip('.')}. Replace it or leave it out."

@@ -1,0 +1,198 @@
+"""The JSON Lines form of a delivery: a header, and then one change on each line."""
+
+import io
+import re
+from collections.abc import Iterator, Mapping
+from functools import partial
+from typing import Any, BinaryIO, Literal
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from fewround.errors import suggest_match
+from fewround.limits import MAXIMUM_DELIVERY_CHANGE_COUNT
+from fewround.protocol.deliveries import Addition, Delivery
+from fewround.protocol.schema import parse_definition
+
+FORMAT_VERSION = 1
+MAXIMUM_LINE_LENGTH = 2**20
+MAXIMUM_PATH_LENGTH = 4096
+
+_CHANGE_FIELDS = ("additions", "removals", "remove_globs")
+_HEADER_KEYS = (
+    "format",
+    *(name for name in Delivery.__struct_fields__ if name not in _CHANGE_FIELDS),
+    "has_end_line",
+)
+_BLOCK_ID = re.compile(r"[0-9a-fA-F]{32}")
+_INVALID_COMPONENTS = frozenset({"", ".", ".."})
+_CHANGE_FORMS = '{"add": ID, "path": PATH}, {"remove": ID}, {"remove_glob": GLOB} or {"end": true}'
+_NAME_RULE = "must have 1 to 200 characters, no '/' or control character, and no leading '.'"
+
+
+class DeliveryFormatError(ValueError):
+    """A delivery is malformed. For a file, the message names the line."""
+
+
+class _Change(Struct, omit_defaults=True, forbid_unknown_fields=True, gc=False):
+    add: str | None = None
+    remove: str | None = None
+    remove_glob: str | None = None
+    path: str | None = None
+    end: Literal[True] | None = None
+
+
+_decode_change = msgspec.json.Decoder(_Change).decode
+
+
+def encode_delivery(delivery: Delivery, removed_paths: Mapping[str, str] = {}) -> Iterator[bytes]:
+    """Yield the lines of `delivery`. `removed_paths` has labels for the ids of its removals.
+
+    The header announces the last line, so that a reader detects a truncated file.
+    """
+    header = msgspec.to_builtins(replace(delivery, additions=(), removals=(), remove_globs=()))
+    header = {key: value for key, value in header.items() if key not in _CHANGE_FIELDS}
+    encode = msgspec.json.Encoder().encode
+    yield encode({"format": FORMAT_VERSION, **header, "has_end_line": True}) + b"\n"
+    for glob in delivery.remove_globs:
+        yield encode(_Change(remove_glob=glob)) + b"\n"
+    for block_id in delivery.removals:
+        yield encode(_Change(remove=block_id, path=removed_paths.get(block_id))) + b"\n"
+    for addition in delivery.additions:
+        yield encode(_Change(add=addition.block_id, path=addition.path)) + b"\n"
+    yield encode(_Change(end=True)) + b"\n"
+
+
+def decode_delivery(
+    stream: BinaryIO, file_name: str, maximum_change_count: int = MAXIMUM_DELIVERY_CHANGE_COUNT
+) -> Delivery:
+    """Return the delivery in `stream`, or raise `DeliveryFormatError` with `file_name`."""
+    text = io.TextIOWrapper(stream, "utf-8-sig", "surrogateescape")
+    header, lacks_end_line, line_number = None, False, 0
+    additions: list[Addition] = []
+    removals: list[str] = []
+    globs: list[str] = []
+    try:
+        for line in iter(partial(text.readline, MAXIMUM_LINE_LENGTH + 1), ""):
+            line_number += 1
+            if len(line) > MAXIMUM_LINE_LENGTH:
+                raise ValueError(f"it is longer than {MAXIMUM_LINE_LENGTH:,} characters")
+            if line.isspace():
+                continue
+            if header is None:
+                header, lacks_end_line = _parse_header(line)
+                continue
+            match _parse_change(line):
+                case _Change(str(block_id), None, None, str(path), None):
+                    additions.append(Addition(_parse_block_id(block_id), parse_path(path)))
+                case _Change(None, str(block_id), None, _, None):
+                    removals.append(_parse_block_id(block_id))
+                case _Change(None, None, str(glob), None, None) if glob:
+                    globs.append(glob)
+                case _Change(None, None, None, None, True):
+                    lacks_end_line = False
+                case _:
+                    raise ValueError(f"expected one of {_CHANGE_FORMS}")
+            if len(additions) + len(removals) + len(globs) > maximum_change_count:
+                raise ValueError(
+                    f"a commit can have at most {MAXIMUM_DELIVERY_CHANGE_COUNT:,} changes"
+                )
+    except (ValueError, RecursionError) as error:
+        problem = _describe_error(error)
+        raise DeliveryFormatError(f"{file_name}, line {line_number}: {problem}.") from None
+    finally:
+        text.detach()
+    if header is None:
+        raise DeliveryFormatError(f"{file_name}, line 1: expected a header, but the file is empty.")
+    if lacks_end_line:
+        raise DeliveryFormatError(
+            f'{file_name}, line {line_number}: the file ends without the line {{"end": true}} that '
+            "its header announces, so it is truncated. Copy or create it again."
+        )
+    return replace(
+        header, additions=tuple(additions), removals=tuple(removals), remove_globs=tuple(globs)
+    )
+
+
+def create_header(fields: Mapping[str, Any]) -> Delivery:
+    """Return a delivery with `fields`, or raise `DeliveryFormatError` with the field."""
+    try:
+        delivery = msgspec.convert(fields, Delivery)
+        for text in delivery.column_types.values():
+            parse_definition(text)
+    except ValueError as error:
+        raise DeliveryFormatError(_describe_error(error)) from None
+    if delivery.name is None and delivery.parent is None:  # either prevents a second commit
+        raise DeliveryFormatError('the header needs a `name`, such as "2030-01-31"')
+    if delivery.name and delivery.name == delivery.previous:
+        raise DeliveryFormatError(f"`previous` must differ from the name {delivery.name!r}")
+    if delivery.part_index >= delivery.part_count:
+        raise DeliveryFormatError(
+            f"`part_index` counts from 0, so it must be below `part_count` "
+            f"({delivery.part_count}), not {delivery.part_index}"
+        )
+    return delivery
+
+
+def parse_path(text: str) -> str:
+    """Return the path of an addition without a leading "./", or raise `ValueError`."""
+    path = text.removeprefix("./")
+    if len(path) > MAXIMUM_PATH_LENGTH:
+        raise ValueError(f"`path` is longer than {MAXIMUM_PATH_LENGTH:,} characters")
+    if "\0" in path or not _INVALID_COMPONENTS.isdisjoint(path.split("/")):
+        raise ValueError(
+            "`path` must name a file relative to the dataset's directory, such as "
+            f"'month=1/part-0.parquet', not {text!r}"
+        )
+    return path
+
+
+def _parse_header(line: str) -> tuple[Delivery, bool]:
+    """Return the delivery without its changes, and whether the file must have an end line."""
+    fields = msgspec.json.decode(line, type=dict[str, Any])
+    if "format" not in fields:
+        raise ValueError('expected a header such as {"format": 1, "dataset": "d", "name": "n"}')
+    if (version := fields.pop("format")) != FORMAT_VERSION:
+        raise ValueError(f"this release reads `format` {FORMAT_VERSION}, not {version!r:.40}")
+    for key in fields:
+        if key in (*_Change.__struct_fields__, *_CHANGE_FIELDS):
+            raise ValueError(f"`{key}` is in the header. Put each change on a line of its own")
+        if key not in _HEADER_KEYS:
+            raise ValueError(f"unknown field {key!r:.80}.{suggest_match(key[:80], _HEADER_KEYS)}")
+    if not isinstance(has_end_line := fields.pop("has_end_line", False), bool):
+        raise ValueError("`has_end_line` must be true or false")
+    return create_header(fields), has_end_line
+
+
+def _parse_change(line: str) -> _Change:
+    try:
+        return _decode_change(line)
+    except msgspec.ValidationError as error:
+        if "unknown field `format`" in str(error):
+            raise ValueError("it is a second header. Pass each delivery as its own file") from None
+        raise ValueError(f"{error}; expected one of {_CHANGE_FORMS}") from None
+
+
+def _parse_block_id(text: str) -> str:
+    if not _BLOCK_ID.fullmatch(text):
+        raise ValueError(
+            f"expected a block id of 32 hexadecimal digits, as `fewround block list` prints it, "
+            f"not {text!r:.80}"
+        )
+    return text.lower()
+
+
+def _describe_error(error: Exception) -> str:
+    message = str(error).rstrip(".")
+    if isinstance(error, UnicodeError):
+        return "it is not UTF-8 text. Save the file with that encoding"
+    if isinstance(error, RecursionError):
+        return "its JSON is nested too deeply"
+    if match := re.search(r"matching regex .* at `\$\.(name|previous)`", message):
+        return f"`{match[1]}` {_NAME_RULE}"
+    if re.search(r"matching regex .* at `\$\.dataset`", message):
+        return "`dataset` must be a dataset's name, of letters, digits, '_', '.' and '-'"
+    if isinstance(error, msgspec.DecodeError) and not isinstance(error, msgspec.ValidationError):
+        return f"expected one complete JSON object on each line ({message})"
+    return message.replace(" - at `$.", " in `")

@@ -1,0 +1,179 @@
+"""`DeliveryWriter` states exactly its changes, and a crash or a repetition loses nothing."""
+
+import itertools
+import os
+from pathlib import Path
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fewround import DeliveryWriter, RefusalError
+from fewround.protocol.delivery_files import decode_delivery
+from fewround.storage.scanner import scan_directory
+
+TABLE = pa.table({"claims": [0, 1, 2]})
+
+
+def read_delivery(path):
+    with path.open("rb") as file:
+        return decode_delivery(file, path.name)
+
+
+def list_blocks(directory):
+    inventory = scan_directory(directory)
+    assert not (inventory.problems or inventory.temporary_paths)
+    return {f.path: f.block_id for f in inventory.files if not f.path.startswith("_")}
+
+
+@pytest.fixture
+def directory(tmp_path):
+    (tmp_path / "claims/month=1").mkdir(parents=True)
+    pq.write_table(pa.table({"claims": [7]}), tmp_path / "claims/month=1/old.parquet")
+    pq.write_table(pa.table({"claims": [8]}), tmp_path / "export.parquet")
+    return tmp_path / "claims"
+
+
+def restate_month(directory, table=TABLE, **options):
+    with DeliveryWriter(directory, "claims", "n2", previous="n1", **options) as writer:
+        writer.write_table(table, "month=1")
+        writer.remove_files("month=1/*", by_id=True)
+        writer.add_file("month=1/old.parquet", source=directory.parent / "export.parquet")
+    return read_delivery(writer.path)
+
+
+def check_restatement(directory, delivery, old_id):
+    assert {a.path: a.block_id for a in delivery.additions} == list_blocks(directory)
+    assert (len(delivery.additions), delivery.removals) == (2, (old_id,))
+    retained = pq.ParquetFile(directory / "_retained/n2/month=1/old.parquet").read()
+    assert retained["claims"].to_pylist() == [7]
+
+
+def test_a_restatement_has_the_ids_that_workers_compute(directory, tmp_path):
+    (old_id,) = list_blocks(directory).values()
+    delivery = restate_month(directory, output=tmp_path / "n2.jsonl", expect_rows=4)
+    check_restatement(directory, delivery, old_id)
+    assert read_delivery(tmp_path / "n2.jsonl") == delivery
+    assert (delivery.name, delivery.previous, delivery.row_count) == ("n2", "n1", 4)
+
+
+def test_equal_rows_are_distinct_blocks(tmp_path):
+    with DeliveryWriter(tmp_path / "new", "claims", "n1") as writer:
+        paths = [writer.write_table(pd.DataFrame({"claims": [1]})) for _ in range(2)]
+        assert list_blocks(tmp_path / "new") == {}
+    blocks = list_blocks(tmp_path / "new")
+    assert list(blocks) == paths and len(set(blocks.values())) == 2
+
+
+def test_a_repetition_changes_nothing(directory):
+    delivery = restate_month(directory)
+    (directory / "_retained/n2/month=1/old.parquet").unlink()  # as `block vacuum` does
+    blocks = list_blocks(directory)
+    assert restate_month(directory) == delivery
+    with DeliveryWriter(directory, "claims", "n2", previous="n1") as writer:
+        assert writer.is_finished
+    assert (read_delivery(writer.path), list_blocks(directory)) == (delivery, blocks)
+
+
+@pytest.mark.parametrize("change", [{"table": pa.table({"claims": [9]})}, {"expect_rows": 5}])
+def test_a_repetition_with_other_content_is_refused(directory, change):
+    delivery, blocks = restate_month(directory), list_blocks(directory)
+    with pytest.raises(FileExistsError, match="another name and previous='n2'"):
+        restate_month(directory, **change)
+    assert (restate_month(directory), list_blocks(directory)) == (delivery, blocks)
+
+
+def test_an_error_in_the_block_changes_nothing(directory):
+    blocks = list_blocks(directory)
+    with pytest.raises(KeyError), DeliveryWriter(directory, "claims", "n2") as writer:
+        writer.remove_files("*")
+        writer.write_table(TABLE, "month=1")
+        raise KeyError
+    assert list_blocks(directory) == blocks and not writer.path.exists()
+
+
+def run_until_crash(directory, step_count):
+    """Return whether a child process ended at its `step_count`-th sync or rename."""
+    if (process_id := os.fork()) == 0:
+        steps = itertools.count()
+
+        def interrupt(function):
+            return lambda *args: os._exit(9) if next(steps) == step_count else function(*args)
+
+        os.fsync, Path.rename, Path.replace = map(interrupt, (os.fsync, Path.rename, Path.replace))
+        try:
+            restate_month(directory)
+            os._exit(0)
+        finally:
+            os._exit(1)
+    exit_code = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+    assert exit_code in (0, 9)
+    return exit_code == 9
+
+
+@pytest.mark.parametrize("step_count", range(24))
+def test_a_repetition_completes_a_crashed_writer(directory, step_count):
+    (old_id,) = list_blocks(directory).values()
+    has_crashed = run_until_crash(directory, step_count)
+    assert has_crashed or step_count > 15
+    check_restatement(directory, restate_month(directory), old_id)
+
+
+def test_the_next_delivery_completes_a_crashed_one(directory, monkeypatch):
+    (old_id,) = list_blocks(directory).values()
+    with monkeypatch.context() as patch, pytest.raises(OSError):
+        patch.setattr(Path, "rename", lambda *_: os.rename("", ""))  # noqa: PTH104
+        restate_month(directory)
+    DeliveryWriter(directory, "claims", "n3", previous="n2").close()
+    delivery = read_delivery(directory / "_deliveries/n2/0/delivery.jsonl")
+    check_restatement(directory, delivery, old_id)
+
+
+def test_a_file_that_is_added_in_place_is_not_removed(directory):
+    pq.write_table(TABLE, directory / "month=1/new.parquet")
+    blocks = list_blocks(directory)
+    with DeliveryWriter(directory, "claims", "n2") as writer:
+        writer.remove_files("month=1/*")
+        writer.add_file(directory / "month=1/new.parquet")
+    assert read_delivery(writer.path).removals == (blocks["month=1/old.parquet"],)
+    assert list(list_blocks(directory)) == ["month=1/new.parquet"]
+
+
+def test_a_delivery_in_a_chain_states_its_glob(directory):
+    with DeliveryWriter(directory, "claims", "n2", previous="n1") as writer:
+        writer.remove_files("month=1/*")
+        writer.remove_files("month=0/*", missing_ok=True)
+    delivery = read_delivery(writer.path)
+    assert (delivery.removals, delivery.remove_globs) == ((), ("month=1/*",))
+    assert (directory / "_retained/n2/month=1/old.parquet").exists()
+
+
+def test_a_retained_link_keeps_its_target(directory):
+    (directory / "link.parquet").symlink_to("../export.parquet")
+    with DeliveryWriter(directory, "claims", "n2") as writer:
+        writer.remove_files("link.parquet")
+    assert (directory / "_retained/n2/link.parquet").samefile(directory.parent / "export.parquet")
+
+
+def test_bad_arguments_are_refused_before_any_change(directory):
+    blocks, source = list_blocks(directory), directory.parent / "export.parquet"
+    writer = DeliveryWriter(directory, "claims", "n2")
+    with pytest.raises(BlockingIOError, match="Another writer"):
+        DeliveryWriter(directory, "claims", "n2")
+    with pytest.raises(FileNotFoundError, match="month=9"):
+        writer.remove_files("month=9/*")
+    with pytest.raises(ValueError, match="not in the directory"):
+        writer.add_file(source)
+    with pytest.raises(ValueError, match="workers skip it"):
+        writer.write_table(TABLE, "_hidden")
+    with pytest.raises(RefusalError, match="cannot be read"):
+        writer.add_file("absent.parquet")
+    writer.add_file("month=1/old.parquet", source=source)
+    with pytest.raises(FileExistsError, match="call `remove_files` too"):
+        writer.close()
+    with pytest.raises(ValueError, match="`name` must have"):
+        DeliveryWriter(directory, "claims", "../n2")
+    with pytest.raises(ValueError, match="would count as a data file"):
+        DeliveryWriter(directory, "claims", "n2", output=directory / "n2.jsonl")
+    assert list_blocks(directory) == blocks
