@@ -1,6 +1,5 @@
-"""Comparisons of bands in a fit of release 0.4.0 keep their meaning, or are refused."""
+"""Comparisons of bands in a fit of release 0.4.0 keep their meaning."""
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -8,10 +7,8 @@ import pytest
 import fewround
 from fewround.errors import RefusalError
 from fewround.expressions import syntax
-from fewround.model.design.legacy_bands import check_band_comparisons
 from fewround.model.formula.parser import parse_model
-from fewround.protocol.results import FitResult
-from fewround.protocol.saved_fits import extract_saved_fit
+from tests.support.fixtures import convert_to_release
 
 INDICES = np.arange(120)
 TABLE = pa.table(
@@ -26,9 +23,7 @@ def create_legacy_document(formula, **options):
         patch.setattr(syntax, "order_bands", lambda comparison: comparison)
         document = fewround.fit(TABLE, formula, **options).document
     parse_model.cache_clear()
-    del document["design"]["roles"]["legacy_columns"]
-    document.pop("checksum", None)
-    return document | {"format_version": 3}
+    return convert_to_release(document, "0.4.0")
 
 
 @pytest.mark.parametrize(
@@ -48,21 +43,6 @@ def test_saved_condition_selects_the_fitted_rows(condition):
     evaluation = fewround.evaluate(fewround.Fit(document), TABLE)
     assert evaluation["row_count"] == document["row_count"]
     assert evaluation["deviance"] == pytest.approx(document["deviance"])
-
-
-def check_saved_term(comparison):
-    document = create_legacy_document(f"y ~ I({BANDS} {comparison})")
-    check_band_comparisons(extract_saved_fit(msgspec.convert(document, FitResult)))
-
-
-def test_term_whose_meaning_cannot_be_restored_is_refused():
-    with pytest.raises(RefusalError, match="by code point"):
-        check_saved_term(f">= 'medium' or x > 99 and {BANDS} not in ['low']")
-
-
-def test_term_with_sorted_labels_is_accepted():
-    document = create_legacy_document("y ~ I(cut(x, [-1, 20, 200], labels=['a', 'b']) >= 'b')")
-    assert check_band_comparisons(extract_saved_fit(msgspec.convert(document, FitResult))) is None
 
 
 def test_terms_are_added_to_a_term_that_compares_bands_by_code_point():
@@ -105,7 +85,10 @@ def test_saved_comparison_is_accepted_beside_a_term_with_its_new_meaning(is_name
     assert compute_changes(">= 'medium'") == pytest.approx(compute_changes("== 'medium'"))
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="both spellings are now parsed alike")
 def test_saved_comparison_is_accepted_in_one_operand_with_its_new_meaning():
-    term = f"I({BANDS} >= 'medium' or x > 99 and {BANDS} not in ['low'])"
-    assert fewround.terms(fewround.Fit(create_legacy_document(f"y ~ {term}")), TABLE, "x")["terms"]
+    def compute_change(comparison):
+        term = f"I({BANDS} {comparison} or x > 99 and {BANDS} not in ['low'])"
+        fit = fewround.Fit(create_legacy_document(f"y ~ {term}"))
+        return fewround.terms(fit, TABLE, f"x:{term}")["terms"][0]["deviance_change"]
+
+    assert compute_change(">= 'medium'") == pytest.approx(compute_change("== 'medium'"))

@@ -13,11 +13,11 @@ import pytest
 
 import fewround
 from fewround.columns.construction import convert_column
-from fewround.errors import RefusalError
 from fewround.model.design.column_types import ConversionError, interpret_column
 from fewround.model.design.saved import load_model
 from tests.support.blocks import expand_column
 from tests.support.designs import bind_tables
+from tests.support.fixtures import convert_to_release
 
 FIXTURE_PATH = Path(__file__).parents[1] / "fixtures" / "legacy-columns.json"
 INDICES = np.arange(120)
@@ -64,8 +64,9 @@ def test_saved_levels_match_composed_labels(name):
     fit, (saved, _) = fewround.Fit(fixture["fit"]), load_model(fixture["fit"])
     assert list(fit.predict(table[:3])) == pytest.approx(fixture["prices"])
     assert fewround.evaluate(fit, table)["deviance"] == pytest.approx(fixture["deviance"])
-    options = dict(MODELS[name])
-    bound = bind_tables(options.pop("formula"), TABLE, table, frozen=saved, **options)
+    model = saved.specification
+    options = {"holdout": model.holdout, "terms": model.terms}
+    bound = bind_tables(model.formula, TABLE, table, frozen=saved, **options)
     assert (bound.design.parameter_names, bound.merged_levels) == (saved.parameter_names, [])
     assert bound.selected_row_count == 2 * fixture["fit"]["row_count"]
 
@@ -73,8 +74,8 @@ def test_saved_levels_match_composed_labels(name):
 def create_partition_design(formula, labels):
     """Return the design that 0.4.0 saved for the directories `x=LABEL`."""
     document = fewround.fit({"x": labels * 50, "y": [1, 3] * 50}, formula).document
+    document = convert_to_release(document, "0.4.0")
     roles = document["design"]["roles"]
-    del roles["legacy_columns"]
     dict(roles["column_types"])["x"]["is_declared"] = True
     return load_model(document)[0]
 
@@ -94,13 +95,13 @@ def test_value_converts_only_to_the_spelling_of_its_directory(term, value, label
 
 
 def test_new_condition_does_not_inherit_the_reading_of_a_saved_holdout():
-    saved, _ = load_model(read_fixture("decimal holdout")["fit"])
-    assert saved.roles.legacy_columns == ("policy",)
-    bound = bind_tables("y ~ region", TABLE, frozen=saved, where="policy % 2 == 0")
-    assert bound.selected_row_count == len(TABLE) // 2
-    holdout = MODELS["decimal holdout"]["holdout"]
-    bound = bind_tables("y ~ region", TABLE, frozen=saved, where="y > 0", holdout=holdout)
-    assert bound.selected_row_count == read_fixture("decimal holdout")["fit"]["row_count"]
+    saved = fewround.Fit(read_fixture("decimal holdout")["fit"])
+    fit = fewround.fit(TABLE, "y ~ region", design_from=saved, where="hash(policy) % 2 == 0")
+    expected = fewround.fit(TABLE, "y ~ region", where="hash(policy) % 2 == 0")
+    assert fit.result.deviance == pytest.approx(expected.result.deviance)
+    fit = fewround.fit(TABLE, **MODELS["decimal holdout"], design_from=saved, where="y > 0")
+    assert fit.result.model.holdout == "hash(legacy(policy)) % 3 == 0"
+    assert fit.result.row_count == saved.result.row_count
 
 
 def test_new_condition_follows_the_order_of_a_column_that_a_saved_term_compares():
@@ -164,9 +165,7 @@ def test_only_the_value_of_a_noncanonical_directory_is_refused(term, value, labe
 def create_legacy_fit(table, formula, **options):
     """Return the fit as 0.4.0 saved it, for a `table` that both releases read alike."""
     document = fewround.fit(table, formula, **options).document
-    del document["design"]["roles"]["legacy_columns"]
-    document.pop("checksum", None)
-    return fewround.Fit({**document, "format_version": 3})
+    return fewround.Fit(convert_to_release(document, "0.4.0"))
 
 
 @pytest.mark.parametrize("term", ["I(x >= 0.9166667)", "cut(x, [0, 0.9166667, 2], right=False)"])
@@ -187,8 +186,12 @@ def test_pure_premium_keeps_the_prices_of_an_earlier_severity_model():
         frequency, table, severity=severity, amount="cost * y", allow_different_data=True
     )
     assert evaluation["expected"] == pytest.approx(expected)
-    with pytest.raises(RefusalError, match="Fit a new severity model"):
-        fewround.evaluate(fewround.fit(table, "y ~ I(risk > 'low')"), table, severity=severity)
+    frequency = fewround.fit(table, "y ~ I(risk > 'low')")  # in the order of the categories
+    expected = np.sum(frequency.predict(table) * severity.predict(table))
+    evaluation = fewround.evaluate(
+        frequency, table, severity=severity, amount="cost * y", allow_different_data=True
+    )
+    assert evaluation["expected"] == pytest.approx(expected)
 
 
 def record_fixture(model):

@@ -9,6 +9,7 @@ import fewround
 from tests.compatibility import test_legacy_bands as legacy
 from tests.end_to_end.portfolio import create_table, write_blocks
 from tests.support.cluster import run_cluster
+from tests.support.fixtures import convert_to_release
 
 BANDS = "cut(age, [0, 40, 60, 100], labels=['low', 'medium', 'high'])"
 GROUPS = f"group({BANDS}, {{'A': ['low'], 'B': ['medium', 'high']}})"
@@ -22,10 +23,8 @@ def test_command_keeps_an_earlier_holdout_that_compares_bands(tmp_path, holdout,
     write_blocks(table := create_table(), tmp_path / "data", worker_count=1)
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         saved = cluster.run_json("fit", "claims", "--formula", "claims ~ 1", "--holdout", holdout)
-        del saved["design"]["roles"]["legacy_columns"]
-        saved.pop("checksum", None)
         # Each label is the last by code point, so 0.4.0 selected the same rows with `>=`.
-        text = json.dumps(saved | {"format_version": 3})
+        text = json.dumps(convert_to_release(saved, "0.4.0"))
         text = text.replace(" == ", " >= ").replace('"equal"', '"greater_equal"')
         (tmp_path / "fit.json").write_text(text)
         expected = saved["row_count"] if command == "refit" else len(table) - saved["row_count"]

@@ -8,14 +8,15 @@ import pytest
 
 import fewround
 from tests.support.cluster import run_command
+from tests.support.fixtures import convert_to_release
 
 
 def create_earlier_document(labels):
     """Return a fit with the design that 0.4.0 saved for the directories `x=LABEL`."""
     columns = {"x": labels * 50, "y": [1, 2, 3] * 50}
     document = fewround.fit(columns, "y ~ C(x, fallback='unknown')").document
+    document = convert_to_release(document, "0.4.0")
     roles = document["design"]["roles"]
-    del roles["legacy_columns"], document["checksum"]
     dict(roles["column_types"])["x"]["is_declared"] = True
     return document
 

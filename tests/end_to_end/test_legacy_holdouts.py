@@ -1,7 +1,5 @@
 """A refit keeps the holdout that an earlier release hashed."""
 
-import json
-
 import numpy as np
 import pandas as pd
 import pytest
@@ -9,6 +7,7 @@ import pytest
 import fewround
 from tests.support.cluster import run_cluster
 from tests.support.fits import create_policies
+from tests.support.fixtures import convert_to_release
 
 TIMES = pd.date_range("2030-01-01", periods=3000, freq="h", tz="Europe/Paris")
 IDENTIFIERS = np.random.default_rng(2).integers(0, 2**64, 3000, dtype="uint64")
@@ -30,9 +29,7 @@ def test_refit_keeps_its_hashed_holdout(tmp_path, operand, written, read):
     expected = fewround.fit(
         frame.assign(x=read), "claims ~ age", holdout=f"hash({operand}) % 3 == 0"
     )
-    document = json.loads(json.dumps(expected.document)) | {"format_version": 2}
-    roles = document["design"]["roles"]
-    del document["checksum"], roles["legacy_columns"], roles["column_types"]
+    document = convert_to_release(expected.document, "0.3.0")
     document["manifest"]["dataset"] = "claims"
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         refit = cluster.client.refit(cluster.client.refit(fewround.Fit(document)))

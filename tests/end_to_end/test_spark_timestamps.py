@@ -20,6 +20,7 @@ from fewround.programs.binding.column_types import bind_column_types
 from fewround.protocol.schema import ColumnDefinition, ColumnType
 from fewround.storage.split import split_block
 from tests.support.cluster import run_cluster, run_command
+from tests.support.fixtures import convert_to_release
 
 ZONE, FORMULA = "Europe/Berlin", "claims ~ C(year(start))"
 COLUMN_TYPES = {"start": f"timestamp:{ZONE}"}
@@ -153,11 +154,11 @@ def test_partitioned_spark_file_keeps_its_instants(tmp_path):
 
 def convert_to_earlier_fit(fit, release="0.4.0"):
     """Return `fit` with a declared zone, and without the fields that `release` did not save."""
-    document = json.loads(json.dumps(fit.document)) | {"format_version": 3}
+    document = convert_to_release(fit.document, "0.4.0")
     roles = document["design"]["roles"]
-    del document["checksum"], roles["untyped_columns"]
-    if release == "0.4.0":
-        del roles["legacy_columns"]
+    del roles["untyped_columns"]
+    if release != "0.4.0":
+        roles["legacy_columns"] = []
     column_type = dict(roles["column_types"])["start"]
     column_type.pop("int96_writers", None)
     column_type["is_declared"] = True

@@ -17,6 +17,7 @@ from fewround.model.design.saved import load_model
 from fewround.protocol.schema import ColumnDefinition, ColumnType, parse_definition
 from tests.support.blocks import expand_column
 from tests.support.fits import create_policies, fit_locally
+from tests.support.fixtures import convert_to_release
 
 NUMBER, BOOLEAN, TEXT, DATE, TIMESTAMP = (
     ColumnType(kind) for kind in ("number", "boolean", "text", "date", "timestamp")
@@ -152,9 +153,8 @@ def test_prediction_converts_to_the_types_of_the_fit():
 
 
 def test_fit_of_release_0_3_keeps_its_text_columns_and_time_zones():
-    document = fit_locally(create_policies(), "claims ~ age")
+    document = convert_to_release(fit_locally(create_policies(), "claims ~ age"), "0.3.0")
     roles = document["design"]["roles"]
-    del roles["column_types"]
     roles |= {"text_columns": ["month"], "time_zones": [["start", "Europe/Paris"]]}
     column_types = dict(load_model(document)[0].roles.column_types)
     assert column_types == {"month": declare_type("text"), "start": PARIS}

@@ -1,6 +1,5 @@
 """A column's logical type decides its meaning, on workers and in `predict`."""
 
-import copy
 import datetime
 import json
 import uuid
@@ -19,6 +18,7 @@ from fewround.programs.binding.binding import bind_design, rebind_design
 from fewround.protocol.specification import ModelSpecification
 from tests.support.designs import bind_tables, create_table, get_refusal
 from tests.support.fits import fit_locally
+from tests.support.fixtures import convert_to_release
 from tests.support.rows import create_partition_source, create_source, run_program
 
 STARTS = pd.date_range("2024-01-01", periods=12, freq="MS", tz="Europe/Paris")
@@ -35,10 +35,7 @@ def bind_partitions(formula, texts, **options):
 
 def remove_logical_types(document):
     """Return the fit as release 0.2.0 saved it."""
-    document = copy.deepcopy(document)
-    for key in ("column_types", "ignores_logical_types"):
-        del document["design"]["roles"][key]
-    return document
+    return convert_to_release(document, "0.2.0")
 
 
 @pytest.fixture(scope="module")

@@ -25,6 +25,7 @@ from fewround.protocol.saved_fits import extract_saved_fit
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from fewround.storage import block_results
 from tests.support.fits import complete_document, create_policies, fit_locally
+from tests.support.fixtures import convert_to_release
 from tests.support.rows import compute_reply, create_source, run_program
 
 TERMS = "C(area) + fuel + age + C(year)"
@@ -404,7 +405,7 @@ def test_levels_that_were_saved_with_decomposed_accents(tmp_path, factor, legacy
     blocks = {f"old-{index}": create_block(index).replace(labels) for index in range(6)}
     site = Site(tmp_path, f"{factor} + age", blocks)
     text = unicodedata.normalize("NFD", json.dumps(site.document, ensure_ascii=False))
-    site.document = json.loads(text)
+    site.document = convert_to_release(json.loads(text), "0.5.0")
     site.document["design"]["roles"]["legacy_columns"] = legacy_columns
     site.blocks["new"] = create_block(7).replace(labels)
     saved = extract_saved_fit(site._parse_fit())

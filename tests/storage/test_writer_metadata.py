@@ -1,6 +1,5 @@
 """What a footer records about a column holds for workers, and in every file derived from it."""
 
-import copy
 from datetime import UTC, date, datetime
 from decimal import Decimal
 
@@ -17,11 +16,13 @@ from fewround.columns.construction import convert_column
 from fewround.errors import RefusalError
 from fewround.model.design.column_types import interpret_column
 from fewround.model.design.saved import load_model
+from fewround.model.design.selection import ColumnPlan
 from fewround.notebook.functions import fit
 from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema
 from fewround.storage.reader import BlockUnavailableError
 from fewround.storage.records import inspect_file
 from fewround.tabular.table_files import read_table
+from tests.support.fixtures import convert_to_release
 from tests.support.parquet_writers import SPARK_LEGACY_METADATA, write_fastparquet_file
 
 RISKS = ("low", "medium", "high")
@@ -212,25 +213,31 @@ def test_legacy_timestamp_of_spark_before_1900_has_local_mean_time(data):
     ],
 )
 def test_fit_of_release_0_3_0_reads_int96_in_utc(tmp_path, term):
-    document = copy.deepcopy(
-        fit(FRAME.assign(start=STARTS.tz_convert(None)), f"y ~ {term}").document
-    )
-    for key in ("legacy_columns", "column_types"):
-        del document["design"]["roles"][key]
+    document = fit(FRAME.assign(start=STARTS.tz_convert(None)), f"y ~ {term}").document
+    document = convert_to_release(document, "0.3.0")
     FRAME.to_parquet(path := tmp_path / "a.parquet", flavor="spark")
     table = read_table(path)
     column = convert_column(table["start"], table.field("start"))
-    assert interpret_column("start", column, load_model(document)[0].roles).time_zone is None
+    design = load_model(document)[0]
+    plan = ColumnPlan(
+        design.roles, [item.expression for item in (*design.factors, *design.variables)]
+    )
+    assert "start" in plan.legacy_names - plan.current_names
+    assert interpret_column("start", column, design.roles, is_legacy=True).time_zone is None
 
 
 def test_fit_of_release_0_4_0_reads_int96_in_utc(tmp_path):
     model = fit(FRAME.assign(start=STARTS.tz_convert(None)), "y ~ C(month(start))")
-    document = copy.deepcopy(model.document)
-    del document["design"]["roles"]["legacy_columns"]
+    document = convert_to_release(model.document, "0.4.0")
     FRAME.to_parquet(path := tmp_path / "a.parquet", flavor="spark")
     table = read_table(path)
     column = convert_column(table["start"], table.field("start"))
-    assert interpret_column("start", column, load_model(document)[0].roles).time_zone is None
+    design = load_model(document)[0]
+    plan = ColumnPlan(
+        design.roles, [item.expression for item in (*design.factors, *design.variables)]
+    )
+    assert "start" in plan.legacy_names - plan.current_names
+    assert interpret_column("start", column, design.roles, is_legacy=True).time_zone is None
     with pytest.raises(RefusalError, match="none in the model"):
         model.predict(table)
 

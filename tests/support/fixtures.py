@@ -19,3 +19,19 @@ def get_result_path(name, directory=FORMAT_1):
 
 def read_result(name, directory=FORMAT_1):
     return json.loads(get_result_path(name, directory).read_bytes())
+
+
+def convert_to_release(document, release):
+    """Return a copy of a fit's `document` with only the design fields that `release` saved."""
+    document = json.loads(json.dumps(document))
+    document.pop("checksum", None)
+    design, roles = document["design"], document["design"]["roles"]
+    del design["version"]
+    roles["ignores_logical_types"] = False
+    if release == "0.5.0":
+        roles |= {"legacy_columns": [], "untyped_columns": []}
+    if release <= "0.3.0":
+        del roles["column_types"]
+    if release == "0.2.0":
+        del roles["ignores_logical_types"]
+    return document | {"format_version": int(release[2]) - 1}

@@ -13,6 +13,7 @@ from fewround.expressions.splines import has_whole_pieces
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column, ColumnKind
 
+LEGACY_SUFFIX = "\0legacy"  # of the key of a column's legacy reading, if it has both readings
 _MAXIMUM_OPERAND_COUNT = 16  # held in memory at once; only `and` and `or` can have more
 _CONSTANT_KINDS: dict[type, ColumnKind] = {bool: "boolean", int: "integer", float: "float"}
 
@@ -33,6 +34,8 @@ def is_well_formed(expression: Expression) -> bool:
     operator, arguments, constants = expression.operator, expression.arguments, expression.constants
     if operator in ("column", "constant"):
         return bool(constants) and constants[0] is not None
+    if operator == "legacy":
+        return [item.operator for item in arguments] == ["column"] and is_well_formed(*arguments)
     if operator not in OPERATORS:
         return False
     match operator:
@@ -52,6 +55,8 @@ def is_well_formed(expression: Expression) -> bool:
             has_constants &= all(map(_is_number, numbers))
         case "hash":
             has_constants = [type(seed) for seed in constants] == [int]
+        case "code_points":
+            has_constants = len(constants) == 1
         case _:
             has_constants = bool(constants) == (operator == "in")
     has_arguments = len(arguments) == OPERATORS[operator].operand_count or (
@@ -67,6 +72,9 @@ def _is_number(constant: Label) -> bool:
 def _evaluate_node(expression: Expression, columns: Mapping[str, Column], row_count: int) -> Column:
     if expression.operator == "column":
         return columns[str(expression.constants[0])]
+    if expression.operator == "legacy":
+        name = str(expression.arguments[0].constants[0])
+        return columns.get(name + LEGACY_SUFFIX) or columns[name]
     if expression.operator == "constant":
         (value,) = expression.constants
         kind = _CONSTANT_KINDS.get(type(value), "string")

@@ -1,6 +1,6 @@
 """Declarative row-wise expressions: the only form in which formula text reaches a worker."""
 
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Iterator
 from functools import reduce
 
 from msgspec import Struct
@@ -62,6 +62,25 @@ def list_columns(*expressions: Expression) -> list[str]:
         elif expression.arguments:
             names += list_columns(*expression.arguments)
     return list(dict.fromkeys(names))
+
+
+def iterate_nodes(expressions: Iterable[Expression]) -> Iterator[Expression]:
+    for expression in expressions:
+        yield expression
+        yield from iterate_nodes(expression.arguments)
+
+
+def find_columns_by_reading(expressions: Iterable[Expression]) -> tuple[set[str], set[str]]:
+    """Return the columns that `expressions` read without `legacy`, and those with it."""
+    current, legacy, pending = set[str](), set[str](), list(expressions)
+    while pending:
+        if (node := pending.pop()).operator == "column":
+            current.add(str(node.constants[0]))
+        elif node.operator == "legacy":
+            legacy.update(list_columns(node))
+        else:
+            pending += node.arguments
+    return current, legacy
 
 
 def get_column_note(expression: Expression, name: str) -> str:

@@ -257,7 +257,11 @@ def _select_branch(expression: Expression, operands: list[Column]) -> Column:
             x if is_entirely_null(x) else convert_to_timestamps(expression, x, time_zone)
             for x in (left, right)
         )
-    if left.is_legacy_uint64 or right.is_legacy_uint64:
+    if any(  # release 0.4.0 rounded a uint64 to float64
+        argument.operator == "legacy" and get_entries(branch).dtype == np.uint64
+        for argument in expression.arguments[-2:]
+        for branch in (left, right)
+    ):
         values = np.where(is_left, get_values(left), get_values(right))
     else:
         values = _merge_values(expression, is_left, ~nulls, get_values(left), get_values(right))
@@ -323,6 +327,7 @@ OPERATORS: dict[str, Operator] = {
     "greater": Operator(partial(_compare_operands, np.greater), 2, (ast.Gt,)),
     "greater_equal": Operator(partial(_compare_operands, np.greater_equal), 2, (ast.GtE,)),
     **dict.fromkeys(["date", "year", "month"], Operator(_extract_date_part, 1, is_function=True)),
+    "code_points": Operator(lambda _, operands: replace(operands[0], order=()), 1),
     "polynomial": Operator(_compute_polynomial, 1),
     "spline": Operator(compute_spline, 1),
     "not": Operator(_negate_condition, 1, (ast.Not, ast.Invert)),

@@ -14,6 +14,7 @@ from fewround.protocol.rows import Column
 
 ORDERING_OPERATORS = ("less", "less_equal", "greater", "greater_equal")
 ORDER_PRESERVING_OPERATORS = ("where", "fillna", "group")
+ORDER_DECLARATIONS = ("code_points",)
 
 # A year, alone or with a separator and the number of a month or a week.
 _NUMBERED_PERIOD = re.compile(r"((?:19|20|21)[0-9]{2})(?:([-/ ]?[MW]|[-/ ])([0-9]{1,2}))?")
@@ -27,6 +28,17 @@ def find_ordered_columns(expression: Expression, is_ordered: bool = False) -> se
     is_ordered &= operator in ORDER_PRESERVING_OPERATORS
     is_ordered |= operator in ORDERING_OPERATORS
     return set().union(*(find_ordered_columns(item, is_ordered) for item in arguments))
+
+
+def list_label_sources(expression: Expression) -> list[Expression]:
+    """Return `expression`, and each node within it whose labels it may return."""
+    is_passing = expression.operator in ORDER_PRESERVING_OPERATORS
+    arguments = expression.arguments[-2:] if is_passing else ()
+    return [expression, *(item for argument in arguments for item in list_label_sources(argument))]
+
+
+def format_order_options(declaration: Expression) -> str:
+    return "check_periods=True" if declaration.constants[0] else ""
 
 
 def get_common_order(expression: Expression, operands: Sequence[Column]) -> tuple[str, ...]:

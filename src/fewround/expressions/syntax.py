@@ -12,7 +12,11 @@ from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError, suggest_match
 from fewround.expressions.nodes import Expression, create_column, create_constant
 from fewround.expressions.operators import OPERATORS
-from fewround.expressions.orders import ORDER_PRESERVING_OPERATORS, ORDERING_OPERATORS
+from fewround.expressions.orders import (
+    ORDER_DECLARATIONS,
+    ORDER_PRESERVING_OPERATORS,
+    ORDERING_OPERATORS,
+)
 from fewround.limits import MAXIMUM_LABEL_LENGTH
 from fewround.protocol.aggregate import Label
 
@@ -24,6 +28,7 @@ _OPERATOR_NAMES = {
     for name, operator in OPERATORS.items()
     for syntax_type in operator.syntax_types
 }
+ORDERING_SYNTAX = {key: name for key, name in _OPERATOR_NAMES.items() if name in ORDERING_OPERATORS}
 _FUNCTION_NAMES = [name for name, operator in OPERATORS.items() if operator.is_function]
 _ALIASES = {"isna": "isnull", "isnan": "isnull", "notna": "notnull", "absolute": "abs"}
 _SYNTAX_HINTS = {
@@ -183,8 +188,10 @@ def read_distinct_labels(nodes: Sequence[ast.expr]) -> list[Label]:
     return labels
 
 
-def translate_node(node: ast.expr) -> Expression:
+def translate_node(node: ast.expr, may_declare_order: bool = False) -> Expression:
     match node:
+        case ast.Call() if may_declare_order and get_function_name(node) in ORDER_DECLARATIONS:
+            return _translate_code_points(node)
         case ast.Name(name):
             return create_column(name)
         case ast.Constant() | ast.UnaryOp(ast.USub(), ast.Constant()):
@@ -222,7 +229,8 @@ def _translate_operation(operator: ast.AST, operands: Sequence[ast.expr]) -> Exp
         raise UnsupportedSyntaxError(
             f"the operator {type(operator).__name__} is not supported{hint}"
         )
-    return Expression(_OPERATOR_NAMES[type(operator)], tuple(map(translate_node, operands)))
+    arguments = (translate_node(node, type(operator) in ORDERING_SYNTAX) for node in operands)
+    return Expression(_OPERATOR_NAMES[type(operator)], tuple(arguments))
 
 
 def _translate_comparison(left: ast.expr, operator: ast.cmpop, right: ast.expr) -> Expression:
@@ -245,6 +253,8 @@ def _translate_comparison(left: ast.expr, operator: ast.cmpop, right: ast.expr) 
 def order_bands(comparison: Expression) -> Expression:
     """Translate `cut(...) < label` and its like to the list of the bands that it selects."""
     if comparison.operator not in ORDERING_OPERATORS:
+        return comparison
+    if any(item.operator in ORDER_DECLARATIONS for item in comparison.arguments):
         return comparison
     bands, label = sorted(comparison.arguments, key=lambda item: not _find_band_order(item))
     if not (labels := _find_band_order(bands)):
@@ -295,7 +305,9 @@ def _translate_call(call: ast.Call) -> Expression:
         return _TRANSLATORS[name](call)
     if name in _TERM_FUNCTION_NAMES:
         raise UnsupportedSyntaxError(f"{name}() must be a whole term on the right of ~")
-    known = sorted([*_FUNCTION_NAMES, *_TRANSLATORS, *_TERM_FUNCTION_NAMES])
+    if name in ORDER_DECLARATIONS:
+        raise UnsupportedSyntaxError(f"{name}() must be a whole operand of <, <=, > or >=")
+    known = sorted([*_FUNCTION_NAMES, *_TRANSLATORS, *_TERM_FUNCTION_NAMES, *ORDER_DECLARATIONS])
     hint = _FUNCTION_HINTS.get(name) or suggest_match(name, known)
     raise UnsupportedSyntaxError(
         f"the function {name or ast.unparse(call.func)} is not supported."
@@ -387,6 +399,18 @@ def _translate_hash(call: ast.Call) -> Expression:
     return Expression("hash", (translate_node(arguments["x"]),), (seed,))
 
 
+def _translate_code_points(call: ast.Call) -> Expression:
+    arguments = bind_arguments(call, ["x"], ["check_periods"])
+    checks_periods = read_flag(arguments.get("check_periods"), False)
+    return Expression("code_points", (translate_node(arguments["x"]),), (checks_periods,))
+
+
+def _translate_legacy(call: ast.Call) -> Expression:
+    if (column := _translate_argument(call)).operator != "column":
+        raise UnsupportedSyntaxError("the argument of legacy() must be a column")
+    return Expression("legacy", (column,))
+
+
 _TRANSLATORS: dict[str, Callable[[ast.Call], Expression]] = {
     "I": _translate_argument,
     "Q": _translate_quoted_name,
@@ -395,6 +419,7 @@ _TRANSLATORS: dict[str, Callable[[ast.Call], Expression]] = {
     "group": _translate_mapping,
     "lookup": _translate_mapping,
     "hash": _translate_hash,
+    "legacy": _translate_legacy,
     "notnull": lambda call: Expression(
         "not", (Expression("isnull", (_translate_argument(call),)),)
     ),

@@ -8,7 +8,9 @@ from msgspec import structs
 
 from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
+from fewround.model.design.upgrade.texts import inherit_operators
 from fewround.model.families.families import get_family
+from fewround.model.formula.term_algebra import expand_formula
 from fewround.passes.binding.stored_levels import StoredLevelsRequest
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.binding.binding import BoundDesign, bind_design
@@ -69,7 +71,13 @@ def fit_model(
     specification = resolve_covariance(structs.replace(specification, link=link))
     if start is not None:
         check_start(link, start)
-    frozen = None if design_from is None else _load_frozen_design(design_from, specification)
+    frozen = None
+    if design_from is not None:
+        saved = load_model(design_from)[0]
+        left, right, _ = expand_formula(specification.formula)
+        names = {operand.text for term in (*left, *right) for operand in term}
+        specification = inherit_operators(specification, names, saved)
+        frozen = _unname_redefined_factors(saved, specification)
     requests: list[Request[Any]] = []
 
     def run_binding_exchange(name: str, request: Request[Result]) -> Steps[Result]:
@@ -85,9 +93,8 @@ def fit_model(
     return fit
 
 
-def _load_frozen_design(fit: SavedFit, specification: ModelSpecification) -> Design:
+def _unname_redefined_factors(design: Design, specification: ModelSpecification) -> Design:
     """Factors are matched by name, so one whose name has another definition now must lose it."""
-    design = load_model(fit)[0]
     earlier, current = (model.terms or {} for model in (design.specification, specification))
     names = {name for name in earlier | current if earlier.get(name) != current.get(name)}
     factors = (structs.replace(x, name="") if x.name in names else x for x in design.factors)

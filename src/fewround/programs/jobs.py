@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import assert_never
 
-from fewround.model.design.legacy_bands import upgrade_condition, upgrade_conditions
+from fewround.model.design.saved import upgrade_result
 from fewround.passes.zone_rules import require_equal_zone_rules
 from fewround.programs.fit import fit_model
 from fewround.programs.inference.recomputation import recompute_fit
@@ -36,14 +36,22 @@ def create_program(
     new_blocks: Sequence[Block] | None,
 ) -> Program:
     """`fits` has each fit of `list_fit_references`. `new_blocks` refer to the previous fit."""
-    return require_equal_zone_rules(_select_program(submission, fits, new_blocks))
+    return require_equal_zone_rules(_run_program(submission, fits, new_blocks))
+
+
+def _run_program(
+    submission: AnySubmission, fits: Mapping[str, SavedFit], new_blocks: Sequence[Block] | None
+) -> Program:
+    """Select the program at its first step, so that a damaged fit refuses the job."""
+    return (yield from _select_program(submission, fits, new_blocks))
 
 
 def _select_program(
     submission: AnySubmission,
-    fits: Mapping[str, SavedFit],
+    saved_fits: Mapping[str, SavedFit],
     new_blocks: Sequence[Block] | None,
 ) -> Program:
+    fits = {name: upgrade_result(fit) for name, fit in saved_fits.items()}
     match submission:
         case FitSubmission():
             start, design_from = fits.get("start"), fits.get("design_from")
@@ -52,11 +60,10 @@ def _select_program(
                 return program
             return compare_fit(program, fits["previous"], new_blocks, _get_bounds(submission))
         case RefitSubmission():
-            return refit_model(upgrade_conditions(fits["fit"]), new_blocks, _get_bounds(submission))
+            return refit_model(fits["fit"], new_blocks, _get_bounds(submission))
         case EvaluationSubmission(where=where, by=by, holdout=holdout):
-            if where == fits["fit"].model.fitted_condition:  # as a report requests
-                where = upgrade_condition(fits["fit"], where)
-            fits = {name: upgrade_conditions(fit) for name, fit in fits.items()}
+            if where == saved_fits["fit"].model.fitted_condition:  # as a report requests
+                where = fits["fit"].model.fitted_condition
             declared = submission.amount, submission.claim_count, submission.allow_different_data
             options = PremiumOptions(fits["severity"], *declared) if "severity" in fits else None
             return evaluate_fit(fits["fit"], where, by, holdout, options)
@@ -65,7 +72,7 @@ def _select_program(
         case DescriptionSubmission():
             return describe_dataset(submission)
         case TermsSubmission():
-            return compute_term_changes(upgrade_conditions(fits["fit"]), submission.add)
+            return compute_term_changes(fits["fit"], submission.add)
         case _:
             assert_never(submission)
 

@@ -50,7 +50,6 @@ class Column:
     has_float32_labels: bool = False  # `group` kept some numbers of a float32 column as labels
     # Only `convert_to_type` and `interpret_column` set these.
     exact_texts: NDArray[Any] | None = None  # the decimal that each entry of `dictionary` rounds
-    is_legacy_uint64: bool = False  # `where` and `fillna` round it to float64, as 0.4.0 did
     order: tuple[str, ...] = ()  # see `ColumnType.order`
 
 

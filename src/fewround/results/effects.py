@@ -14,7 +14,6 @@ from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import EvaluationError
 from fewround.model.design.design import Design, Term, Variable
-from fewround.model.design.legacy_bands import upgrade_condition
 from fewround.model.design.periods import map_later_periods
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray
@@ -34,7 +33,7 @@ from fewround.results.curves import (
 from fewround.results.derived_columns import derive_columns, list_integer_columns
 from fewround.results.design_matrix import NO_LEVEL, create_design_matrix, tabulate_term
 from fewround.results.interpolation import INTERPOLATION_TOLERANCE, refine_values
-from fewround.results.row_overlap import has_same_files
+from fewround.results.row_overlap import has_same_files, list_conjuncts
 
 Point = Mapping[str, Any]  # a value for some axes, by name; the others are at their base
 
@@ -359,8 +358,7 @@ def has_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> bool:
     """Return whether `evaluation` read exactly the rows of `fit`, and not a holdout."""
     return (
         has_same_files(fit, evaluation)
-        and upgrade_condition(fit, evaluation.where)
-        == upgrade_condition(fit, fit.model.fitted_condition)
+        and len(set(list_conjuncts(fit, evaluation))) == 1
         and evaluation.severity_job_id is None
         and evaluation.row_count == fit.row_count
     )

@@ -2,8 +2,10 @@
 
 from fewround.expressions.nodes import Expression
 from fewround.expressions.syntax import parse_expression
-from fewround.model.design.legacy_bands import upgrade_condition
+from fewround.model.design.saved import load_model
+from fewround.model.design.upgrade.texts import inherit_condition
 from fewround.protocol.results import EvaluationResult, FitResult
+from fewround.protocol.specification import join_conditions
 
 # Each comparison and its negation. A condition that a null leaves undecided is refused.
 _NEGATIONS = {"less": "greater_equal", "greater": "less_equal", "equal": "not_equal"}
@@ -26,14 +28,7 @@ def count_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> tuple[int
         shared = sum(x.row_count for x in evaluation.manifest.blocks if x.id in block_ids)
         if not (fit.manifest.is_compact or evaluation.manifest.is_compact):
             maximum_shared = shared
-    condition = fit.model.fitted_condition
-    saved_texts = filter(None, (fit.model.where, fit.model.holdout))
-    # An evaluation of release 0.4.0 repeats the saved text, and a later one the upgraded text.
-    if not any(
-        x in (evaluation.where or "") and upgrade_condition(fit, x) != x for x in saved_texts
-    ):
-        condition = upgrade_condition(fit, condition)
-    fitted, evaluated = map(_list_conjuncts, (condition, evaluation.where))
+    fitted, evaluated = list_conjuncts(fit, evaluation)
     for own, other in ((fitted, evaluated), (evaluated, fitted)):
         if any(other.issuperset(_split_conjunction(_negate(condition))) for condition in own):
             return 0, 0
@@ -48,8 +43,20 @@ def count_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> tuple[int
     return lower, min(maximum_shared, fit.row_count, evaluation.row_count)
 
 
-def _list_conjuncts(condition: str | None) -> set[Expression]:
-    return set() if condition is None else set(_split_conjunction(parse_expression(condition)))
+def list_conjuncts(fit: FitResult, evaluation: EvaluationResult) -> list[frozenset[Expression]]:
+    """Return the conditions that all hold in the fitted rows, and those of the evaluated rows."""
+    design, saved = load_model(fit)[0], fit.model
+    model = design.specification
+    # An evaluation of an earlier release has the texts that the fit had before its upgrade.
+    upgraded = {
+        saved.fitted_condition: model.fitted_condition,
+        join_conditions(saved.where, saved.holdout): join_conditions(model.where, model.holdout),
+    }
+    where = upgraded.get(evaluation.where) or inherit_condition(evaluation.where, design)
+    return [
+        frozenset(_split_conjunction(parse_expression(text)) if text else ())
+        for text in (model.fitted_condition, where)
+    ]
 
 
 def _split_conjunction(condition: Expression) -> list[Expression]:

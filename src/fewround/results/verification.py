@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from fewround.errors import RefusalError, abbreviate_names
-from fewround.model.design.saved import convert_to_working, load_model
+from fewround.model.design.saved import convert_to_working, load_model, load_saved_specification
 from fewround.model.design.strata import load_basis
 from fewround.protocol.limits import (
     LIMIT_TITLES,
@@ -62,7 +62,7 @@ def verify_figures(result: FitResult) -> list[str]:
     """Return the problems of the coefficients and the model, from which rates are computed."""
     problems = list(_check_coefficients(result))
     try:
-        if result.model != load_model(result)[0].specification:
+        if result.model != load_saved_specification(result):
             problems.append("The model is not that of the design.")
         problems += check_stored_sums(result)
     except RefusalError as error:

@@ -43,7 +43,6 @@ from fewround.expressions.times import (
     has_text_without_offset,
 )
 from fewround.model.design.design import Roles
-from fewround.model.design.legacy_columns import restore_legacy_values
 from fewround.protocol.rows import UTC_ZONE, Column
 from fewround.protocol.schema import ColumnType, format_type
 
@@ -90,21 +89,28 @@ def _mark_partition_nulls(column: Column) -> Column:
     return dataclasses.replace(column, nulls=nulls, is_dictionary_exact=False)
 
 
-def interpret_column(name: str, column: Column, roles: Roles, is_current: bool = False) -> Column:
+def interpret_column(name: str, column: Column, roles: Roles, is_legacy: bool = False) -> Column:
     """Return the stored `column` with the type that it has in the model.
 
     Rows that no commit has checked raise `ConversionError` unless they convert to the type, or
-    expressions treat their own type alike. `is_current` overrides `roles.legacy_columns`.
+    expressions treat their own type alike. `is_legacy` selects the operator `legacy`.
     """
     column_type = next((item for key, item in roles.column_types if key == name), None)
-    if name in roles.legacy_columns:
-        if not is_current:
-            return _apply_type(name, restore_legacy_values(column), column_type, roles)
-        if column.is_int96 and column_type == ColumnType("timestamp"):  # saved without its zone
-            column_type = ColumnType("timestamp", column.time_zone)
+    if is_legacy:
+        return _apply_type(name, _restore_legacy_values(column), column_type, roles)
     column = compose_column(_apply_type(name, parse_decimals(column), column_type, roles))
     if column_type and column_type.order:
         return dataclasses.replace(column, order=column_type.order)
+    return column
+
+
+def _restore_legacy_values(column: Column) -> Column:
+    """Return a stored column with the numbers and the zone that release 0.4.0 gave it."""
+    if column.is_int96:
+        return dataclasses.replace(column, time_zone=None)
+    column = dataclasses.replace(parse_decimals(column), exact_texts=None)
+    if column.kind == "float" and get_entries(column).dtype != np.float64:
+        return apply_function("float", lambda entries: entries.astype(np.float64), [column])
     return column
 
 
@@ -187,9 +193,6 @@ def copy_column_types(roles: Roles, source: Roles, names: Container[str] | None 
         roles,
         column_types=types,
         ignores_logical_types=source.ignores_logical_types,
-        legacy_columns=source.legacy_columns,
-        new_condition_nodes=source.new_condition_nodes,
-        new_value_nodes=source.new_value_nodes,
         untyped_columns=source.untyped_columns,
     )
 

@@ -19,6 +19,8 @@ from fewround.protocol.rows import Column
 from fewround.protocol.schema import ColumnType
 from fewround.protocol.specification import ModelSpecification
 
+DESIGN_VERSION = 5
+
 
 class Input(Struct, frozen=True):
     """An expression with the text that the user wrote for it."""
@@ -41,11 +43,6 @@ class Roles(Struct, frozen=True, kw_only=True):
     # A fit of release 0.2.0 reads times in UTC, an extension type as its storage, and a partition
     # value as an integer or text. It orders all text by code point.
     ignores_logical_types: bool = False
-    legacy_columns: tuple[str, ...] = ()  # see `legacy_columns.py`
-    # The nodes that a later fit added to `where`, and to its other inputs. Their column arguments
-    # have the current reading although they are `legacy_columns`.
-    new_condition_nodes: tuple[Expression, ...] = ()
-    new_value_nodes: tuple[Expression, ...] = ()
     # The columns whose type a fit before 0.4.0 did not save. It read partitions by their spelling.
     untyped_columns: tuple[str, ...] = ()
 
@@ -136,6 +133,7 @@ class Design(Struct, frozen=True, kw_only=True):
     roles: Roles = Roles()
     polynomials: dict[str, tuple[Expression, ...]] = {}  # the columns of each orthogonal `poly`
     splines: dict[str, Spline] = {}  # by operand; each argument is also a variable without a term
+    version: int = DESIGN_VERSION  # formats 1 to 4 have none, and `load_model` upgrades them
 
 
 @dataclass(frozen=True, slots=True)

@@ -10,18 +10,13 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError
 from fewround.expressions.interpreter import is_well_formed
 from fewround.expressions.nodes import Expression
-from fewround.model.design.column_types import add_column_types
-from fewround.model.design.design import Design, Roles, Variable, get_coefficient_transform
-from fewround.model.design.legacy_columns import (
-    list_legacy_columns,
-    list_untyped_columns,
-    restrict_text_conversions,
-)
+from fewround.model.design.design import DESIGN_VERSION, Design, Variable, get_coefficient_transform
 from fewround.model.design.selection import list_role_inputs
+from fewround.model.design.upgrade.design import upgrade_design
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedCoefficient, SavedFit
-from fewround.protocol.schema import ColumnType, Int96Writer
+from fewround.protocol.specification import ModelSpecification
 
 _MAXIMUM_EXPONENT = 100  # far above that of any formula
 
@@ -29,69 +24,60 @@ _MAXIMUM_EXPONENT = 100  # far above that of any formula
 class _Model(msgspec.Struct):
     design: Design
     coefficients: list[SavedCoefficient]
-
-
-class _EarlierRoles(msgspec.Struct):
-    text_columns: tuple[str, ...] = ()
-    time_zones: tuple[tuple[str, str], ...] = ()
-    ignores_logical_types: bool = True
+    operand_ranges: tuple[Variable, ...] = ()
 
 
 def load_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> tuple[Design, FloatArray]:
-    """Return the design and the user's coefficients, or refuse a damaged document."""
-    try:
-        saved = msgspec.convert(fit, _Model, from_attributes=True)
-    except msgspec.ValidationError as error:
-        raise _refuse_document(str(error)) from None
-    design = saved.design
-    document = fit["design"] if isinstance(fit, Mapping) else fit.design
-    design = replace(design, roles=_upgrade_roles(design.roles, document.get("roles", {})))
-    if tuple(entry.name for entry in saved.coefficients) != design.parameter_names:
-        raise _refuse_document("its coefficients are not those of its design")
-    if not _has_valid_indices(design):
-        raise _refuse_document("the terms of its design are inconsistent")
-    if not _has_valid_expressions(design):
-        raise _refuse_document("an expression of its design is incomplete")
-    if "legacy_columns" not in document.get("roles", {}):
-        roles = replace(design.roles, legacy_columns=list_legacy_columns(design))
-        roles = replace(roles, column_types=restrict_text_conversions(design))
-        roles = replace(roles, untyped_columns=list_untyped_columns(replace(design, roles=roles)))
-        design = replace(design, roles=_ignore_int96_writers(roles, ("arrow", "spark")))
-    elif "untyped_columns" not in document["roles"]:  # saved before Spark's footer was read
-        design = replace(design, roles=_ignore_int96_writers(design.roles, ("spark",)))
-    return design, np.array([entry.estimate for entry in saved.coefficients])
+    """Return the upgraded design and the user's coefficients, or refuse a damaged document."""
+    saved = _load_upgraded_model(fit)
+    return saved.design, np.array([entry.estimate for entry in saved.coefficients])
 
 
-def _ignore_int96_writers(roles: Roles, writers: tuple[Int96Writer, ...]) -> Roles:
-    types = dict(roles.column_types)
-    for name, item in types.items():
-        if item.declares_local_zone and not item.stores_utc:
-            types[name] = replace(item, ignored_int96_writers=writers)
-    return replace(roles, column_types=tuple(types.items()))
+def load_saved_specification(fit: FitResult) -> ModelSpecification:
+    """Return the specification in `fit.design` before any upgrade, or refuse a damaged document."""
+    _load_upgraded_model(fit)
+    return msgspec.convert(fit.design["specification"], ModelSpecification)
+
+
+def upgrade_result(fit: SavedFit) -> SavedFit:
+    """Return `fit` as this release would save it, with the same prices and the same rows."""
+    if fit.design.get("version") == DESIGN_VERSION:
+        return fit
+    saved = _load_upgraded_model(fit)
+    names = ("where", "holdout", "exposure", "offset", "weights", "terms")
+    return replace(
+        fit,
+        model=replace(
+            fit.model, **{key: getattr(saved.design.specification, key) for key in names}
+        ),
+        design=msgspec.to_builtins(saved.design),
+        operand_ranges=msgspec.to_builtins(list(saved.operand_ranges)),
+    )
 
 
 def add_operand_ranges(design: Design, fit: FitResult | SavedFit) -> Design:
     """Return `design` with a variable without a term for each of `fit.operand_ranges`."""
-    try:
-        variables = msgspec.convert(fit.operand_ranges, tuple[Variable, ...])
-    except msgspec.ValidationError as error:
-        raise _refuse_document(str(error)) from None
-    design = replace(design, variables=design.variables + variables)
-    if not _has_valid_expressions(design):
-        raise _refuse_document("an expression of `operand_ranges` is incomplete")
-    return design
+    return replace(design, variables=design.variables + _load_upgraded_model(fit).operand_ranges)
 
 
-def _upgrade_roles(roles: Roles, document: Any) -> Roles:
-    """Releases before 0.4.0 saved only some column types, and 0.2.0 no logical ones."""
+def _load_upgraded_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> _Model:
     try:
-        earlier = msgspec.convert(document, _EarlierRoles)
+        saved = msgspec.convert(fit, _Model, from_attributes=True)
+        count = len(saved.design.variables)
+        if tuple(entry.name for entry in saved.coefficients) != saved.design.parameter_names:
+            raise _refuse_document("its coefficients are not those of its design")
+        if not _has_valid_indices(saved.design):
+            raise _refuse_document("the terms of its design are inconsistent")
+        design = replace(saved.design, variables=saved.design.variables + saved.operand_ranges)
+        if not _has_valid_expressions(design):
+            raise _refuse_document("an expression of its design or `operand_ranges` is incomplete")
+        document = fit["design"] if isinstance(fit, Mapping) else fit.design
+        if "version" not in document:
+            design = upgrade_design(design, document.get("roles", {}))
     except msgspec.ValidationError as error:
         raise _refuse_document(str(error)) from None
-    types = {name: ColumnType("timestamp", zone) for name, zone in earlier.time_zones}
-    types |= dict.fromkeys(earlier.text_columns, ColumnType("text", is_declared=True))
-    roles = replace(roles, ignores_logical_types=earlier.ignores_logical_types)
-    return add_column_types(roles, types)
+    variables, ranges = design.variables[:count], design.variables[count:]
+    return _Model(replace(design, variables=variables), saved.coefficients, ranges)
 
 
 def convert_to_working(design: Design, coefficients: FloatArray) -> FloatArray:

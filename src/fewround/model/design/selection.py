@@ -23,14 +23,18 @@ from fewround.columns.operations import (
 )
 from fewround.columns.row_loops import find_true_indices
 from fewround.errors import ReasonCode, describe_missing_column, suggest_match
-from fewround.expressions.interpreter import evaluate_expression
-from fewround.expressions.nodes import Expression, get_column_note, list_columns
+from fewround.expressions.interpreter import LEGACY_SUFFIX, evaluate_expression
+from fewround.expressions.nodes import (
+    Expression,
+    find_columns_by_reading,
+    get_column_note,
+    list_columns,
+)
 from fewround.expressions.operands import KIND_NAMES, EvaluationError
 from fewround.expressions.orders import find_ordered_columns
 from fewround.expressions.times import convert_to_local_times
 from fewround.model.design.column_types import ConversionError, copy_column_types, interpret_column
 from fewround.model.design.design import Input, Roles
-from fewround.model.design.legacy_columns import CURRENT_SUFFIX, rename_current_columns
 from fewround.model.families.families import Family
 from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column
@@ -76,11 +80,13 @@ class ColumnPlan:
         self.value_names = list_columns(*self.expressions)
         self.condition_names = list_columns(roles.where.expression) if roles.where else []
         self.names = list(dict.fromkeys(self.value_names + self.condition_names))
+        conditions = [roles.where.expression] if roles.where else []
+        self._all_expressions = [*self.expressions, *conditions]
+        self.current_names, self.legacy_names = find_columns_by_reading(self._all_expressions)
 
     def find_ordered_names(self) -> set[str]:
         """Return the columns to which the inputs apply `<` or `>`."""
-        conditions = [self.roles.where.expression] if self.roles.where else []
-        return set[str]().union(*map(find_ordered_columns, [*self.expressions, *conditions]))
+        return set[str]().union(*map(find_ordered_columns, self._all_expressions))
 
 
 def restrict_column_types(roles: Roles) -> Roles:
@@ -99,7 +105,6 @@ class Selection:
         self.row_count = batch.row_count
         self.checks_values = checks_values
         self._block_id = batch.block_id
-        self._roles = plan.roles
         self._columns: dict[str, Column] = {}
         self._unusable_names: set[str] = set()
         self.row_indices: RowIndices | None = None  # in the batch; None for all of its rows
@@ -147,13 +152,13 @@ class Selection:
         self, batch: Batch, plan: ColumnPlan, names: Sequence[str]
     ) -> dict[str, Column]:
         columns, roles = {}, plan.roles
-        has_new_nodes = roles.new_condition_nodes or roles.new_value_nodes
         for name in names:
             column = batch.columns.get(name)
             try:
-                if column and has_new_nodes and name in roles.legacy_columns:
-                    columns[name + CURRENT_SUFFIX] = interpret_column(name, column, roles, True)
-                column = column and interpret_column(name, column, plan.roles)
+                is_current = name in plan.current_names
+                if column and is_current and name in plan.legacy_names:
+                    columns[name + LEGACY_SUFFIX] = interpret_column(name, column, roles, True)
+                column = column and interpret_column(name, column, roles, not is_current)
             except ConversionError as error:
                 self._unusable_names.add(name)
                 self.add_error("invalid_value", name, str(error), self.row_count)
@@ -198,7 +203,7 @@ class Selection:
         return is_selected
 
     def _evaluate_condition(self, where: Input) -> NDArray[np.bool_]:
-        condition = self._evaluate_input(where, is_condition=True)
+        condition = self._evaluate_input(where)
         if (
             condition is not None
             and condition.kind != "boolean"
@@ -224,19 +229,16 @@ class Selection:
         if error not in self.errors:
             self.errors.append(error)
 
-    def _evaluate_input(self, item: Input, is_condition: bool = False) -> Column | None:
+    def _evaluate_input(self, item: Input) -> Column | None:
         if self._unusable_names and self._unusable_names.intersection(
             list_columns(item.expression)
         ):
             return None
-        expression, roles = item.expression, self._roles
-        if new_nodes := roles.new_condition_nodes if is_condition else roles.new_value_nodes:
-            expression = rename_current_columns(expression, new_nodes, roles.legacy_columns)
         try:
-            column = evaluate_expression(expression, self._columns, self.row_count)
+            column = evaluate_expression(item.expression, self._columns, self.row_count)
             return convert_to_local_times(item.expression, column)
         except EvaluationError as error:
-            names = [x.removesuffix(CURRENT_SUFFIX) for x in list_columns(error.expression)]
+            names = list_columns(error.expression)
             problem = f"In {item.name}, {error}."
             if not error.row_count and any(self._columns[name].is_partition for name in names):
                 problem += _PARTITION_NOTE

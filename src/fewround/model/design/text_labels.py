@@ -49,7 +49,7 @@ def find_labels(
             labels = constants
         case "group" | "lookup":  # without a default, `group` passes on the other labels
             labels = [*constants[1::2], *(labels if constants[0] is None else ())]
-        case "where" | "fillna":
+        case "where" | "fillna" | "legacy" | "code_points" | "period":
             pass
         case _:
             labels = [x.constants[0] for x in expression.arguments if x.operator == "constant"]

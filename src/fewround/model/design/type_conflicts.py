@@ -13,10 +13,7 @@ def find_conflicting_columns(first: Roles, second: Roles) -> set[str]:
     names = set()
     for name in first_types.keys() & second_types.keys():
         old, new = first_types[name], second_types[name]
-        orders = {
-            () if name in roles.legacy_columns else item.order
-            for roles, item in ((first, old), (second, new))
-        }
+        orders = {old.order, new.order}
         labels = set[str]().union(*filter(None, orders)).intersection(*filter(None, orders))
         sequences = {
             tuple(x for x in order or sorted(labels) if x in labels)

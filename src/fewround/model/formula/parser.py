@@ -3,12 +3,13 @@
 import ast
 import functools
 from collections import Counter
-from collections.abc import Callable, Container, Mapping
-from dataclasses import dataclass, field, replace
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
 from typing import Literal
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
+from fewround.expressions.orders import ORDER_DECLARATIONS
 from fewround.expressions.syntax import (
     UnsupportedSyntaxError,
     bind_arguments,
@@ -25,7 +26,6 @@ from fewround.expressions.syntax import (
 )
 from fewround.limits import MAXIMUM_FORMULA_LENGTH, MAXIMUM_PARAMETER_COUNT
 from fewround.model.design.design import Input, Roles, SplineOptions
-from fewround.model.design.legacy_bands import rewrite_comparisons
 from fewround.model.families.families import get_family
 from fewround.model.formula.combinations import (
     Feature,
@@ -89,13 +89,6 @@ class ParsedModel:
     terms: tuple[FormulaTerm, ...]
     removed_columns: tuple[str, ...]  # of operands that `-` removes; they must still exist
     features: Feature
-    # By its text, the refusal of each operand that only a fit of release 0.4.0 or earlier may have.
-    legacy_operands: Mapping[str, str] = field(default_factory=dict)
-
-    def refuse_legacy_operands(self, saved: Container[str] = ()) -> None:
-        for text, message in self.legacy_operands.items():
-            if text not in saved:
-                raise RefusalError("invalid_model", message, [text])
 
     def list_components(self) -> list[Component]:
         return list(dict.fromkeys(item for term in self.terms for item in term.components))
@@ -103,7 +96,7 @@ class ParsedModel:
 
 def check_specification(specification: ModelSpecification) -> None:
     """Raise `RefusalError` if the model is invalid whatever the data."""
-    parse_model(specification).refuse_legacy_operands()
+    parse_model(specification)
 
 
 @functools.lru_cache(maxsize=64)  # a job parses its model again when it starts and ends
@@ -116,22 +109,11 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     if len(left) != 1 or len(left[0]) != 1:
         problem = "the left of ~ must be one response; write arithmetic inside I()"
         raise refuse_text(specification.formula, problem)
-    legacy_operands = {}
+    definitions = _parse_definitions(specification.terms or {})
 
     @functools.cache
-    def parse_text(operand: Operand) -> Component:
-        try:
-            return _parse_operand(operand)
-        except RefusalError as error:
-            if (text := rewrite_comparisons(operand.text)) == operand.text:
-                raise
-            legacy_operands[operand.text] = error.reason.message
-        return replace(_parse_operand(Operand(text, False)), name=operand.text)
-
-    definitions = _parse_definitions(specification.terms or {}, parse_text)
-
     def parse_operand(operand: Operand) -> Component:
-        return definitions.get(operand) or parse_text(operand)
+        return definitions.get(operand.text) or _parse_operand(operand)
 
     response = parse_operand(left[0][0])
     if response.kind != "inferred" or response.direction:
@@ -155,7 +137,7 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     removed_columns = list_columns(*(parse_operand(operand).expression for operand in removed))
     is_monotonic = any(item.direction for term in terms for item in term.components)
     features = collect_features(specification, (term.credibility for term in terms), is_monotonic)
-    model = ParsedModel(roles, tuple(terms), tuple(removed_columns), features, legacy_operands)
+    model = ParsedModel(roles, tuple(terms), tuple(removed_columns), features)
     check_folds(specification)
     check_combination(features)
     check_exposure_is_not_offset(roles.exposure, roles.offset)
@@ -208,18 +190,20 @@ def _check_text(name: str, text: str | None) -> None:
         raise RefusalError("invalid_model", message, [name])
 
 
-def _parse_definitions(
-    terms: Mapping[str, str], parse_text: Callable[[Operand], Component]
-) -> dict[Operand, Component]:
-    """Return the component that each name stands for. Names inside a definition are columns."""
+def _parse_definitions(terms: Mapping[str, str]) -> dict[str, Component]:
+    """Return the component that each name stands for. Names inside a definition are columns.
+
+    The upgrade of a saved fit names the explicit form of an operand by the operand's own text.
+    """
     _check_text("table of terms", "".join([*terms, *terms.values()]) or None)
     definitions = {}
     for name, text in terms.items():
         _check_text(f"terms.{name}", text)
-        if not name.isidentifier() or name == "Intercept":
+        is_explicit_form = any(f"{item}(" in text for item in ("legacy", *ORDER_DECLARATIONS))
+        if not (name.isidentifier() or is_explicit_form) or name == "Intercept":
             problem = "a name in `terms` has only letters, digits and _, and is not Intercept"
             raise refuse_text(name, problem)
-        definitions[Operand(name, True)] = replace(parse_text(Operand(text, False)), name=name)
+        definitions[name] = replace(_parse_operand(Operand(text, False)), name=name)
     return definitions
 
 

@@ -4,7 +4,6 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 import numpy as np
-from msgspec.structs import replace
 
 from fewround.columns.float32_labels import (
     has_float32_values,
@@ -53,8 +52,6 @@ class ClusterRequest(ColumnRequest[Result], frozen=True):
         assert name is not None
         cluster = Input(name, create_column(name))
         roles = create_selection_roles(self.design.roles)
-        if name in roles.legacy_columns:  # no saved price or holdout depends on the clusters
-            roles = replace(roles, new_value_nodes=(*roles.new_value_nodes, cluster.expression))
         return cluster, ColumnPlan(roles, [cluster.expression])
 
     def hash_clusters(self, batch: Batch, salt: int) -> Hashes:

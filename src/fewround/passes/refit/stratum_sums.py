@@ -13,7 +13,7 @@ from fewround.columns.operations import find_nonzero_rows, get_float_values, get
 from fewround.columns.operations import select_rows as select_column_rows
 from fewround.columns.row_loops import find_true_indices
 from fewround.columns.text import match_unicode_forms
-from fewround.expressions.nodes import list_columns
+from fewround.expressions.nodes import find_columns_by_reading
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.selection import select_rows
 from fewround.kernels.sums import compute_sums
@@ -63,9 +63,7 @@ class StratumAccumulator:
             factor = factors[index]
             present = {factor.missing_label if label is None else label for label in found}
             matched = set(match_unicode_forms(present, factor.levels))
-            is_legacy = not set(design.roles.legacy_columns).isdisjoint(
-                list_columns(factor.expression)
-            )
+            is_legacy = find_columns_by_reading([factor.expression])[1]
             if is_legacy and matched != present:  # the other form may be a level of its own
                 return False
             if extra := sorted(matched.difference(factor.levels), key=repr):

@@ -40,7 +40,6 @@ from fewround.programs.binding.levels import (
     merge_label_forms,
 )
 from fewround.programs.binding.monotonic_levels import order_monotonic_levels
-from fewround.programs.binding.saved_comparisons import restore_band_comparisons
 from fewround.programs.binding.saved_labels import check_saved_labels
 from fewround.programs.binding.variables import (
     VariablePlan,
@@ -95,10 +94,6 @@ def bind_design(
     lacks. `run` runs the exchanges that a frozen design still needs.
     """
     model = parse_model(specification)
-    if frozen and follows_data:
-        model = restore_band_comparisons(model, frozen)
-    else:
-        model.refuse_legacy_operands()
     if frozen:
         yield from check_saved_labels(frozen, model)
     operands = yield from bind_operands(
@@ -140,7 +135,7 @@ def bind_operands(
     `fixed_factors` are returned unchanged, so the caller must validate their labels.
     """
     components = {component.name: component for component in model.list_components()}
-    roles, queries = _list_inputs(specification, model, frozen)
+    roles, queries = _list_inputs(model, frozen)
     statistics = yield from summarize_inputs(specification, roles, queries, run=run)
     yield from _check_offset_values(specification, statistics.roles, run)
     design = Design(
@@ -183,27 +178,25 @@ def create_validation_request(
     specification: ModelSpecification, frozen: Design
 ) -> Steps[LevelsRequest]:
     """Return the request with which `bind_design` validates the rows."""
-    model = restore_band_comparisons(parse_model(specification), frozen)
-    roles, queries = _list_inputs(specification, model, frozen)
+    model = parse_model(specification)
+    roles, queries = _list_inputs(model, frozen)
     return (yield from create_levels_request(specification, roles, queries))[0]
 
 
 def recreate_validation_request(design: Design) -> LevelsRequest:
     """Do the same without an exchange, for a design that `bind_design` has just returned."""
-    model = restore_band_comparisons(parse_model(design.specification), design)
-    inputs = _list_inputs(design.specification, model, design)
+    model = parse_model(design.specification)
+    inputs = _list_inputs(model, design)
     return create_typed_request(design.specification, *inputs)
 
 
-def _list_inputs(
-    specification: ModelSpecification, model: ParsedModel, frozen: Design | None
-) -> tuple[Roles, list[InputQuery]]:
+def _list_inputs(model: ParsedModel, frozen: Design | None) -> tuple[Roles, list[InputQuery]]:
     queries = _list_queries(model.list_components())
     queries += [  # to refuse a removed column that does not exist
         InputQuery(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
         for name in model.removed_columns
     ]
-    return copy_frozen_types(model, frozen, specification) if frozen else model.roles, queries
+    return copy_frozen_types(model, frozen) if frozen else model.roles, queries
 
 
 def code_operands(

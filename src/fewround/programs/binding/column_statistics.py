@@ -74,7 +74,9 @@ def create_levels_request(
 ) -> Steps[tuple[LevelsRequest, Schema]]:
     """Return the request with the types of its columns, and the definitions of those columns."""
     plan = ColumnPlan(roles, [query.input.expression for query in queries])
-    roles, schema = yield from bind_column_types(roles, plan.names, plan.find_ordered_names())
+    roles, schema = yield from bind_column_types(
+        roles, plan.names, plan.find_ordered_names(), plan.legacy_names
+    )
     return create_typed_request(specification, roles, queries), schema
 
 
@@ -149,7 +151,9 @@ def summarize_inputs(
 def profile_inputs(roles: Roles, inputs: Sequence[Input]) -> Steps[LevelsResult]:
     """Return the kinds and finite extremes of `inputs` in the selected rows, without validation."""
     plan = ColumnPlan(roles, [item.expression for item in inputs])
-    roles, _ = yield from bind_column_types(roles, plan.names, plan.find_ordered_names())
+    roles, _ = yield from bind_column_types(
+        roles, plan.names, plan.find_ordered_names(), plan.legacy_names
+    )
     queries = tuple(InputQuery(item, "inferred", allows_nulls=True) for item in inputs)
     return (yield from run_exchange("columns", LevelsRequest(None, roles, queries)))
 

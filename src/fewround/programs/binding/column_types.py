@@ -1,6 +1,6 @@
 """The step that gives the columns of a model their types."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
@@ -12,8 +12,8 @@ from fewround.columns.definitions import (
 )
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression
-from fewround.expressions.orders import find_ordered_columns, find_period_separator
+from fewround.expressions.nodes import iterate_nodes, list_columns
+from fewround.expressions.orders import find_period_separator
 from fewround.model.design.column_types import (
     PERIOD_LABEL,
     add_column_types,
@@ -21,13 +21,8 @@ from fewround.model.design.column_types import (
     copy_int96_fields,
 )
 from fewround.model.design.design import Design, Roles
-from fewround.model.design.legacy_columns import (
-    find_hashed_selection_columns,
-    list_legacy_columns,
-    list_reading_nodes,
-)
-from fewround.model.design.selection import ColumnPlan, list_role_inputs
-from fewround.model.formula.parser import ParsedModel, parse_model, parse_where
+from fewround.model.design.selection import ColumnPlan
+from fewround.model.formula.parser import ParsedModel, parse_model
 from fewround.passes.binding.column_types import (
     ColumnTypesRequest,
     FileDefinitionsRequest,
@@ -37,18 +32,18 @@ from fewround.passes.binding.column_types import (
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.rows import UTC_ZONE
 from fewround.protocol.schema import ColumnDefinition, ColumnType, ColumnTypes, Schema
-from fewround.protocol.specification import ModelSpecification
 
 
 def bind_column_types(
     roles: Roles,
     names: Iterable[str],
     ordered_names: Iterable[str] = (),
+    legacy_names: Collection[str] = (),
     allows_utc_reading: bool = True,
 ) -> Steps[tuple[Roles, Schema]]:
     """Return `roles` with a type for each of `names` that the rows have, and their definitions.
 
-    The type of each of `ordered_names` includes its order.
+    The type of each of `ordered_names` includes its order. `legacy` reads `legacy_names`.
     `resume_program` answers the exchange from the snapshot's schema, if it has one.
     """
     found = yield from run_exchange("types", ColumnTypesRequest(tuple(names)))
@@ -58,7 +53,7 @@ def bind_column_types(
         definition = definitions[0] if len(definitions) == 1 else infer_definition(definitions)
         categories = tuple(dict.fromkeys(map(compose_accents, definition.categories)))
         schema[name] = replace(definition, categories=categories)
-    saved = dict(roles.column_types).keys() | roles.legacy_columns
+    saved = dict(roles.column_types).keys() | legacy_names
     unchecked = tuple(name for name, x in schema.items() if x.may_lack_zone and name not in saved)
     if unchecked and not roles.ignores_logical_types:
         found = yield from run_exchange("types", ColumnTypesRequest(unchecked, uses_schema=False))
@@ -68,7 +63,7 @@ def bind_column_types(
         spelled = {name: infer_definition(decode_definitions(x)) for name, x in found.items()}
         schema |= {key: x for key, x in spelled.items() if x.type.kind != schema[key].type.kind}
     types = {name: _choose_model_type(item, roles) for name, item in schema.items()}
-    for name in (yield from _list_unzoned_columns(roles, types)):
+    for name in (yield from _list_unzoned_columns(roles, types, legacy_names)):
         types[name] = ColumnType("timestamp", is_factor=types[name].is_factor)
     roles = copy_int96_fields(
         roles, {key: x.type for key, x in schema.items() if x.is_zone_checked}
@@ -83,12 +78,8 @@ def bind_column_types(
                 name, target[name], schema[name].type, files, roles, allows_utc_reading
             )
         roles = replace(roles, column_types=tuple(kept.items()))
-    new_nodes = (x for x in (*roles.new_condition_nodes, *roles.new_value_nodes) if x.arguments)
-    unordered = set(roles.legacy_columns).difference(
-        *(find_ordered_columns(x, True) for x in new_nodes)
-    )
     for name in ordered_names:
-        if name in types and types[name].kind == "text" and name not in unordered:
+        if name in types and types[name].kind == "text":
             definition = yield from _restore_order(name, schema[name], roles)
             types[name] = replace(types[name], order=_choose_order(name, definition, roles))
         elif name in types and types[name].kind != "text":
@@ -102,14 +93,14 @@ def check_saved_zones(design: Design) -> Steps[None]:
     A type without a zone, or of release 0.4.0, does not record whether its fit had local times.
     """
     roles, components = design.roles, parse_model(design.specification).list_components()
-    used_names = ColumnPlan(roles, [item.expression for item in components]).names
+    plan = ColumnPlan(roles, [item.expression for item in components])
     names = [
         name
         for name, item in roles.column_types
-        if name in used_names and (item.ignored_int96_writers or _is_unzoned(item, roles))
+        if name in plan.names and (item.ignored_int96_writers or _is_unzoned(item, roles))
     ]
     if names:
-        yield from bind_column_types(roles, names, allows_utc_reading=False)
+        yield from bind_column_types(roles, names, (), plan.legacy_names, allows_utc_reading=False)
 
 
 def _is_unzoned(model_type: ColumnType, roles: Roles) -> bool:
@@ -117,18 +108,21 @@ def _is_unzoned(model_type: ColumnType, roles: Roles) -> bool:
     return model_type.kind == "timestamp" and lacks_zone
 
 
-def _list_unzoned_columns(roles: Roles, types: ColumnTypes) -> Steps[list[str]]:
+def _list_unzoned_columns(
+    roles: Roles, types: ColumnTypes, legacy_names: Collection[str]
+) -> Steps[list[str]]:
     """Return the columns of a 0.3.0 fit whose saved values the zone in `types` would change.
 
     That release saved every zone that it read, but none of INT96, a partition or a categorical.
     """
-    untyped = set(roles.untyped_columns).intersection(roles.legacy_columns)
+    untyped = set(roles.untyped_columns).intersection(legacy_names)
     names = tuple(name for name, item in types.items() if name in untyped and item.time_zone)
     if not names or roles.ignores_logical_types:
         return []
     found = yield from run_exchange("types", FileDefinitionsRequest(names))
     typed = {x for x in found if not any(map(_has_metadata_zone, decode_definitions(found[x])))}
-    typed -= find_hashed_selection_columns(roles)
+    nodes = iterate_nodes([roles.where.expression] if roles.where else [])
+    typed -= set(list_columns(*(node for node in nodes if node.operator in ("hash", "remainder"))))
     return [name for name in names if name not in typed or types[name].is_factor]
 
 
@@ -183,17 +177,12 @@ def _bind_declared_zone(
     return add_int96_writers(replace(model_type, ignored_int96_writers=()), files)
 
 
-def copy_frozen_types(
-    model: ParsedModel, frozen: Design, specification: ModelSpecification
-) -> Roles:
+def copy_frozen_types(model: ParsedModel, frozen: Design) -> Roles:
     """Return `model.roles` with the types of `frozen`. A column with a slope stays a number.
 
     Release 0.3.0 saved no such type, and gave a slope to a categorical of numbers.
     """
     roles = copy_column_types(model.roles, frozen.roles)
-    roles = replace(roles, legacy_columns=_inherit_legacy_columns(frozen, specification))
-    if roles.legacy_columns:
-        roles = _add_new_nodes(roles, model, frozen.specification, specification)
     if roles.ignores_logical_types:  # such a fit has no categoricals
         return roles
     factor_names = {factor.name for factor in frozen.factors}
@@ -205,51 +194,6 @@ def copy_frozen_types(
         and item.name not in factor_names
     }
     return add_column_types(roles, types)
-
-
-def _inherit_legacy_columns(frozen: Design, specification: ModelSpecification) -> tuple[str, ...]:
-    """Omit those that `frozen` has only for an option that `specification` does not repeat."""
-    names, saved = frozen.roles.legacy_columns, frozen.specification
-    options = ("where", "holdout", "fold_by")
-    changed = [x for x in options if getattr(saved, x) not in (None, getattr(specification, x))]
-    if not (names and changed):
-        return names
-    shared = replace(saved, **dict.fromkeys(changed))
-    where = parse_model(replace(shared, fold_by=saved.fold_by)).roles.where
-    design = replace(frozen, specification=shared, roles=replace(frozen.roles, where=where))
-    return tuple(name for name in list_legacy_columns(design) if name in names)
-
-
-def _add_new_nodes(
-    roles: Roles, model: ParsedModel, saved: ModelSpecification, specification: ModelSpecification
-) -> Roles:
-    """Confine the legacy reading to the nodes that `specification` repeats from `saved`."""
-
-    def select_nodes(
-        expressions: list[Expression], repeated: list[Expression], inherited: tuple[Expression, ...]
-    ) -> tuple[Expression, ...]:
-        legacy_nodes = set(list_reading_nodes(repeated, roles.legacy_columns)).difference(inherited)
-        nodes = list_reading_nodes(expressions, roles.legacy_columns)
-        return tuple(node for node in nodes if node not in legacy_nodes)
-
-    pairs = [(specification.where, saved.where), (specification.holdout, saved.holdout)]
-    conditions = [(x.expression, new == old) for new, old in pairs if (x := parse_where(new))]
-    return replace(
-        roles,
-        new_condition_nodes=select_nodes(
-            [item for item, _ in conditions],
-            [item for item, is_repeated in conditions if is_repeated],
-            roles.new_condition_nodes,
-        ),
-        new_value_nodes=select_nodes(
-            _list_values(model), _list_values(parse_model(saved)), roles.new_value_nodes
-        ),
-    )
-
-
-def _list_values(model: ParsedModel) -> list[Expression]:
-    expressions = [item.expression for item in list_role_inputs(model.roles)]
-    return expressions + [item.expression for item in model.list_components()]
 
 
 def _has_saved_order(name: str, roles: Roles) -> bool:

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.design.design import Design, Factor, Roles
-from fewround.model.design.legacy_bands import check_band_comparisons
 from fewround.model.design.periods import find_latest_period, select_periods
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.families.families import get_family
@@ -40,7 +39,6 @@ def refit_model(
     previous: SavedFit, new_blocks: Sequence[Block] | None, bounds: Bounds = NO_BOUNDS
 ) -> Program:
     """`new_blocks` are those that the snapshot of `previous` lacks; None if that is unknown."""
-    check_band_comparisons(previous)
     design = load_model(previous)[0]
     frozen = restore_levels(design, previous.approved_levels)
     start = _add_defaults(previous, design)

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column, list_columns, resolve_alternatives
 from fewround.model.design.design import Design, Input, Variable
-from fewround.model.design.legacy_columns import add_evaluation_nodes
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.selection import create_selection_roles
+from fewround.model.design.upgrade.texts import inherit_condition
 from fewround.model.formula.parser import parse_factor, parse_where
 from fewround.passes.group_totals import GroupTotals, GroupTotalsRequest, Scoring
 from fewround.passes.review.score_ranges import ScoreRangeRequest, ScoreRanges
@@ -70,7 +70,7 @@ def evaluate_fit(
         where, holdout = model.where, model.holdout if holdout is None else holdout
     for condition in (where, holdout):  # each must be valid by itself
         parse_where(condition)
-    where = join_conditions(where, holdout)
+    where = join_conditions(*(inherit_condition(text, design) for text in (where, holdout)))
     fitted, premium = [design], None
     if premium_options:
         severity, severity_estimate = _load_working_model(premium_options.severity)
@@ -79,9 +79,6 @@ def evaluate_fit(
         design, estimate = premium.design, np.concatenate([estimate, severity_estimate])
     for saved in fitted:
         yield from check_saved_labels(saved)
-    conditions = [item.expression] if (item := parse_where(where)) else []
-    values = [parse_factor(text).expression for text in by]
-    design = replace(design, roles=add_evaluation_nodes(design.roles, fitted, conditions, values))
     bandings, extra_factors = yield from choose_groupings(design, where, by)
     result = yield from _evaluate_rows(
         design, estimate, where, bandings, extra_factors, premium is not None

@@ -9,7 +9,6 @@ from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns
 from fewround.model.design.column_types import add_column_types, copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles
-from fewround.model.design.legacy_columns import add_evaluation_nodes
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.design.type_conflicts import find_conflicting_columns
 from fewround.model.formula.parser import parse_where
@@ -53,7 +52,7 @@ def multiply_models(
 ) -> Steps[PurePremium]:
     """Return the product of the designs of `fit` and `options.severity` on `where`."""
     _check_links(frequency, severity)
-    roles = _merge_roles(frequency, severity, where)
+    roles = _merge_column_types(frequency, severity)
     selection = copy_column_types(Roles(where=parse_where(where)), roles)
     amount = yield from parse_declared_role("amount", options.amount, selection)
     count = yield from parse_declared_role("claim_count", options.claim_count, selection)
@@ -112,32 +111,12 @@ def _merge_terms(frequency: Design, severity: Design, roles: Roles) -> Design:
     )
 
 
-def _merge_roles(frequency: Design, severity: Design, where: str | None) -> Roles:
-    conditions = [item.expression] if (item := parse_where(where)) else []
-    roles = _merge_column_types(frequency, severity)
-    return add_evaluation_nodes(roles, [frequency, severity], conditions)
-
-
 def _merge_column_types(frequency: Design, severity: Design) -> Roles:
     """Return the roles of `frequency`, with types in which both models keep their predictions."""
     expressions = [x.expression for x in severity.factors]
     expressions += [x.expression for x in severity.variables]
     plan = ColumnPlan(severity.roles, expressions)
     names = set(plan.value_names)
-    own_names, other_names = (set(x.roles.legacy_columns) for x in (frequency, severity))
-    own_types, other_types = (dict(x.roles.column_types) for x in (frequency, severity))
-    own_nodes, other_nodes = (x.roles.new_value_nodes for x in (frequency, severity))
-    differing = (own_names ^ other_names).union(list_columns(*set(own_nodes) ^ set(other_nodes)))
-    for name in sorted(names & differing & own_types.keys() & other_types.keys()):
-        own, other = own_types[name], other_types[name]
-        has_order = any(x.order and list(x.order) != sorted(x.order) for x in (own, other))
-        if has_order or own.time_zone != other.time_zone:
-            model = "frequency" if name in own_names else "severity"
-            message = (
-                f"The {model} model reads column {name!r} as release 0.4.0 did, without the order"
-                f" or time zone that it has in the other model. Fit a new {model} model."
-            )
-            raise RefusalError("invalid_model", message, [model])
     if conflicts := sorted(names & find_conflicting_columns(frequency.roles, severity.roles)):
         message = (
             f"The two models read column {conflicts[0]!r} in different time zones or orders."
@@ -145,9 +124,7 @@ def _merge_column_types(frequency: Design, severity: Design) -> Roles:
         )
         raise RefusalError("invalid_model", message, conflicts)
     check_hashed_types(frequency.roles, severity.roles, plan.expressions)
-    roles = add_column_types(frequency.roles, other_types)
-    roles = replace(roles, new_value_nodes=tuple(dict.fromkeys(own_nodes + other_nodes)))
-    return replace(roles, legacy_columns=tuple(sorted(own_names | (other_names & names))))
+    return add_column_types(frequency.roles, dict(severity.roles.column_types))
 
 
 def _add_factor(factors: list[Factor], factor: Factor) -> int:

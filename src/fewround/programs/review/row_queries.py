@@ -15,7 +15,9 @@ from fewround.protocol.exchange import Steps, run_exchange
 def sum_expressions(selection: Roles, *expressions: Expression) -> Steps[list[float]]:
     """Return the total of each expression, or 0 if it cannot be evaluated on the selected rows."""
     plan = ColumnPlan(selection, expressions)
-    roles, _ = yield from bind_column_types(selection, plan.names, plan.find_ordered_names())
+    roles, _ = yield from bind_column_types(
+        selection, plan.names, plan.find_ordered_names(), plan.legacy_names
+    )
     totals = yield from run_exchange("columns", ExpressionSumsRequest(roles, expressions))
     return list(map(float, totals))
 

@@ -17,7 +17,6 @@ from fewround.model.formula.parser import FormulaTerm, ParsedModel, parse_model
 from fewround.model.matrices import Decomposition, compute_column_norms
 from fewround.passes.newton.sums import Query
 from fewround.programs.binding.binding import BoundOperands, bind_operands, code_operands
-from fewround.programs.binding.saved_comparisons import restore_band_comparisons
 from fewround.programs.binding.variables import VariablePlan
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.round_sums import RoundSums
@@ -70,7 +69,7 @@ def bind_candidates(design: Design, texts: Sequence[str]) -> Steps[list[Candidat
         raise RefusalError("limit_exceeded", message, ["add"])
     if not texts:
         return []
-    model = restore_band_comparisons(parse_model(design.specification), design)
+    model = parse_model(design.specification)
     additions = {text: _parse_addition(design.specification, model, text) for text in texts}
     terms = (*model.terms, *(term for item in additions.values() for term in item))
     union = ParsedModel(model.roles, terms, (), model.features)
@@ -87,7 +86,6 @@ def _parse_addition(
         raise refuse_text(text, "an added term is written as on the right of ~, such as C(a):b")
     formula = f"`(response)` ~ 0 + {text}"
     addition = parse_model(ModelSpecification(formula=formula, terms=specification.terms))
-    addition.refuse_legacy_operands(model.legacy_operands)
     check_combination(addition.features | Feature.TERMS_COMMAND)
     if addition.roles.offset or addition.removed_columns:
         raise refuse_text(text, "an added term has no offset() and removes no term")
@@ -95,14 +93,7 @@ def _parse_addition(
     inputs = (Input(item.name, item.expression) for item in addition.list_components())
     check_response_is_not_predictor(model.roles.response, inputs)
     known = {frozenset(term.components) for term in model.terms}
-    # An operand of the model keeps its saved meaning.
-    saved = dict(
-        zip(parse_model(specification).list_components(), model.list_components(), strict=True)
-    )
-    terms = [
-        FormulaTerm(x.name, tuple(saved.get(y, y) for y in x.components)) for x in addition.terms
-    ]
-    return [term for term in terms if frozenset(term.components) not in known]
+    return [term for term in addition.terms if frozenset(term.components) not in known]
 
 
 def _code_candidate(
@@ -214,7 +205,6 @@ def _extend_design(design: Design, candidates: Sequence[Candidate]) -> Design:
     roles = design.roles
     for candidate in candidates:
         roles = add_column_types(roles, dict(candidate.roles.column_types))
-        roles = replace(roles, new_value_nodes=candidate.roles.new_value_nodes)
         for columns in candidate.columns:
             factors += [factor for factor in columns.factors if factor not in factors]
             variables += [x for x in [columns.variable] if x and x not in variables]

@@ -11,7 +11,6 @@ from scipy.special import chdtrc
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.design.design import Design
-from fewround.model.design.legacy_bands import check_band_comparisons
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.formula.combinations import Feature, check_combination, find_conflict
 from fewround.model.formula.parser import parse_model
@@ -44,8 +43,6 @@ _STATIONARY_DECREASE = 1e-3
 
 def compute_term_changes(fit: SavedFit, additions: Sequence[str]) -> Program:
     """Test adding each of `additions` or, if there are none, dropping each term of `fit`."""
-    if additions:
-        check_band_comparisons(fit)
     fitted, coefficients = load_model(fit)
     features = parse_model(fitted.specification).features
     check_combination(features | Feature.TERMS_COMMAND)

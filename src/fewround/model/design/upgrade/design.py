@@ -1,0 +1,20 @@
+"""The upgrade of a saved design: its column types, then its expressions and their texts."""
+
+from collections.abc import Mapping
+from typing import Any
+
+from msgspec.structs import replace
+
+from fewround.model.design.design import DESIGN_VERSION, Design
+from fewround.model.design.upgrade.column_types import upgrade_column_types
+from fewround.model.design.upgrade.expressions import upgrade_expressions
+
+
+def upgrade_design(design: Design, saved_roles: Mapping[str, Any]) -> Design:
+    """Return `design`, of release 0.5.0 or earlier, as this release states the same model.
+
+    `saved_roles` is the JSON object of its `roles`, with the fields that `Roles` no longer has.
+    """
+    design = upgrade_column_types(design, saved_roles)
+    design = upgrade_expressions(design, saved_roles)
+    return replace(design, version=DESIGN_VERSION)
