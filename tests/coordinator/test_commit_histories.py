@@ -4,6 +4,9 @@ import random
 from types import SimpleNamespace
 
 import pytest
+from fewround.datasets.replication import count_under_replicated, iterate_incomplete
+from fewround.datasets.rules import find_obstacles
+from fewround.datasets.settled import SettledBlocks
 from msgspec.structs import replace
 
 from fewround.datasets import changed_blocks, key_sets
@@ -12,9 +15,6 @@ from fewround.datasets import difference as difference_module
 from fewround.datasets.copies import HeldCopies
 from fewround.datasets.outcome import compute_change_times, create_outcome, list_next_members
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.datasets.replication import count_under_replicated, iterate_incomplete
-from fewround.datasets.rules import find_obstacles
-from fewround.datasets.settled import SettledBlocks
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.file_table import FileTable, compare_files
 from fewround.store.changelog import create_entry, pack_blocks

@@ -4,11 +4,11 @@ import random
 from collections import Counter
 
 import pytest
+from fewround.datasets.remedies import Option
 from msgspec.structs import replace
 
 from fewround.datasets import remedies
 from fewround.datasets.copies import get_file_identity
-from fewround.datasets.remedies import Option
 from fewround.store.changelog import create_entry
 from fewround.store.identities import IdentitySet
 from fewround.store.records import DatasetRecord

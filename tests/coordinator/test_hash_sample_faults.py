@@ -22,14 +22,11 @@ from fewround.coordinator.hashing.collector import HashSampleCollector
 from fewround.coordinator.hashing.exchanges import DELAY_TIMEOUT_SECONDS, group_blocks
 from fewround.coordinator.hashing.index_cache import HashIndexCache
 from fewround.coordinator.queries import WorkerQueries
-from fewround.datasets.difference import compute_difference
 from fewround.datasets.hash_index import compute_maximum_hash
-from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.registry import decode_request
 from fewround.protocol.aggregate import Aggregate
-from fewround.protocol.api import CommitRequest
 from fewround.protocol.datasets import FileEntry, FileProblem, Inventory
 from fewround.protocol.hash_samples import HASH_LIMIT, HashSample, add_rate_margin
 from fewround.protocol.messages import (
@@ -42,6 +39,7 @@ from fewround.protocol.messages import (
     count_rows,
 )
 from fewround.store.records import DatasetRecord, HeldBlock
+from tests.support.commits import create_difference, list_held_blocks
 
 # Two files with equal digests, so that a comparison which has both samples refuses the commit.
 INVENTORY = Inventory(tuple(FileEntry(name, 32 * name, 10**6) for name in "ab"))
@@ -124,9 +122,8 @@ class FakeWorkers:
         dataset = DatasetRecord(
             name="claims", worker_count=count, replica_count=count, worker_local_paths=False
         )
-        replicas = ReplicaIndex(dataset, dict(self.inventories))
-        previous = replicas.blocks if is_committed else {}
-        difference = compute_difference(dataset, previous, set(previous), CommitRequest(), replicas)
+        previous = list_held_blocks(dataset, self.inventories) if is_committed else {}
+        difference = create_difference(dataset, dict(self.inventories), previous)
 
         async def run_comparison(directory):
             collector = HashSampleCollector(HashIndexCache(Path(directory)), self.queries)

@@ -2,13 +2,10 @@
 
 import pytest
 
-from fewround.datasets.difference import compute_difference
 from fewround.datasets.partition_spellings import check_partition_spellings, create_partition_filter
-from fewround.datasets.replicas import ReplicaIndex
-from fewround.protocol.api import CommitRequest
 from fewround.protocol.schema import ColumnDefinition, ColumnType
 from fewround.store.records import DatasetRecord
-from tests.support.commits import create_inventories
+from tests.support.commits import create_difference, create_inventories, list_held_blocks
 from tests.support.stores import create_file
 
 DATASET = DatasetRecord(name="claims", worker_count=1, replica_count=1, worker_local_paths=False)
@@ -16,12 +13,8 @@ DATASET = DatasetRecord(name="claims", worker_count=1, replica_count=1, worker_l
 
 def list_refused_paths(committed, new, is_declared=False, row_count=100, **options):
     files = [create_file(f"m={x}/p", row_count=row_count) for x in committed + new]
-    parent, replicas = (
-        ReplicaIndex(DATASET, create_inventories({"a": disk}))
-        for disk in (files[: len(committed)], files)
-    )
-    request = CommitRequest(**options)
-    difference = compute_difference(DATASET, parent.blocks, set(parent.blocks), request, replicas)
+    parent = list_held_blocks(DATASET, create_inventories({"w": files[: len(committed)]}))
+    difference = create_difference(DATASET, create_inventories({"w": files}), parent, **options)
     schema = {"m": ColumnDefinition(ColumnType("text", is_declared=is_declared))}
     return [path for x in check_partition_spellings(difference, schema) for path in x.paths]
 

@@ -6,16 +6,15 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from fewround.datasets.difference import compute_difference
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.schema_rule import SchemaChange
-from fewround.protocol.api import CommitRequest
 from fewround.protocol.hash_samples import HashSettings
 from fewround.protocol.schema import ColumnDefinition, ColumnType, format_definition
 from fewround.storage.split import split_block
 from fewround.store.changelog import create_entry
 from fewround.store.records import DatasetRecord
 from tests.support.blocks import DATASET, DataDirectory
+from tests.support.commits import create_difference
 
 
 class History:
@@ -28,10 +27,8 @@ class History:
         )
 
     def commit(self, stores_schema=True, **options):
-        replicas = ReplicaIndex(self.dataset, {"w": self.data.scanner.scan_dataset(DATASET)})
-        difference = compute_difference(
-            self.dataset, self.blocks, set(self.blocks), CommitRequest(**options), replicas
-        )
+        inventories = {"w": self.data.scanner.scan_dataset(DATASET)}
+        difference = create_difference(self.dataset, inventories, self.blocks, **options)
         change = SchemaChange(difference)
         assert not list(change.find_obstacles())
         schema = change.schema if stores_schema and change.is_changed else None

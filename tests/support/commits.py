@@ -4,8 +4,11 @@ from msgspec.structs import replace
 
 from fewround.coordinator.datasets import commit_dataset
 from fewround.coordinator.descriptions import describe_dataset
+from fewround.datasets.difference import compute_difference
+from fewround.datasets.replicas import ReplicaIndex
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import FileEntry, FileProblem, Inventory
+from fewround.store.changelog import NO_BLOCKS, pack_blocks
 from fewround.store.repository import Repository
 from tests.support.stores import create_file
 
@@ -27,6 +30,19 @@ def create_inventories(disks):
         )
         for worker, files in disks.items()
     }
+
+
+def list_held_blocks(dataset, inventories):
+    replicas = ReplicaIndex(dataset, inventories)
+    keys = {*replicas.active.whole, *replicas.active.pieces}
+    return pack_blocks(dict(replicas.active_blocks.select_items(keys)))
+
+
+def create_difference(dataset, inventories, latest=NO_BLOCKS, **options):
+    """Return the difference from `latest` to a snapshot of all that the workers hold."""
+    replicas, blocks = ReplicaIndex(dataset, inventories), list_held_blocks(dataset, inventories)
+    request, latest = CommitRequest(**options), pack_blocks(latest)
+    return compute_difference(dataset, request, replicas, set(latest), latest, blocks)
 
 
 class Dataset:

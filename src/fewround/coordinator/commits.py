@@ -1,6 +1,7 @@
 """The steps of a commit that involve workers: the scan, and the comparison of rows."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
@@ -11,7 +12,6 @@ from msgspec.structs import replace
 from fewround.coordinator import metrics
 from fewround.coordinator.access.audit import audit_logger
 from fewround.coordinator.datasets import (
-    ReplicaCache,
     RowComparison,
     commit_dataset,
     load_committed_outcome,
@@ -19,7 +19,9 @@ from fewround.coordinator.datasets import (
 )
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.hashing.collector import HashSampleCollector
+from fewround.coordinator.replica_cache import ReplicaCache
 from fewround.datasets.difference import Difference
+from fewround.datasets.list_resolver import has_all_hashes
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.lru import LruCache
 from fewround.protocol.api import CommitRequest
@@ -34,6 +36,7 @@ OnCandidate = Callable[[Snapshot], None]
 # With more changed blocks, a job's plan would compete with the commit's threads for the interpreter
 # lock and for memory, which makes each of its steps a long stall.
 _MAXIMUM_CANDIDATE_CHANGE_COUNT = 2**13
+_RESCAN_SECONDS = 0.25  # between the scans that wait for a holder
 
 
 class Leader(Protocol):
@@ -62,45 +65,36 @@ async def run_commit(
     submitter: str | None,
     on_candidate: OnCandidate = lambda _: None,
 ) -> CommitOutcome:
-    """Wait for briefly silent members, unless the commit lists all hashes and passes without them.
+    """Commit `request`, waiting up to its `availability_timeout` for the holders of added blocks.
 
-    `on_candidate` gets the snapshot that the commit would make, whenever new files are being read,
-    unless the commit changes many committed blocks.
+    Other commits may run during that wait. `on_candidate` gets the snapshot that the commit would
+    make, whenever new files are being read, unless the commit changes many committed blocks.
     """
     commit_inventories = partial(
         _commit_inventories, leader, name, request, submitter, on_candidate
     )
-    async with leader.commit_locks[name]:
-        # The leadership may have ended during the wait for `commit_locks`.
-        await leader.repository.confirm_leadership()
-        request_key = (name, request.request_id) if request.request_id else None
-        if request_key and (
-            accepted := leader.accepted_commits.get_value(request_key)  # with its scan's findings
-            or await load_committed_outcome(leader.repository, *request_key)
-        ):
-            return accepted  # a retransmission gets the changes that its first copy made
-        if request_key and (
-            refusal := leader.refused_commits.get_value(request_key)  # with its lists of files
-            or leader.repository.refusals.find_outcome(*request_key)
-        ):
-            return refusal  # a delayed duplicate must not commit after its client saw a refusal
-        inventories = await leader.driver.scan_dataset(name)
-        absent = _list_absent(leader, name, inventories)
-        has_hashes = request.files is not None and all(request.files.values())
-        if not (has_hashes or absent.isdisjoint(leader.repository.datasets[name].members)):
-            inventories = await leader.driver.scan_dataset(name, absent.union(inventories))
-        outcome = await commit_inventories(inventories)
-        if outcome.status == "refused" and (absent := _list_absent(leader, name, inventories)):
-            inventories = await leader.driver.scan_dataset(name, absent.union(inventories))
-            if not absent.isdisjoint(inventories):
-                outcome = await commit_inventories(inventories)
-        is_job = request.request_id in leader.repository.jobs  # its status records a refusal
-        if request_key and outcome.status == "refused" and not is_job:
-            if not request.dry_run:
-                await leader.repository.save_refusal(request_key[1], outcome)
-            leader.refused_commits.put_value(request_key, outcome)
-        elif request_key and outcome.status == "committed" and not is_job:
-            leader.accepted_commits.put_value(request_key, outcome)
+    deadline = time.monotonic() + (0 if request.dry_run else request.availability_timeout)
+    examined: tuple[object, object] | None = None
+    while True:
+        async with leader.commit_locks[name]:
+            # The leadership may have ended during the wait for `commit_locks`.
+            await leader.repository.confirm_leadership()
+            if earlier := await _find_earlier_outcome(leader, name, request):
+                return earlier
+            inventories = await _scan_workers(leader, name, request)
+            # Holding `inventories` keeps the ids of its objects unique.
+            state = leader.repository.datasets[name].sequence, list(map(id, inventories.values()))
+            if examined is None or state != examined[0]:
+                examined, outcome = (state, inventories), await commit_inventories(inventories)
+            if outcome.status == "refused" and (absent := _list_absent(leader, name, inventories)):
+                inventories = await _scan_workers(leader, name, request, absent.union(inventories))
+                if not absent.isdisjoint(inventories):
+                    outcome = await commit_inventories(inventories)
+            is_waiting = {obstacle.code for obstacle in outcome.obstacles} == {"missing_blocks"}
+            if not is_waiting or time.monotonic() >= deadline:
+                await _record_outcome(leader, request, outcome)
+                break
+        await asyncio.sleep(_RESCAN_SECONDS)
     if outcome.under_replicated_count is not None:
         leader.under_replicated_counts[name] = outcome.under_replicated_count
     elif outcome.status == "unchanged":  # a repeated request
@@ -119,6 +113,46 @@ async def run_commit(
     if outcome.status == "committed" and outcome.snapshot:
         leader.prepare_snapshot(name, outcome.snapshot)
     return outcome
+
+
+async def _find_earlier_outcome(
+    leader: Leader, name: str, request: CommitRequest
+) -> CommitOutcome | None:
+    """Return the outcome of the first copy of a retransmitted request."""
+    if not request.request_id:
+        return None
+    key = name, request.request_id
+    return (
+        leader.accepted_commits.get_value(key)  # with its scan's findings
+        or await load_committed_outcome(leader.repository, *key)
+        # A delayed duplicate must not commit after its client saw that nothing has changed.
+        or leader.refused_commits.get_value(key)  # with its lists of files
+        or leader.repository.refusals.find_outcome(*key)
+    )
+
+
+async def _record_outcome(leader: Leader, request: CommitRequest, outcome: CommitOutcome) -> None:
+    """Keep `outcome` for the retransmissions of `request`. A job's status has its own."""
+    if not request.request_id or request.request_id in leader.repository.jobs:
+        return
+    key = outcome.dataset, request.request_id
+    if outcome.status == "committed":
+        leader.accepted_commits.put_value(key, outcome)
+    elif not (request.dry_run or (outcome.status == "unchanged" and outcome.delivery)):
+        await leader.repository.save_refusal(request.request_id, outcome)
+        leader.refused_commits.put_value(key, outcome)
+
+
+async def _scan_workers(
+    leader: Leader, name: str, request: CommitRequest, awaited: frozenset[str] = frozenset()
+) -> dict[str, Inventory]:
+    """Return fresh inventories. Unless `request` names its blocks, await briefly silent members."""
+    inventories = await leader.driver.scan_dataset(name, awaited)
+    dataset, absent = leader.repository.datasets[name], _list_absent(leader, name, inventories)
+    is_stated = request.deliveries or has_all_hashes(request)
+    if not (awaited or is_stated or absent.isdisjoint(dataset.members)):
+        inventories = await leader.driver.scan_dataset(name, absent.union(inventories))
+    return await leader.driver.scan_stated_versions(dataset, request, inventories)
 
 
 def _list_absent(leader: Leader, name: str, inventories: dict[str, Inventory]) -> frozenset[str]:
@@ -148,7 +182,7 @@ async def _commit_inventories(
 
     async def compare_rows(difference: Difference, change: SchemaChange) -> RowComparison:
         def report_candidate() -> None:
-            if len(difference.previous) <= _MAXIMUM_CANDIDATE_CHANGE_COUNT:
+            if len(difference.dropped) + len(difference.renamed) <= _MAXIMUM_CANDIDATE_CHANGE_COUNT:
                 on_candidate(_create_candidate(difference, change))
 
         store_id = leader.repository.store_revision.store_id

@@ -1,57 +1,36 @@
-"""The commit of a dataset, from the repository and the workers' inventories."""
+"""The commit of a dataset: names, order, changes, availability, content, and one transaction."""
 
 import asyncio
-import time
-from collections import defaultdict
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import chain, pairwise
 
-import msgspec
-import xxhash
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
-from fewround.datasets import base_rule
-from fewround.datasets.copies import HeldCopies, get_file_identity
-from fewround.datasets.delta_rule import compute_table_versions
-from fewround.datasets.delta_tables import DeltaTables, hide_removed_pieces
+from fewround.coordinator.replica_cache import ReplicaCache
+from fewround.datasets import backlogs
+from fewround.datasets.backlogs import BacklogError
+from fewround.datasets.candidates import Candidate, check_row_count, create_candidate
+from fewround.datasets.copies import get_file_identity, is_active
 from fewround.datasets.difference import Difference, compute_difference
-from fewround.datasets.obstacles import create_obstacle
-from fewround.datasets.outcome import (
-    compute_change_times,
-    create_outcome,
-    list_next_members,
-    reconstruct_outcome,
-)
-from fewround.datasets.parent_rule import check_changes_since_parent, needs_parent_comparison
+from fewround.datasets.disk_changes import DiskChanges
+from fewround.datasets.obstacles import describe_path, report_examples
+from fewround.datasets.outcome import add_changes, add_findings, create_unchanged_outcome
 from fewround.datasets.partition_spellings import check_partition_spellings
-from fewround.datasets.removals import omit_unproven_removals
-from fewround.datasets.replicas import ReplicaIndex
-from fewround.datasets.replication import (
-    count_under_replicated,
-)
-from fewround.datasets.rules import (
-    check_declaration_order,
-    check_list_omissions,
-    check_rollback,
-    find_obstacles,
-    list_unconfirmed_removals,
-)
-from fewround.datasets.schema_rule import SchemaChange
-from fewround.datasets.settled import SettledBlocks
-from fewround.datasets.tombstone_paths import compute_path_keys
+from fewround.datasets.resolution import Resolution
+from fewround.datasets.resolvers import resolve_request
+from fewround.datasets.schema_rule import SchemaChange, compare_column_types
 from fewround.protocol.api import CommitRequest
-from fewround.protocol.block_table import PackedBlocks
-from fewround.protocol.commit import (
-    CommitOutcome,
-    Obstacle,
-)
-from fewround.protocol.datasets import Inventory, Snapshot, StoreRevision
-from fewround.protocol.deliveries import RowIdentity
-from fewround.store.interface import ConflictError, StoreFullError
-from fewround.store.records import DatasetRecord, HeldBlock, KeyedCommit, SnapshotRecord
+from fewround.protocol.commit import CommitOutcome, Obstacle
+from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.protocol.deliveries import Delivery, DeliveryRecord, RowIdentity
+from fewround.store.interface import StoreFullError
+from fewround.store.records import DatasetRecord, HeldBlock
 from fewround.store.repository import Repository
+
+# Entries of a dry run's proposal. Encoding more would block the leader's event loop.
+_MAXIMUM_PROPOSAL_SIZE = 300_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,51 +44,12 @@ class RowComparison:
 CompareRows = Callable[[Difference, SchemaChange], Awaitable[RowComparison]]
 
 
-class ReplicaCache:
-    """The last index of each dataset. It depends on inventories alone, so it is never stale."""
+@dataclass(frozen=True, slots=True)
+class _Statement:
+    """The part of a request that is not committed yet."""
 
-    def __init__(self) -> None:
-        self._copies: dict[str, HeldCopies] = {}
-        self._settled: dict[str, tuple[StoreRevision, SettledBlocks]] = {}
-        self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-
-    async def index_replicas(
-        self,
-        dataset: DatasetRecord,
-        latest: PackedBlocks[HeldBlock],
-        inventories: Mapping[str, Inventory],
-    ) -> ReplicaIndex:
-        """The index takes memory only for the blocks that differ from `latest`."""
-
-        def update_index() -> ReplicaIndex:
-            current = DeltaTables(dataset.table_versions, inventories).hide_lagging_files()
-            copies = HeldCopies(dataset, current, self._copies.get(dataset.name), latest.entries)
-            self._copies[dataset.name] = copies
-            if changed := hide_removed_pieces(current, copies, latest):
-                current = {**current, **changed}
-                copies = HeldCopies(dataset, current, copies, latest.entries)
-            return ReplicaIndex(dataset, current, copies)
-
-        async with self._locks[dataset.name]:
-            return await asyncio.to_thread(update_index)
-
-    async def settle_blocks(self, repository: Repository, replicas: ReplicaIndex) -> SettledBlocks:
-        name = replicas.dataset.name
-        latest = await repository.load_blocks(replicas.dataset)
-        committed_ids = await repository.load_committed_ids(name)
-        revision, previous = self._settled.get(name, (None, None))
-        if revision and not repository.has_revision(revision):  # it may lack committed ids
-            previous = None
-        settled = await asyncio.to_thread(
-            SettledBlocks,
-            replicas.whole,
-            latest.entries,
-            committed_ids,
-            replicas.silent_workers,
-            previous,
-        )
-        self._settled[name] = repository.store_revision, settled
-        return settled
+    deliveries: list[Delivery]  # in order; none if a resolver must make the delivery
+    records: list[DeliveryRecord]  # those of the named ones, without a snapshot
 
 
 async def commit_dataset(
@@ -121,51 +61,250 @@ async def commit_dataset(
     cache: ReplicaCache | None = None,
     submitter: str | None = None,
 ) -> CommitOutcome:
-    """Commit what the workers in `inventories` hold. Members that it lacks are silent.
+    """Commit `request`, given the workers that answered. Members that it lacks are silent.
 
     `compare_rows` is None only if the inventories describe no real files.
     """
-    dataset = repository.datasets[name]
-    earlier = None
-    if commit := _find_earlier_commit(repository, name, request):
-        earlier = dataset.snapshots[commit.snapshot_id]
-        is_retransmission = request.request_id and request.request_id == commit.request_id
-        if is_retransmission or request.parent != dataset.latest_snapshot:
-            return _create_repeated_outcome(name, earlier)
-        if commit.snapshot_id != dataset.latest_snapshot:
-            # A job would refit that snapshot without any other check for uncommitted files.
-            has_hashes = request.files and all(request.files.values())
-            if has_hashes or request.request_id not in repository.jobs:
-                return _create_repeated_outcome(name, earlier)
-            request = CommitRequest()  # its options describe a change to an earlier snapshot
-        request = replace(request, remove=())  # its globs may also match the files that it added
-    latest = await repository.load_blocks(dataset)
-    committed_ids = await repository.load_committed_ids(name)
-    cache = cache or ReplicaCache()
-    replicas = await cache.index_replicas(dataset, latest, inventories)
-    if not earlier and (
-        obstacles := await asyncio.to_thread(check_list_omissions, latest, request, replicas)
-    ):
-        await record_members(repository, name, inventories)
-        unchanged = _create_repeated_outcome(name, dataset.snapshots[dataset.latest_snapshot or ""])
-        return replace(unchanged, status="refused", obstacles=obstacles)
-    settled = await cache.settle_blocks(repository, replicas)
-
-    def apply_rules() -> tuple[Difference, SchemaChange, list[Obstacle]]:
-        difference = compute_difference(dataset, latest, committed_ids, request, replicas, settled)
-        _ = difference.blocks  # cached, so that the event loop does not compute it
-        return difference, SchemaChange(difference), find_obstacles(difference)
+    cache, dataset = cache or ReplicaCache(), repository.datasets[name]
+    if (job := repository.jobs.get(request.request_id or "")) and job.snapshot:
+        return create_unchanged_outcome(dataset, job.snapshot)  # a resumed job has committed
+    try:
+        statement = await asyncio.to_thread(_check_statement, dataset, request)
+    except BacklogError as error:
+        outcome = create_unchanged_outcome(dataset, dataset.latest_snapshot)
+        return replace(outcome, status="refused", obstacles=[error.obstacle])
+    if isinstance(statement, DeliveryRecord):
+        outcome = create_unchanged_outcome(dataset, statement.snapshot)
+        return replace(outcome, delivery=statement.name)
 
     # Every step takes time for each changed file, and a first commit can have millions.
-    difference, change, obstacles = await asyncio.to_thread(apply_rules)
-    if earlier:
-        return await asyncio.to_thread(_check_reused_key, difference, earlier)
+    changes = await cache.compare_disks(repository, name, inventories)
+    paths = await cache.index_paths(name, changes.blocks)
+    deliveries, resolution = statement.deliveries, Resolution()
+    if not deliveries:
+        resolution = await asyncio.to_thread(resolve_request, request, changes, paths)
+        deliveries = [resolution.delivery] if resolution.delivery else []
+    candidate = await asyncio.to_thread(
+        create_candidate, deliveries, resolution.block_tables, changes, paths
+    )
+    difference = await asyncio.to_thread(
+        _create_difference, request, deliveries, resolution, changes, candidate
+    )
+    obstacles = (
+        _check_resolved_parent(difference)
+        or resolution.obstacles
+        or await _check_later_commits(repository, statement.deliveries, difference)
+        or candidate.obstacles
+        or _check_stated_rows(deliveries[-1], difference)
+    )
+    comparison, change = RowComparison(obstacles), None
+    if not obstacles:
+        change = await asyncio.to_thread(SchemaChange, difference)
+        comparison = await _check_content(difference, change, compare_rows)
+    outcome = await asyncio.to_thread(_create_outcome, difference, candidate, change, comparison)
+    if names := [record.name for record in statement.records]:
+        outcome = replace(outcome, delivery=names[-1], superseded=names[:-1])
+    if outcome.status in ("refused", "dry_run"):
+        await record_members(repository, name, inventories)
+        proposal = _create_proposal(request, resolution) if request.dry_run else None
+        return replace(outcome, proposal=proposal)
+
+    records = [
+        replace(record, is_superseded=True, added_ids=added_ids)
+        for record, added_ids in zip(statement.records[:-1], candidate.added_ids, strict=False)
+    ]
+    members = await asyncio.to_thread(_list_next_members, difference)
+    is_typed = change and change.is_changed and outcome.status == "committed"
+    dataset = await repository.commit_snapshot(
+        changes.replicas.dataset,
+        difference.blocks,
+        members,
+        deliveries=records + statement.records[-1:],
+        schema=change.schema if change and is_typed else None,
+        submitter=submitter,
+        request_id=request.request_id,
+        row_identity=comparison.row_identity,
+        table_state=resolution.tables,
+        committed_members=[worker for worker in members if changes.replicas.files.get(worker)],
+    )
+    comparison.record_commit()
+    cache.record_commit(name, candidate.changes, candidate.paths)
+    await record_members(repository, name, inventories)
+    block_count = await asyncio.to_thread(candidate.changes.count_under_replicated)
+    return replace(outcome, snapshot=dataset.latest_snapshot, under_replicated_count=block_count)
+
+
+async def record_members(
+    repository: Repository, name: str, inventories: Mapping[str, Inventory]
+) -> None:
+    """Make each worker that has reported uncommitted files a member, so that scans await it."""
+    committed_ids = await repository.load_committed_ids(name)
+
+    def has_new_files(inventory: Inventory) -> bool:
+        keys = map(get_file_identity, filter(is_active, inventory.files))
+        return bool(inventory.temporary_paths) or any(key not in committed_ids for key in keys)
+
+    others = inventories.keys() - set(repository.datasets[name].members)
+    if workers := {worker for worker in others if has_new_files(inventories[worker])}:
+        with suppress(StoreFullError):  # a full store also rejects every commit
+            await repository.add_members(name, workers)
+
+
+async def load_committed_outcome(
+    repository: Repository, name: str, request_id: str
+) -> CommitOutcome | None:
+    """Return what the store records of the commit with `request_id`, if it made a snapshot."""
+    dataset = repository.datasets[name]
+    for previous_id, snapshot_id in pairwise(["", *dataset.snapshots]):
+        if (record := dataset.snapshots[snapshot_id]).request_id != request_id:
+            continue
+        previous = Snapshot(name, "", ())
+        if previous_id:
+            previous = await repository.load_snapshot(name, previous_id)
+        snapshot = await repository.load_snapshot(name, snapshot_id)
+        new_ids = await repository.load_new_ids(name, record.sequence)
+        names = [
+            item.name
+            for item in dataset.deliveries.values()
+            if (item.snapshot, item.committed_at) == (snapshot_id, record.summary.committed_at)
+        ]
+        outcome = replace(
+            create_unchanged_outcome(dataset, snapshot_id),
+            status="committed",
+            previous_snapshot=previous_id or None,
+            previous_row_count=previous.table.row_count,
+            column_types=compare_column_types(previous.schema or {}, snapshot.schema or {}),
+            delivery=names[-1] if names else None,
+            superseded=[item for item in names if dataset.deliveries[item].is_superseded],
+        )
+        old, new = (item.table.entries.create_view(HeldBlock) for item in (previous, snapshot))
+        break
+    else:
+        return None
+    return await asyncio.to_thread(add_changes, outcome, old, new, lambda key: key not in new_ids)
+
+
+def _check_statement(dataset: DatasetRecord, request: CommitRequest) -> _Statement | DeliveryRecord:
+    """Check the names and the order. Return the last delivery's record if all are committed."""
+    if not request.deliveries:
+        name = request.name or request.idempotency_key
+        digest = backlogs.compute_request_digest(request, name) if name else ""
+        if record := backlogs.find_repetition(dataset, name, digest):
+            return record
+        backlogs.check_previous(dataset, request.previous)
+        if not name or name == request.request_id:  # a job's status records its commit
+            return _Statement([], [])
+        record = replace(_create_record(name, digest), previous=request.previous, is_resolved=True)
+        return _Statement([], [record])
+    statement = _Statement([], [])
+    for delivery in backlogs.order_deliveries(dataset.name, request.deliveries):
+        digest = backlogs.compute_delivery_digest(delivery) if delivery.name else ""
+        if record := backlogs.find_repetition(dataset, delivery.name, digest):
+            continue
+        if request.reinstate:
+            delivery = replace(delivery, reinstate=delivery.reinstate + request.reinstate)
+        statement.deliveries.append(delivery)
+        if delivery.name:
+            links = {"previous": delivery.previous, "reverts": delivery.reverts}
+            statement.records.append(replace(_create_record(delivery.name, digest), **links))
+    if record and not statement.deliveries:
+        return record
+    first = statement.deliveries[0]
+    backlogs.check_previous(dataset, first.previous)
+    backlogs.check_parent(
+        dataset, [request.parent, *(item.parent for item in statement.deliveries)]
+    )
+    if (first.is_full_list or first.remove_globs) and not (first.parent or request.parent):
+        backlogs.check_whole_parent(dataset, first)
+    return statement
+
+
+def _create_record(name: str, digest: str) -> DeliveryRecord:
+    return DeliveryRecord(name=name, digest=digest, snapshot="", sequence=0, committed_at=0.0)
+
+
+def _create_difference(
+    request: CommitRequest,
+    deliveries: Sequence[Delivery],
+    resolution: Resolution,
+    changes: DiskChanges,
+    candidate: Candidate,
+) -> Difference:
+    dataset = changes.replicas.dataset
+    dataset = replace(dataset, table_state=resolution.tables or dataset.table_state)
+    statements: list[Delivery | CommitRequest] = [*deliveries, request]
+    request = replace(
+        request,
+        allow_repeats=tuple(chain.from_iterable(item.allow_repeats for item in statements)),
+        column_types=dict(chain.from_iterable(item.column_types.items() for item in statements)),
+    )
+    blocks = changes.blocks, candidate.changes.blocks
+    return compute_difference(dataset, request, changes.replicas, changes.committed_ids, *blocks)
+
+
+def _check_resolved_parent(difference: Difference, has_new_types: bool = False) -> list[Obstacle]:
+    """A request that finds nothing to change cannot undo the commits after its `parent`."""
+    try:
+        if difference.added or difference.dropped or difference.renamed or has_new_types:
+            backlogs.check_parent(difference.dataset, [difference.request.parent])
+    except BacklogError as error:
+        return [error.obstacle]
+    return []
+
+
+async def _check_later_commits(
+    repository: Repository, deliveries: Sequence[Delivery], difference: Difference
+) -> list[Obstacle]:
+    """Return an obstacle if a glob or a full list would undo a commit after its `previous`.
+
+    Such a commit, as of a scan or a revert, is in no producer's chain.
+    """
+    dataset, undone = difference.dataset, list[str]()
+    previous = dataset.deliveries.get(deliveries[0].previous or "") if deliveries else None
+    if not previous or difference.request.parent or any(item.parent for item in deliveries):
+        return []
+    if previous.snapshot == dataset.latest_snapshot:
+        return []
+    has_full_list = any(item.is_full_list for item in deliveries)
+    if has_full_list or any(item.remove_globs for item in deliveries):
+        first_sequence = dataset.snapshots[previous.snapshot].sequence
+        for record in dataset.snapshots.values() if difference.dropped else ():
+            if record.sequence > first_sequence:
+                new_ids = await repository.load_new_ids(dataset.name, record.sequence)
+                keys = await asyncio.to_thread(
+                    list, filter(new_ids.__contains__, difference.dropped)
+                )
+                undone += (difference.latest[key].path for key in keys)
+    if has_full_list:
+        was_committed = difference.committed_ids.__contains__
+        keys = await asyncio.to_thread(list, filter(was_committed, difference.added))
+        undone += (difference.blocks[key].path for key in keys)
+    return report_examples(
+        "out_of_order",
+        f"Another commit has followed delivery {previous.name!r}, and this one would undo its "
+        "changes to",
+        map(describe_path, undone),
+        f"If that is intended, commit it with --parent {dataset.latest_snapshot}.",
+    )
+
+
+def _check_stated_rows(delivery: Delivery, difference: Difference) -> list[Obstacle]:
+    counts = delivery.row_count, difference.request.expect_rows
+    if delivery.is_full_list and not difference.blocks.row_count and counts == (None, None):
+        message = (
+            "The full list has no rows, as after a failed export. To empty the dataset, state "
+            "that with --expect-rows 0."
+        )
+        return [Obstacle("unexpected_row_count", message)]
+    return check_row_count(difference.blocks, *counts)
+
+
+async def _check_content(
+    difference: Difference, change: SchemaChange, compare_rows: CompareRows | None
+) -> RowComparison:
+    is_declared = bool(change.list_changed_types().keys() & difference.request.column_types.keys())
     comparison = RowComparison(
-        obstacles
-        or check_declaration_order(difference, change.list_changed_types().keys())
-        or await _find_rollback(repository, difference)
-        or await _compare_with_parent(repository, difference)
-        or await _compare_with_base(repository, difference)
+        _check_resolved_parent(difference, is_declared)
         or await asyncio.to_thread(list, change.find_obstacles())
     )
     if compare_rows and not comparison.obstacles:
@@ -175,157 +314,52 @@ async def commit_dataset(
     if not comparison.obstacles and (
         obstacles := await asyncio.to_thread(check_partition_spellings, difference, change.schema)
     ):
-        comparison = RowComparison(obstacles)
-    outcome = await asyncio.to_thread(create_outcome, difference, comparison.obstacles, change)
-    outcome = replace(outcome, row_identity=comparison.row_identity)
-    if outcome.status in ("refused", "dry_run"):
-        await record_members(repository, name, inventories)
-        return outcome
-    dropped = (difference.previous[key] for key in difference.dropped)
-    path_keys = await asyncio.to_thread(compute_path_keys, dropped, replicas)
-    dataset = await repository.commit_snapshot(
-        dataset,
-        difference.blocks,
-        list_next_members(difference),
-        change_times=compute_change_times(difference, time.time()),
-        idempotency_key=request.idempotency_key,
-        request_digest=_compute_request_digest(request),
-        schema=change.schema if change.is_changed and outcome.status == "committed" else None,
-        submitter=submitter,
-        path_keys=path_keys,
-        row_identity=comparison.row_identity,
-        request_id=request.request_id,
-        table_versions=await asyncio.to_thread(compute_table_versions, difference),
-        is_compaction=await asyncio.to_thread(base_rule.is_compaction, difference),
+        return RowComparison(obstacles)
+    return comparison
+
+
+def _create_outcome(
+    difference: Difference,
+    candidate: Candidate,
+    change: SchemaChange | None,
+    comparison: RowComparison,
+) -> CommitOutcome:
+    """Return the response, whose `snapshot` is still the previous one."""
+    dataset, request, committed_ids = (
+        difference.dataset,
+        difference.request,
+        difference.committed_ids,
     )
-    comparison.record_commit()
-    await record_members(repository, name, inventories)
-    block_count = await asyncio.to_thread(count_under_replicated, difference)
-    return replace(outcome, snapshot=dataset.latest_snapshot, under_replicated_count=block_count)
+    outcome = add_changes(
+        create_unchanged_outcome(dataset, dataset.latest_snapshot),
+        difference.latest.entries,
+        difference.blocks.entries,
+        (committed_ids or frozenset()).__contains__,
+    )
+    column_types = change.list_changed_types() if change else {}
+    is_declared = column_types.keys() & request.column_types.keys()
+    if outcome.changes or is_declared or dataset.latest_snapshot is None:
+        outcome = replace(outcome, status="committed", column_types=column_types)
+    outcome = replace(
+        add_findings(outcome, candidate.changes), row_identity=comparison.row_identity
+    )
+    if comparison.obstacles:
+        return replace(outcome, status="refused", obstacles=comparison.obstacles)
+    return replace(outcome, status="dry_run") if request.dry_run else outcome
 
 
-async def record_members(
-    repository: Repository, name: str, inventories: Mapping[str, Inventory]
-) -> None:
-    """Make each worker that has reported uncommitted files a member, so that commits await it."""
-    committed_ids = await repository.load_committed_ids(name)
-    workers = {
-        worker
-        for worker in inventories.keys() - set(repository.datasets[name].members)
-        if inventories[worker].temporary_paths
-        or any(get_file_identity(file) not in committed_ids for file in inventories[worker].files)
-    }
-    if workers:
-        with suppress(StoreFullError):  # a full store also rejects every commit
-            await repository.add_members(name, workers)
-
-
-async def _find_rollback(repository: Repository, difference: Difference) -> list[Obstacle]:
-    """Only a snapshot with the same counts is loaded, since no other can have the same blocks."""
-    dataset, counts = difference.dataset, (len(difference.blocks), difference.row_count)
-    records = dataset.snapshots.values() if list_unconfirmed_removals(difference) else ()
-    for summary in (record.summary for record in records):
-        if (summary.block_count, summary.row_count) == counts:
-            earlier = await repository.load_snapshot(dataset.name, summary.id)
-            if obstacles := list(check_rollback(difference, earlier)):
-                return obstacles
-    return []
-
-
-async def _compare_with_parent(repository: Repository, difference: Difference) -> list[Obstacle]:
-    """A parent that the store lacks has no blocks, like "none"."""
-    if not needs_parent_comparison(difference):
-        return []
-    parent = Snapshot(difference.dataset.name, difference.request.parent or "", ())
-    if parent.id in difference.dataset.snapshots:
-        parent = await repository.load_snapshot(parent.dataset, parent.id)
-    return await asyncio.to_thread(check_changes_since_parent, difference, parent)
-
-
-async def _compare_with_base(repository: Repository, difference: Difference) -> list[Obstacle]:
-    """A base that the store lacks precedes all snapshots, like "none"."""
-    if not difference.request.base:
-        return []
-    name = difference.dataset.name
-    commits = repository.list_commits(name)
-    bounds = base_rule.find_base(difference.dataset, difference.request, commits)
-    base_id = bounds.base.summary.id if bounds.base else None
-    base = await repository.load_snapshot(name, base_id) if base_id else Snapshot(name, "none", ())
-    ids = await asyncio.to_thread(base_rule.list_candidate_ids, difference, bounds)
-    for snapshot_id in ids:
-        other = await repository.load_snapshot(name, snapshot_id)
-        if obstacles := await asyncio.to_thread(base_rule.check_candidate, difference, base, other):
-            return obstacles
-    return await asyncio.to_thread(base_rule.check_reinstatement, difference, base)
-
-
-async def load_committed_outcome(
-    repository: Repository, name: str, request_id: str
-) -> CommitOutcome | None:
-    """Return what the store records of the commit with `request_id`, if it made a snapshot."""
-    dataset = repository.datasets[name]
-    for previous_id, snapshot_id in pairwise(["", *dataset.snapshots]):
-        if (record := dataset.snapshots[snapshot_id]).request_id == request_id:
-            previous = Snapshot(name, "", ())
-            if previous_id:
-                previous = await repository.load_snapshot(name, previous_id)
-            snapshot = await repository.load_snapshot(name, snapshot_id)
-            new_ids = await repository.load_new_ids(name, record.sequence)
-            return await asyncio.to_thread(reconstruct_outcome, previous, snapshot, new_ids)
-    return None
-
-
-def _compute_request_digest(request: CommitRequest) -> str:
-    """Omit the fields that a retry may change, and unset options that 0.3.0 lacks."""
-    fields = asdict(replace(request, parent=None, base=None, dry_run=False, request_id=None))
-    for name in ("base", "column_types", "incremental", "request_id"):
-        if not fields[name]:
-            del fields[name]
-    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields, order="sorted"))
-
-
-def _find_earlier_commit(
-    repository: Repository, name: str, request: CommitRequest
-) -> KeyedCommit | None:
-    """Return the commit with the idempotency key of `request`."""
-    key = request.idempotency_key
-    earlier = repository.find_commit(name, key) if key else None
-    if earlier is None:
+def _create_proposal(request: CommitRequest, resolution: Resolution) -> Delivery | None:
+    """Return the resolver's delivery under a name, so that a user can commit it."""
+    delivery = resolution.delivery
+    if not delivery or len(delivery.additions) + len(delivery.removals) > _MAXIMUM_PROPOSAL_SIZE:
         return None
-    if earlier.request_digest != _compute_request_digest(request):
-        raise ConflictError(
-            f"Idempotency key {key!r} belongs to a commit of snapshot {earlier.snapshot_id} with "
-            "other options. Use a new key."
-        )
-    return earlier
+    return replace(delivery, name=request.name or f"after-{delivery.parent}")
 
 
-def _create_repeated_outcome(name: str, earlier: SnapshotRecord) -> CommitOutcome:
-    summary = earlier.summary
-    return CommitOutcome(
-        status="unchanged",
-        dataset=name,
-        snapshot=summary.id,
-        previous_snapshot=summary.id,
-        block_count=summary.block_count,
-        row_count=summary.row_count,
-        previous_row_count=summary.row_count,
-    )
-
-
-def _check_reused_key(difference: Difference, earlier: SnapshotRecord) -> CommitOutcome:
-    """Repeat the outcome of `earlier`, unless a worker shows an added or a removed block."""
-    silent_workers = set(difference.replicas.silent_workers)
-    dropped = (difference.previous[key] for key in difference.dropped)
-    # --reinstate may also match the files that `earlier` has removed, and that have not changed.
-    added = (
-        x
-        for x in difference.added
-        if x not in difference.reinstated or difference.has_recent_copy(x)
-    )
-    paths = [difference.blocks[key].path for key in added]
-    paths += [block.path for block in dropped if not silent_workers.issuperset(block.holders)]
-    if not (paths := list(dict.fromkeys(paths))):
-        return _create_repeated_outcome(difference.dataset.name, earlier)
-    obstacle = create_obstacle("reused_key", paths=paths, examples=paths, found=earlier.summary.id)
-    return omit_unproven_removals(create_outcome(difference, [obstacle]), difference)
+def _list_next_members(difference: Difference) -> set[str]:
+    members, blocks = set(difference.dataset.members), difference.blocks
+    return members | {
+        worker
+        for worker in difference.replicas.workers - members
+        if any(get_file_identity(file) in blocks for file in difference.replicas.files[worker])
+    }

@@ -1,24 +1,16 @@
 """What the workers have and lack of a dataset's latest snapshot. Nothing here writes."""
 
 import asyncio
-from collections.abc import Mapping, Set
+from collections.abc import Mapping
 
-from fewround.coordinator.datasets import ReplicaCache
-from fewround.datasets.replicas import ReplicaIndex
-from fewround.datasets.replication import (
-    iterate_under_replicated,
-)
+from fewround.coordinator.replica_cache import ReplicaCache
+from fewround.datasets.disk_changes import DiskChanges
+from fewround.datasets.outcome import locate_block
 from fewround.datasets.restoration import list_missing_files
 from fewround.datasets.truncation import truncate_locations
-from fewround.protocol.block_table import PackedBlocks
-from fewround.protocol.commit import (
-    BlockLocation,
-    DatasetDescription,
-    MissingFiles,
-)
+from fewround.protocol.commit import BlockLocation, DatasetDescription, MissingFiles
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.schema import format_definition
-from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 
 
@@ -28,11 +20,8 @@ async def describe_dataset(
     inventories: Mapping[str, Inventory],
     cache: ReplicaCache | None = None,
 ) -> DatasetDescription:
-    dataset = repository.datasets[name]
-    blocks = await repository.load_blocks(dataset)
-    committed_ids = await repository.load_committed_ids(name)
-    replicas = await (cache or ReplicaCache()).index_replicas(dataset, blocks, inventories)
-    return await asyncio.to_thread(_create_description, blocks, committed_ids, replicas)
+    changes = await (cache or ReplicaCache()).compare_disks(repository, name, inventories)
+    return await asyncio.to_thread(_create_description, changes)
 
 
 async def find_missing_files(
@@ -42,41 +31,25 @@ async def find_missing_files(
     inventories: Mapping[str, Inventory],
     cache: ReplicaCache,
 ) -> MissingFiles:
-    dataset = repository.datasets[name]
-    blocks = await repository.load_blocks(dataset)
-    replicas = await cache.index_replicas(dataset, blocks, inventories)
-    settled = await cache.settle_blocks(repository, replicas)
-    return await asyncio.to_thread(list_missing_files, worker, blocks, replicas, settled)
+    changes = await cache.compare_disks(repository, name, inventories)
+    return await asyncio.to_thread(list_missing_files, worker, changes)
 
 
-def _create_description(
-    blocks: PackedBlocks[HeldBlock], committed_ids: Set[str], replicas: ReplicaIndex
-) -> DatasetDescription:
-    dataset = replicas.dataset
+def _create_description(changes: DiskChanges) -> DatasetDescription:
+    replicas, blocks, dataset = changes.replicas, changes.blocks, changes.replicas.dataset
     schema = dataset.get_schema(dataset.latest_snapshot) or {}
     lists = {
-        name: truncate_locations()
-        for name in ("missing", "under_replicated", "uncommitted", "tombstoned")
+        "missing": truncate_locations(),
+        "under_replicated": truncate_locations(),
+        "uncommitted": truncate_locations(map(locate_block, changes.iterate_held("new"))),
+        "tombstoned": truncate_locations(map(locate_block, changes.iterate_held("removed"))),
     }
-
-    def add_block(name: str, committed: HeldBlock | None, held: HeldBlock | None) -> None:
-        block = committed or held
-        assert block
-        workers, last_workers = held.holders if held else (), committed.holders if committed else ()
-        lists[name].add_item(
-            BlockLocation(block.path, block.id, block.row_count, workers, last_workers)
-        )
-
-    has_commits = bool(committed_ids)
-    for key, block, held in replicas.blocks.compare_entries(blocks.entries):
-        if not block:
-            is_committed = has_commits and key in committed_ids
-            add_block("tombstoned" if is_committed else "uncommitted", None, held)
-        elif not held:
-            add_block("missing", block, None)
-    for key in iterate_under_replicated(blocks, replicas):
-        name = "under_replicated" if replicas.count_replicas(key) else "missing"
-        add_block(name, blocks[key], replicas.blocks[key])
+    for key, block in changes.iterate_committed("degraded"):
+        if (replica_count := replicas.blocks.count_replicas(key)) < dataset.replica_count:
+            workers = held.holders if (held := replicas.blocks.get(key)) else ()
+            lists["under_replicated" if replica_count else "missing"].add_item(
+                BlockLocation(block.path, block.id, block.row_count, workers, block.holders)
+            )
     return DatasetDescription(
         name=dataset.name,
         worker_count=dataset.worker_count,

@@ -537,7 +537,6 @@ class JobService:
             client=submission.client,
             expected_share=estimate_work_share(submission, fits, new_blocks, snapshot.row_count),
             change_times=repository.datasets[status.dataset].change_times,
-            table_versions=dataset.table_versions if dataset.latest_snapshot == snapshot.id else {},
             has_local_paths=dataset.worker_local_paths,
             get_latest_commit=get_latest_commit,
         )

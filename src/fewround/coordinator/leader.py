@@ -320,7 +320,7 @@ class Leader:
             worker
             for dataset in self.repository.datasets.values()
             for worker in dataset.members
-            if dataset.latest_snapshot and dataset.get_commit_time(worker) > 0
+            if worker in (dataset.committed_members or ())
         }
         admitted = holders & self._admitted.keys()
         if self._has_standbys and admitted & self._recent_followers:

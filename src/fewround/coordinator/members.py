@@ -3,7 +3,7 @@
 import asyncio
 from contextlib import suppress
 
-from fewround.datasets.copies import get_file_identity
+from fewround.datasets.copies import get_file_identity, is_active
 from fewround.protocol.datasets import Inventory
 from fewround.store.interface import StoreFullError
 from fewround.store.repository import Repository
@@ -40,7 +40,7 @@ class MemberRecorder:
         repository = self._repository
         committed_ids = await repository.load_committed_ids(name)
         blocks = await repository.load_blocks(repository.datasets[name])
-        keys = map(get_file_identity, inventory.files)
+        keys = map(get_file_identity, filter(is_active, inventory.files))
         has_files = bool(inventory.temporary_paths) or await asyncio.to_thread(
             any, (key in blocks or key not in committed_ids for key in keys)
         )

@@ -6,7 +6,6 @@ from typing import NoReturn
 
 from fewround.coordinator.core.worker_registry import Liveness
 from fewround.coordinator.leader import Leader
-from fewround.datasets.replication import iterate_incomplete
 
 _POLL_SECONDS = 1.0
 _SCAN_INTERVAL_SECONDS = 300.0  # a disk can lose files while its worker stays connected
@@ -54,12 +53,8 @@ async def _update_count(leader: Leader, name: str) -> bool:
     if loss_count > _MAXIMUM_INDEXED_LOSS_COUNT:
         block_count = -(-loss_count // dataset.replica_count)  # a lower bound
     else:
-        replicas = await leader.replicas.index_replicas(dataset, blocks, inventories)
-        if not is_current():
-            return False
-        settled = await leader.replicas.settle_blocks(repository, replicas)
-        keys = iterate_incomplete(blocks, replicas, settled)
-        block_count = len(await asyncio.to_thread(list, keys))
+        changes = await leader.replicas.compare_disks(repository, name, inventories)
+        block_count = await asyncio.to_thread(changes.count_under_replicated)
     if is_current():
         leader.under_replicated_counts[name] = block_count
     return is_current()

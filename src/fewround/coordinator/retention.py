@@ -42,7 +42,7 @@ async def _expire_job(leader: Leader, job: JobStatus) -> None:
             x.idempotency_key for x in repository.jobs.values() if x.dataset == job.dataset
         )
         if job.kind == "refit" and key and key not in other_keys:
-            with suppress(StoreFullError):  # the key then refuses a new delivery as `reused_key`
+            with suppress(StoreFullError):  # the key then keeps its snapshot
                 await repository.delete_commit_key(job.dataset, key)
 
 

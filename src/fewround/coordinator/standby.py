@@ -19,12 +19,12 @@ from fewround.coordinator.core.owners import OwnerReports
 from fewround.coordinator.core.planner import AssignmentPlanner
 from fewround.coordinator.core.work_budget import WorkBudget
 from fewround.coordinator.core.worker_registry import WorkerRegistry
-from fewround.coordinator.datasets import ReplicaCache
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.hashing.collector import HashSampleCollector, create_hash_settings
 from fewround.coordinator.hashing.index_cache import HashIndexCache
 from fewround.coordinator.manifests.assignments import LogHead, prepare_log
 from fewround.coordinator.queries import WorkerQueries
+from fewround.coordinator.replica_cache import ReplicaCache
 from fewround.datasets.difference import compute_difference
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.api import CommitRequest
@@ -113,14 +113,14 @@ class DatasetCaches:
         driver: Driver | None = None,
     ) -> asyncio.Task[bool]:
         """Load and index what a commit compares. Return the task that completes the hash index."""
-        blocks = await repository.load_blocks(dataset)
-        committed_ids = await repository.load_committed_ids(dataset.name)
-        replicas = await self.replicas.index_replicas(dataset, blocks, inventories)
-        await self.replicas.settle_blocks(repository, replicas)
+        changes = await self.replicas.compare_disks(repository, dataset.name, inventories)
+        blocks = changes.blocks
+        await self.replicas.index_paths(dataset.name, blocks)
 
         def infer_schema() -> Schema:
-            request = CommitRequest()
-            difference = compute_difference(dataset, blocks, committed_ids, request, replicas)
+            difference = compute_difference(
+                dataset, CommitRequest(), changes.replicas, changes.committed_ids, blocks, blocks
+            )
             return SchemaChange(difference).schema
 
         schema = dataset.get_schema(dataset.latest_snapshot) or await asyncio.to_thread(

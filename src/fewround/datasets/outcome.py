@@ -1,152 +1,93 @@
-"""What a commit reports and saves, from its difference and its obstacles."""
+"""What a commit reports: its changes, and the files that it leaves out. No I/O."""
 
-import math
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Set
-from functools import partial
-from itertools import chain
+from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
 from operator import attrgetter
 
 from msgspec.structs import replace
 
-from fewround.datasets.copies import get_file_identity
-from fewround.datasets.difference import Difference
-from fewround.datasets.replicas import locate_blocks
-from fewround.datasets.schema_rule import SchemaChange, compare_column_types
-from fewround.datasets.skipped_files import list_redelivered_files
+from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.truncation import TruncatedList, truncate_locations
-from fewround.protocol.block_table import Block, get_identity
-from fewround.protocol.commit import (
-    Change,
-    CommitOutcome,
-    Obstacle,
-)
-from fewround.protocol.datasets import Snapshot
-from fewround.store.records import HeldBlock
+from fewround.packed_map import PackedMap
+from fewround.protocol.block_table import Block
+from fewround.protocol.commit import BlockLocation, Change, CommitOutcome
+from fewround.store.records import DatasetRecord, HeldBlock
+
+_LISTED_REMOVED_COUNT = 1000  # every commit sends them to its client, and a refit stores them
 
 
-def create_outcome(
-    difference: Difference, obstacles: list[Obstacle], schema_change: SchemaChange | None = None
-) -> CommitOutcome:
-    """Return the response, whose `snapshot` is still the previous one."""
-    dataset, held_blocks = difference.dataset, difference.replicas.blocks
-    changes, omitted_counts = _truncate_changes(_list_changes(difference))
-    left_out = difference.left_out
-    settled = difference.settled
-    unexamined_count = len(settled.tombstones) - sum(x in settled.tombstones for x in left_out)
-    tombstoned = truncate_locations(
-        chain(
-            locate_blocks(held_blocks[key] for key in left_out if difference.was_committed(key)),
-            (
-                x
-                for x in settled.list_tombstones()
-                if get_identity(x.id, x.path, x.row_count) not in left_out
-            ),
-        )
-    ).list_items()
-    uncommitted = truncate_locations(
-        locate_blocks(held_blocks[key] for key in left_out if not difference.was_committed(key))
-    )
-    tombstone_count = len(left_out) - uncommitted.item_count + unexamined_count
-    omitted_counts += Counter(
-        tombstoned=tombstone_count - len(tombstoned), uncommitted=uncommitted.omitted_count
-    )
-    retained = filter(difference.matches_remove, difference.kept)
-    column_types = schema_change.list_changed_types() if schema_change else {}
-    is_declared = column_types.keys() & difference.request.column_types.keys()
-    has_snapshot = changes or is_declared or dataset.latest_snapshot is None
-    outcome = CommitOutcome(
-        status="committed" if has_snapshot else "unchanged",
+def create_unchanged_outcome(dataset: DatasetRecord, snapshot_id: str | None) -> CommitOutcome:
+    """Return the outcome of a commit that finds `snapshot_id`, and changes nothing."""
+    record = dataset.snapshots.get(snapshot_id or "")
+    row_count = record.summary.row_count if record else 0
+    is_latest = snapshot_id == dataset.latest_snapshot
+    return CommitOutcome(
+        status="unchanged",
         dataset=dataset.name,
-        snapshot=dataset.latest_snapshot,
-        previous_snapshot=dataset.latest_snapshot,
-        block_count=len(difference.blocks),
-        row_count=difference.row_count,
-        previous_row_count=difference.latest.row_count,
-        changes=sorted(changes, key=attrgetter("path", "id")),
-        obstacles=obstacles,
+        snapshot=snapshot_id,
+        previous_snapshot=snapshot_id,
+        block_count=record.summary.block_count if record else 0,
+        row_count=row_count,
+        previous_row_count=row_count,
+        table_versions=dataset.table_state.get_versions() if is_latest else {},
+    )
+
+
+def add_changes(
+    outcome: CommitOutcome,
+    previous: PackedMap[HeldBlock],
+    entries: PackedMap[HeldBlock],
+    was_committed: Callable[[str], bool],
+) -> CommitOutcome:
+    """Return `outcome` with the changes from `previous` to `entries`."""
+    changes, omitted_counts = _truncate_changes(_iterate_changes(previous, entries, was_committed))
+    changes.sort(key=attrgetter("path", "id"))
+    return replace(outcome, changes=changes, omitted_counts=dict(omitted_counts))
+
+
+def add_findings(outcome: CommitOutcome, changes: DiskChanges) -> CommitOutcome:
+    """Return `outcome` with the held blocks that the next snapshot, `changes.blocks`, lacks."""
+    removed = islice(changes.iterate_held("removed"), _LISTED_REMOVED_COUNT)
+    tombstoned = truncate_locations(map(locate_block, removed)).list_items()
+    uncommitted = truncate_locations(map(locate_block, changes.iterate_held("new")))
+    omitted_counts = Counter(
+        tombstoned=len(changes.get_keys("removed")) - len(tombstoned),
+        uncommitted=uncommitted.omitted_count,
+    )
+    return replace(
+        outcome,
+        block_count=len(changes.blocks),
+        row_count=changes.blocks.row_count,
         tombstoned=tombstoned,
         uncommitted=[location.path for location in uncommitted.list_items()],
-        retained=sorted(difference.blocks[key].path for key in retained),
-        silent_workers=difference.replicas.silent_workers,
-        column_types=column_types if has_snapshot else {},
-        omitted_counts=dict(omitted_counts),
-    )
-    if obstacles or difference.request.dry_run:
-        return replace(outcome, status="refused" if obstacles else "dry_run")
-    return outcome
-
-
-def reconstruct_outcome(previous: Snapshot, snapshot: Snapshot, new_ids: Set[str]) -> CommitOutcome:
-    """Return the outcome of the commit that made `snapshot`, without what only its scan showed.
-
-    `new_ids` has the identities that no earlier snapshot had.
-    """
-    old_entries, entries = (x.table.entries.create_view(HeldBlock) for x in (previous, snapshot))
-    compare_entries = partial(entries.compare_entries, old_entries)
-    dropped = {key: old for key, old, new in compare_entries() if old and not new}
-    keys_by_location = {x: key for key, block in dropped.items() for x in block.get_locations()}
-
-    def iterate_changes() -> Iterator[Change]:
-        for key, old, new in compare_entries():
-            if new and not old:
-                keys = (keys_by_location.get(x, "") for x in new.get_locations())
-                old = next((dropped.pop(x) for x in keys if x in dropped), None)
-                yield _create_addition(new, old, is_reinstated=key not in new_ids)
-            elif new and old and new.path != old.path:
-                yield Change("renamed", new.path, new.id, new.row_count, old.path)
-        yield from (Change("removed", x.path, x.id, x.row_count) for x in dropped.values())
-
-    changes, omitted_counts = _truncate_changes(iterate_changes())
-    return CommitOutcome(
-        status="committed",
-        dataset=snapshot.dataset,
-        snapshot=snapshot.id,
-        previous_snapshot=previous.id or None,
-        block_count=snapshot.block_count,
-        row_count=snapshot.table.row_count,
-        previous_row_count=previous.table.row_count,
-        changes=sorted(changes, key=attrgetter("path", "id")),
-        column_types=compare_column_types(previous.schema or {}, snapshot.schema or {}),
-        omitted_counts=dict(omitted_counts),
+        silent_workers=changes.replicas.silent_workers,
+        omitted_counts=dict(omitted_counts + Counter(outcome.omitted_counts)),
     )
 
 
-def list_next_members(difference: Difference) -> set[str]:
-    members, blocks = set(difference.dataset.members), difference.blocks
-    return members | {
-        worker
-        for worker in difference.replicas.workers - members
-        if any(get_file_identity(x) in blocks for x in difference.replicas.copies.files[worker])
-    }
+def locate_block(item: tuple[str, HeldBlock]) -> BlockLocation:
+    _, block = item
+    return BlockLocation(block.path, block.id, block.row_count, block.holders)
 
 
-def compute_change_times(difference: Difference, committed_at: float = 0.0) -> Mapping[str, float]:
-    """Return `DatasetRecord.change_times` for the next snapshot.
-
-    No time decreases when files are deleted, since a resumed job compares an earlier scan with it.
-    """
-    files, times = difference.replicas.copies.files, dict(difference.dataset.change_times)
-    if difference.has_stale_parent:  # its statement does not concern the present files
-        return times
-    for worker in sorted(difference.replicas.workers):
-        times[worker] = max(
-            times.get(worker, 0.0),
-            files[worker].latest_change_time,
-            difference.replicas.inventories[worker].latest_rename_time,
-            *(job.changed_at for job in difference.replicas.inventories[worker].incomplete_jobs),
-        )
-    # A later delivery of a removed file must still count as new in the next commit.
-    for _, worker, changed_at in list_redelivered_files(difference):
-        times[worker] = min(times[worker], math.nextafter(changed_at, -math.inf))
-    # A copy that reached a silent or unmounted member before its removal was not delivered again.
-    workers = set(difference.replicas.silent_workers)
-    for key in difference.dropped if difference.replicas.empty_members else ():
-        if len(holders := difference.previous[key].holders) < difference.dataset.replica_count:
-            workers |= difference.replicas.empty_members.difference(holders)
-    for worker in workers if difference.dropped else ():
-        times[worker] = max(times.get(worker, 0.0), committed_at)
-    return times
+def _iterate_changes(
+    previous: PackedMap[HeldBlock],
+    entries: PackedMap[HeldBlock],
+    was_committed: Callable[[str], bool],
+) -> Iterator[Change]:
+    """A new block at a location of a dropped one replaces it."""
+    differences = entries.compare_entries(previous) if previous else ()
+    dropped = {key: old for key, old, new in differences if old and not new}
+    keys = {name: key for key, block in dropped.items() for name in block.get_locations()}
+    for key, old, new in entries.compare_entries(previous):
+        if new and not old:
+            candidates = (keys.get(name, "") for name in new.get_locations()) if keys else ()
+            old = next((dropped.pop(other) for other in candidates if other in dropped), None)
+            yield _create_addition(new, old, is_reinstated=was_committed(key))
+        elif new and old and new.path != old.path:
+            yield Change("renamed", new.path, new.id, new.row_count, old.path)
+    yield from (Change("removed", old.path, old.id, old.row_count) for old in dropped.values())
 
 
 def _truncate_changes(changes: Iterable[Change]) -> tuple[list[Change], Counter[str]]:
@@ -170,17 +111,3 @@ def _create_addition(block: Block, predecessor: Block | None, *, is_reinstated: 
             previous_row_count=predecessor.row_count,
         )
     return replace(change, kind="reinstated") if is_reinstated else change
-
-
-def _list_changes(difference: Difference) -> Iterator[Change]:
-    predecessors = difference.predecessors
-    for key in difference.dropped:
-        block = difference.previous[key]
-        if not difference.is_replaced(key):
-            yield Change("removed", block.path, block.id, block.row_count)
-    for key, block in difference.blocks.entries.select_items(difference.selected):
-        if key not in difference.previous:
-            old = difference.previous[predecessors[key]] if key in predecessors else None
-            yield _create_addition(block, old, is_reinstated=key in difference.reinstated)
-        elif (previous_path := difference.previous[key].path) != block.path:
-            yield Change("renamed", block.path, block.id, block.row_count, previous_path)

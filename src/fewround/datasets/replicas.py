@@ -1,29 +1,74 @@
 """What the workers hold of a dataset, by block identity. No I/O."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Set
-from functools import cached_property
+from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
 from fewround.datasets.copies import HeldCopies
-from fewround.protocol.commit import BlockLocation, UnreadableFile
+from fewround.packed_map import PackedMap
+from fewround.protocol.commit import UnreadableFile
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
-from fewround.protocol.file_table import find_file
+from fewround.protocol.file_table import FileTable, find_file
 from fewround.store.records import DatasetRecord, HeldBlock
+
+
+class HeldBlocks:
+    """The blocks that have any file in `copies`, even a piece, each with all of its holders."""
+
+    def __init__(self, *copies: HeldCopies) -> None:
+        self._copies = [item for item in copies if item.whole or item.pieces]
+
+    def __contains__(self, identity: object) -> bool:
+        return any(identity in item.whole or identity in item.pieces for item in self._copies)
+
+    def __getitem__(self, identity: str) -> HeldBlock:
+        if block := self.get(identity):
+            return block
+        raise KeyError(identity)
+
+    def get(self, identity: str) -> HeldBlock | None:
+        block: HeldBlock | None = None
+        for item in self._copies:
+            whole, pieces = item.whole.get(identity), item.pieces.get(identity, ())
+            if pieces and not whole:
+                _, path, piece = min(pieces, key=lambda entry: (entry[2].start, entry[1]))
+                whole = HeldBlock(identity, path, piece.parent_row_count, ())
+            if whole and (block or pieces):
+                holders = {
+                    *(block or whole).holders,
+                    *whole.holders,
+                    *(name for name, *_ in pieces),
+                }
+                whole = replace(block or whole, holders=tuple(sorted(holders)))
+            block = whole or block
+        return block
+
+    def select_items(self, identities: Iterable[str]) -> Iterator[tuple[str, HeldBlock]]:
+        """Yield those of `identities` that are held, each with its block."""
+        return ((key, block) for key in identities if (block := self.get(key)))
+
+    def count_replicas(self, identity: str) -> int:
+        """Return the number of workers that hold the block's least replicated row."""
+        blocks = filter(None, (item.whole.get(identity) for item in self._copies))
+        holders = {worker for block in blocks for worker in block.holders}
+        pieces = (entry for item in self._copies for entry in item.pieces.get(identity, ()))
+        others = [entry for entry in pieces if entry[0] not in holders]
+        return len(holders) + _compute_minimum_depth(others)
 
 
 class ReplicaIndex:
     """The inventories of the workers that answered, merged. A stalled worker is silent.
 
-    `copies` must be those of `inventories`. Without it, the index visits every file.
+    `previous` and `latest` only save time and memory.
     """
 
     def __init__(
         self,
         dataset: DatasetRecord,
         inventories: Mapping[str, Inventory],
-        copies: HeldCopies | None = None,
+        previous: "ReplicaIndex | None" = None,
+        latest: PackedMap[HeldBlock] | None = None,
     ) -> None:
         self.dataset, self.inventories = dataset, inventories
         self.has_local_paths = dataset.worker_local_paths
@@ -38,75 +83,47 @@ class ReplicaIndex:
             UnreadableFile(".", worker, inventories[worker].stall_reason)
             for worker in sorted(inventories.keys() - self.workers)
         ]
-        self.copies = copies or HeldCopies(dataset, inventories)
-        self.whole, self.pieces = self.copies.whole, self.copies.pieces
-        self.blocks = self.whole.apply_changes(  # blocks with any copy, even a partial one
-            (identity, self._merge_pieces(identity)) for identity in self.pieces
-        )
-
-    @cached_property
-    def workers_with_files(self) -> set[str]:
-        return {
-            worker
-            for worker, inventory in self.inventories.items()
-            if any(file.is_live is not False for file in inventory.files)
+        self.files = {
+            worker: item.files if isinstance(item.files, FileTable) else FileTable(item.files)
+            for worker, item in inventories.items()
         }
+        self.active: HeldCopies = HeldCopies(
+            dataset, self.files, previous.active if previous else None, latest
+        )
+        self.inactive: HeldCopies = HeldCopies(
+            dataset, self.files, previous.inactive if previous else None, has_active_files=False
+        )
+        self.blocks = HeldBlocks(self.active, self.inactive)
+        self.active_blocks = HeldBlocks(self.active)
 
-    @cached_property
-    def empty_members(self) -> set[str]:
-        """The answering members that may lack their volume."""
-        members = self.workers.intersection(self.dataset.members)
-        return {x for x in members if not (self.inventories[x].files or self.inventories[x].table)}
-
-    def count_replicas(self, identity: str) -> int:
-        """Return the number of workers that hold the block's least replicated row."""
-        whole_holders = block.holders if (block := self.whole.get(identity)) else ()
-        if identity not in self.pieces:
-            return len(whole_holders)
-        pieces = [entry for entry in self.pieces[identity] if entry[0] not in whole_holders]
-        return len(whole_holders) + _compute_minimum_depth(pieces)
-
-    def has_empty_file(self, block: HeldBlock) -> bool:
-        """Return whether `block` is empty and a file with its bytes exists under any name."""
-        return not block.row_count and block.id in self.copies.empty_ids
+    def is_empty_id(self, block_id: str) -> bool:
+        """Return whether a worker has a file without rows whose hash is `block_id`."""
+        return block_id in self.active.empty_ids or block_id in self.inactive.empty_ids
 
     def list_paths(self, block: HeldBlock) -> list[str]:
         """Return the distinct paths of `block`'s locations, in order."""
-        if not (self.has_local_paths and block.locations):
-            return sorted(block.get_locations())
-        return sorted({self.get_path(location) for location in block.locations})
+        return sorted({self.get_path(location) for location in block.locations} or {block.path})
 
     def list_names(self, identity: str) -> set[str]:
-        """Return the paths and locations of the block's copies, partial ones included."""
+        """Return the paths and locations of the block's active files, pieces included."""
         names: set[str] = set()
-        if block := self.whole.get(identity):
+        if block := self.active.whole.get(identity):
             names.update(block.locations, self.list_paths(block))
-        for worker, path, _ in self.pieces.get(identity, ()):
+        for worker, path, _ in self.active.pieces.get(identity, ()):
             names.update((path, f"{worker}:{path}") if self.has_local_paths else (path,))
         return names
 
     def iterate_files(self, identity: str) -> Iterator[tuple[str, FileEntry]]:
-        """Yield each worker and file that has rows of the block, the whole copies first."""
-        if block := self.whole.get(identity):
-            yield from self.copies.iterate_whole_files(block)
-        for worker, path, _ in self.pieces.get(identity, ()):
-            if file := find_file(self.copies.files[worker], path):
-                yield worker, file
-
-    def iterate_copies(self, identities: Set[str]) -> Iterator[tuple[str, str, float]]:
-        """Yield the identity, the worker and the status change time of each file of the blocks."""
-        for key in identities:
-            yield from ((key, worker, file.changed_at) for worker, file in self.iterate_files(key))
+        """Yield each worker and file that has rows of the block, the active files first."""
+        for copies in (self.active, self.inactive):
+            if block := copies.whole.get(identity):
+                yield from copies.iterate_whole_files(block)
+            for worker, path, _ in copies.pieces.get(identity, ()):
+                if file := find_file(self.files[worker], path):
+                    yield worker, file
 
     def get_path(self, location: str) -> str:
         return location.partition(":")[2] if self.has_local_paths else location
-
-    def _merge_pieces(self, identity: str) -> HeldBlock:
-        pieces = self.pieces[identity]
-        _, path, piece = min(pieces, key=lambda entry: (entry[2].start, entry[1]))
-        block = self.whole.get(identity) or HeldBlock(identity, path, piece.parent_row_count, ())
-        holders = {*block.holders, *(worker for worker, _, _ in pieces)}
-        return replace(block, holders=tuple(sorted(holders)))
 
 
 def _compute_minimum_depth(pieces: list[tuple[str, str, Piece]]) -> int:
@@ -125,7 +142,3 @@ def _compute_minimum_depth(pieces: list[tuple[str, str, Piece]]) -> int:
             open_pieces[worker] += step
         depths.append(len(+open_pieces))
     return min(depths, default=1)
-
-
-def locate_blocks(blocks: Iterable[HeldBlock]) -> Iterator[BlockLocation]:
-    return (BlockLocation(block.path, block.id, block.row_count, block.holders) for block in blocks)

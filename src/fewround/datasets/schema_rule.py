@@ -15,7 +15,7 @@ from fewround.columns.definitions import (
     restore_zone,
 )
 from fewround.datasets.difference import Difference
-from fewround.datasets.obstacles import create_obstacle
+from fewround.datasets.obstacles import describe_path, report_examples
 from fewround.errors import abbreviate_names, suggest_match
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.schema import (
@@ -114,7 +114,8 @@ class SchemaChange:
         known_names = self._kept.keys() | self._delivered.keys()
         for name in sorted(self._declared.keys() - known_names):
             hint = suggest_match(name, known_names)
-            yield create_obstacle("unknown_column", columns=[name], column=name, hint=hint)
+            message = f"--column-type names {name!r}, which no file has with a usable type.{hint}"
+            yield Obstacle("unknown_column", message, columns=(name,))
         for name, keys in self._ambiguous_blocks.items():
             yield self._create_zone_obstacle(name, keys)
         for name, definitions in sorted(self._delivered.items()):
@@ -298,15 +299,16 @@ class SchemaChange:
             expected = "the type number, in which directories such as 1.1 and 1.10 are equal"
         else:
             expected = f"the type {_describe_definition(definition)}"
-        obstacle = create_obstacle(
+        [obstacle] = report_examples(
             "column_type",
-            paths=paths,
-            examples=paths,
-            columns=[name],
-            column=name,
-            expected=expected,
-            found=abbreviate_names(found),
+            f"Column {name!r} has {expected}. These files have {abbreviate_names(found)}, which "
+            "does not convert to it without loss or ambiguity",
+            map(describe_path, paths or ["none"]),
+            "Deliver them again with the dataset's type. To change the type of the whole column, "
+            f"add --column-type {name}=TYPE, where TYPE is number, boolean, text, date, timestamp, "
+            "timestamp:ZONE or an order such as 'low<high'.",
         )
+        obstacle = replace(obstacle, columns=(name,))
         if definition.type.requires_file_zones:
             hint = "Beside Spark's INT96, which is UTC, text with a time of day needs an offset."
             return replace(obstacle, message=f"{obstacle.message} {hint}")

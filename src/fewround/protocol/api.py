@@ -35,6 +35,8 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     tables: dict[str, str] = {}  # by table, the worker with its authoritative copy
     remove_tables: tuple[str, ...] = ()
     needs_table_versions: bool = False  # if the dataset has several tables; a run sets it
+    # Seconds for which the commit scans again while an added block has no holder.
+    availability_timeout: Annotated[float, Meta(ge=0, le=3600)] = 10.0
     dry_run: bool = False
     expect_rows: RowCount | None = None
     files: dict[str, str | None] | None = None  # each path with its expected hash, if known
@@ -44,8 +46,7 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     allow_repeats: tuple[str, ...] = ()  # globs
     column_types: dict[ColumnName, str] = {}  # each as `parse_definition` takes it
     parent: Identifier | None = None  # the snapshot that must be the latest, or "none"
-    # Snapshots or commit keys of preceding deliveries, the nearest first; see `datasets.base_rule`.
-    base: Identifier | tuple[Identifier, ...] | None = None
+    base: Identifier | tuple[Identifier, ...] | None = None  # ignored since release 0.6.0
     idempotency_key: IdempotencyKey | None = None
     request_id: RequestId | None = None  # a job's commit has the job's id
 

@@ -86,10 +86,10 @@ class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
         table.empty_ids = +table.empty_ids
         return table
 
-    def share_memory(self, other: "PackedBlocks[Any]") -> Self:
+    def share_memory(self, other: PackedMap[Any]) -> Self:
         """Return an equal table that takes memory only where it differs from `other`."""
         table = copy(self)
-        table.entries = self.entries.share_buckets(other.entries)
+        table.entries = self.entries.share_buckets(other)
         return table
 
     def _add_to_totals(self, block: Block, sign: int) -> None:

@@ -10,68 +10,38 @@ from fewround.protocol.deliveries import Delivery, RowIdentity
 MAXIMUM_LISTED_FILE_COUNT = 50_000
 
 ObstacleCode = Literal[
-    # Order
+    # A delivery
     "conflicting_delivery",
     "out_of_order",
-    "invalid_change",
-    "ambiguous_changes",
-    "delivery_required",
-    "table_conflict",
     "stale_parent",
-    "reused_key",
-    "unlisted_files",
-    "outdated_table",
-    "mixed_table_versions",
-    "changed_table_files",
-    "skipped_files",
-    # No repeated rows
+    "invalid_change",
+    "missing_blocks",
+    "unexpected_row_count",
+    # A resolver
+    "delivery_required",
+    "ambiguous_changes",
+    "unfinished_delivery",
+    "silent_members",
+    "unreadable_files",
+    "table_conflict",
+    # The content
     "repeated_rows",
-    "duplicate_files",
-    "linked_files",
-    "hidden_partitions",
-    "superseded_copies",
-    "ambiguous_replicas",
     "ambiguous_partitions",
     "comparison_failed",
-    # One type for each column
     "column_type",
     "unknown_column",
-    # No unstated loss
-    "missing_blocks",
-    "unconfirmed_versions",
-    "damaged_files",
-    "fewer_rows",
-    "no_rows",
-    "older_versions",
-    "tombstoned_versions",
-    "omitted_files",
-    "unexpected_row_count",
-    "missing_listed_files",
-    # No unfinished delivery
-    "unfinished_delivery",
-    "temporary_files",
-    "missing_parts",
-    "unreadable_files",
-    "silent_members",
-    "stalled_scans",
-    "empty_members",
-    "too_few_workers",
-    "under_replicated",
-    "conflicting_versions",
-    "incomplete_pieces",
-    "incomplete_removal",
-    "incomplete_rewrite",
 ]
 # The same request may pass later without a person, as when files are still arriving.
-TRANSIENT_CODES: frozenset[ObstacleCode] = frozenset(
-    {"missing_blocks", "silent_members", "unfinished_delivery", "comparison_failed"}
+TRANSIENT_CODES: frozenset[str] = frozenset(
+    {"missing_blocks", "unfinished_delivery", "silent_members", "unreadable_files"}
+    | {"comparison_failed"}
 )
 
 
 class Obstacle(Struct, frozen=True):
     """A cause of a refused commit. `message` is complete: it has examples and a hint."""
 
-    code: ObstacleCode
+    code: str  # an `ObstacleCode`, or one of an earlier release in a stored refusal or result
     message: str
     paths: tuple[str, ...] = ()
     workers: tuple[str, ...] = ()
@@ -114,7 +84,7 @@ class CommitOutcome(Struct, frozen=True, kw_only=True):
     obstacles: list[Obstacle] = []  # not empty exactly if the status is "refused"
     tombstoned: list[BlockLocation] = []  # copies of removed or replaced blocks, left out
     uncommitted: list[str] = []  # paths of other files that were left out
-    retained: list[str] = []  # paths that `remove` matches, kept because their files exist
+    retained: list[str] = []  # before release 0.6.0, paths that `remove` matched and that stayed
     silent_workers: list[str] = []
     under_replicated_count: int | None = None  # of the latest snapshot's blocks, if it is known
     column_types: dict[str, str] = {}  # of the columns that are new or have another type or order
@@ -144,6 +114,7 @@ class MissingFile(Struct, frozen=True, gc=False):
     path: str  # on `holder`
     id: str  # of the block
     holder: str | None  # None if no worker that answered has all of the block's rows
+    target_path: str | None = None  # on the worker to restore, if it differs from `path`
 
 
 class MissingFiles(Struct, frozen=True):
@@ -152,8 +123,7 @@ class MissingFiles(Struct, frozen=True):
     files: list[MissingFile]
     omitted_count: int
     blocked: list[MissingFile] = []  # each would overwrite a file that may be needed
-    # Each has a worker-local path at which this worker did not hold the block.
-    path_mismatches: list[MissingFile] = []
+    renamed: list[MissingFile] = []  # each must be copied to its `target_path`
 
 
 class DatasetDescription(Struct, frozen=True, kw_only=True):

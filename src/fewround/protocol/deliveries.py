@@ -35,6 +35,7 @@ class Delivery(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     column_types: dict[str, str] = {}  # each as `parse_definition` takes it
     allow_repeats: tuple[str, ...] = ()  # globs
     reinstate: tuple[str, ...] = ()  # globs
+    reverts: _SnapshotId | None = None  # the snapshot that it undoes; it is in no producer's chain
     # Each machine of a distributed producer writes one part, and a commit requires all parts.
     part_index: Annotated[int, Meta(ge=0)] = 0
     part_count: Annotated[int, Meta(ge=1)] = 1
@@ -59,3 +60,5 @@ class DeliveryRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # It was committed in a backlog, and `snapshot` is that of the backlog's last delivery.
     is_superseded: bool = False
     is_resolved: bool = False  # a resolver made it, so `digest` is that of the request's options
+    reverts: str | None = None
+    added_ids: bytes = b""  # only if `is_superseded`: those of its added blocks, 16 bytes each

@@ -79,4 +79,5 @@ def _select_fields(struct: Struct) -> dict[str, object]:
 
 def _is_digested(name: str, value: object) -> bool:
     """Return whether a commit's field counts. A later one does only if it is set."""
-    return name in _FORMAT_4_COMMIT_FIELDS or (bool(value) and name not in ("base", "request_id"))
+    is_ignored = name in ("availability_timeout", "base", "request_id")
+    return name in _FORMAT_4_COMMIT_FIELDS or (bool(value) and not is_ignored)

@@ -1,6 +1,7 @@
 """A dataset's block lists as a log of differences with occasional checkpoints. No I/O."""
 
 from collections.abc import Iterable, Iterator, Mapping, Set
+from functools import partial
 from itertools import chain, islice
 
 import msgspec
@@ -9,7 +10,7 @@ import zstandard
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fewround.protocol.block_table import PackedBlocks, get_identity
+from fewround.protocol.block_table import Block, PackedBlocks, get_identity
 from fewround.protocol.commit import SnapshotSummary
 from fewround.protocol.schema import Schema
 from fewround.store.identities import pack_identities
@@ -25,7 +26,17 @@ _BATCH_SIZE = 2**13
 _IDLE_REPLAY_RATIO, _MAXIMUM_REPLAY_RATIO = 1.5, 2
 _MINIMUM_IDLE_BLOCK_COUNT = 20_000  # a smaller checkpoint does not delay a commit
 _decode_changes = msgspec.msgpack.Decoder(BlockChanges).decode
-_decode_batch = msgspec.msgpack.Decoder(list[HeldBlock]).decode
+
+
+class _LegacyBlock(Block, frozen=True, array_like=True, gc=False):
+    """The leading fields of a `HeldBlock` before format 5."""
+
+    holders: tuple[str, ...]
+    locations: tuple[str, ...] = ()
+
+
+_decode_blocks = msgspec.msgpack.Decoder(list[HeldBlock]).decode
+_decode_legacy_blocks = msgspec.msgpack.Decoder(list[_LegacyBlock]).decode
 
 
 class LogEntry(Struct, frozen=True):
@@ -47,12 +58,8 @@ def create_entry(
     blocks: BlockTable,
     committed_ids: Set[str],
     committed_at: float,
-    idempotency_key: str | None = None,
-    request_digest: str = "",
     schema: Schema | None = None,
     submitter: str | None = None,
-    path_keys: Set[str] = frozenset(),
-    is_compaction: bool = False,
     request_id: str | None = None,
 ) -> LogEntry:
     """Return the entry that turns `previous` into `blocks`. `schema` is given if it changes."""
@@ -75,7 +82,6 @@ def create_entry(
 
     changes = _encode_changes(removed, iterate_updates())
     new_identities += pack_identities(sorted(empty_ids))
-    new_identities += pack_identities(sorted(x for x in path_keys if x not in committed_ids))
 
     sequence = dataset.sequence + 1
     replay_cost = dataset.replay_cost + len(removed) + updated_count + _ENTRY_COST
@@ -91,9 +97,8 @@ def create_entry(
     snapshot_id = compute_snapshot_id(dataset, blocks, schema)
     summary = SnapshotSummary(snapshot_id, committed_at, len(blocks), blocks.row_count, submitter)
     snapshot = SnapshotRecord(
-        summary, dataset.checkpoint_sequence, sequence, idempotency_key, request_digest, schema
+        summary, dataset.checkpoint_sequence, sequence, schema=schema, request_id=request_id
     )
-    snapshot = replace(snapshot, is_compaction=is_compaction, request_id=request_id)
     snapshots = dataset.snapshots | {snapshot_id: snapshot}
     dataset = replace(dataset, latest_snapshot=snapshot_id, snapshots=snapshots)
     return LogEntry(dataset, changes, new_identities, snapshot)
@@ -121,25 +126,37 @@ def compute_snapshot_id(
 
 
 def replay_entries(
-    entries: Iterable[bytes], blocks: PackedBlocks[HeldBlock] = NO_BLOCKS
+    dataset: DatasetRecord, entries: Iterable[bytes], blocks: PackedBlocks[HeldBlock] = NO_BLOCKS
 ) -> PackedBlocks[HeldBlock]:
     """Return `blocks` after encoded `BlockChanges`. A checkpoint must be applied to no blocks."""
-    changes = map(_iterate_changes, map(_decode_changes, entries))
+    changes = map(partial(_iterate_changes, dataset), map(_decode_changes, entries))
     return blocks.apply_changes(chain.from_iterable(changes))
 
 
-def iterate_dropped_blocks(entry: bytes, latest: BlockTable) -> Iterator[HeldBlock]:
-    """Yield the blocks that the encoded `BlockChanges` list, and that `latest` lacks."""
-    for key, block in _iterate_changes(_decode_changes(entry)):
-        if block and key not in latest:
-            yield block
-
-
-def _iterate_changes(changes: BlockChanges) -> Iterator[tuple[str, HeldBlock | None]]:
+def _iterate_changes(
+    dataset: DatasetRecord, changes: BlockChanges
+) -> Iterator[tuple[str, HeldBlock | None]]:
     yield from ((identity, None) for identity in changes.removed)
-    batches = map(_decode_batch, map(zstandard.decompress, changes.batches))
-    for block in chain(chain.from_iterable(batches), changes.updated):
-        yield get_identity(block.id, block.path, block.row_count), block
+    decode = _decode_blocks if changes.has_tables else partial(_migrate_blocks, dataset)
+    for content in chain(map(zstandard.decompress, changes.batches), [bytes(changes.updated)]):
+        for block in decode(content):
+            yield get_identity(block.id, block.path, block.row_count), block
+
+
+def _migrate_blocks(dataset: DatasetRecord, content: bytes) -> list[HeldBlock]:
+    """Return the blocks of a list before format 5, each with the table of its first holder."""
+    tables, has_locations = dataset.legacy_tables, dataset.worker_local_paths
+    return [
+        HeldBlock(
+            block.id,
+            block.path,
+            block.row_count,
+            block.holders,
+            block.locations if has_locations else (),
+            next(filter(None, map(tables.get, block.holders)), "") if tables else "",
+        )
+        for block in _decode_legacy_blocks(content)
+    ]
 
 
 def _encode_changes(removed: list[str], blocks: Iterator[HeldBlock]) -> bytes:
@@ -148,7 +165,8 @@ def _encode_changes(removed: list[str], blocks: Iterator[HeldBlock]) -> bytes:
     while len(updated := list(islice(blocks, _BATCH_SIZE))) == _BATCH_SIZE:
         # A copy, because the compressor leaves spare capacity in its result.
         batches.append(bytes(memoryview(zstandard.compress(msgspec.msgpack.encode(updated)))))
-    return msgspec.msgpack.encode(BlockChanges(removed, updated, batches))
+    content = msgspec.Raw(msgspec.msgpack.encode(updated))
+    return msgspec.msgpack.encode(BlockChanges(removed, content, batches, has_tables=True))
 
 
 def _start_log(dataset: DatasetRecord) -> DatasetRecord:

@@ -1,19 +1,18 @@
 """The values that the store holds, encoded as MessagePack, and their keys."""
 
-import math
 from itertools import dropwhile
 from typing import Any
 
 import xxhash
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from fewround.protocol.api import JobStatus
 from fewround.protocol.block_table import Block
 from fewround.protocol.commit import CommitOutcome, SnapshotSummary
-from fewround.protocol.datasets import TableVersion
 from fewround.protocol.deliveries import DeliveryRecord, RowIdentity
 from fewround.protocol.schema import Schema
 from fewround.protocol.tables import TableState
+from fewround.store.table_migration import WorkerTableVersion
 
 STORE_FORMAT_VERSION = 5  # docs/store.md lists what the earlier versions lack
 
@@ -22,8 +21,8 @@ LEADERSHIP_PREFIX = "terms/"  # + `Head.term_id`: the last revision of a leaders
 JOB_PREFIX = "jobs/"  # + job id/: JobStatus
 DATASET_PREFIX = "datasets/"  # + name: DatasetRecord, without `snapshots` and `deliveries`
 SNAPSHOT_PREFIX = "snapshots/"  # + name/sequence/: SnapshotRecord
-COMMIT_PREFIX = "commits/"  # + name/digest of the key/: KeyedCommit that made no snapshot
-DELIVERY_PREFIX = "deliveries/"  # + name/digest of the delivery's name/: DeliveryRecord
+COMMIT_PREFIX = "commits/"  # + name/digest of the key/: KeyedCommit, before format 5
+DELIVERY_PREFIX = "deliveries/"  # + name/sequence/: the DeliveryRecord of each name of one commit
 REFUSAL_PREFIX = "refusals/"  # + name/index in a ring buffer/: RefusedCommit
 REQUEST_PREFIX = "requests/"  # + job id/digest/: a further `request_id` that has returned the job
 FAILURE_PREFIX = "failures/"  # + name/cause: the time of the last such failure
@@ -73,15 +72,15 @@ class AttemptRecord(Struct, frozen=True, kw_only=True):
 
 
 class HeldBlock(Block, frozen=True, array_like=True, gc=False):
-    """A block with the workers that hold it, or held it at the last commit.
+    """A block with its placement: the workers that hold it, or held it at the last commit.
 
+    The placement is advisory. It is no part of a snapshot's id, and no delivery depends on it.
     A location is a path, or `worker:path` in a dataset with worker-local paths.
     """
 
     holders: tuple[str, ...]
     locations: tuple[str, ...] = ()  # of its whole copies; empty stands for `path` alone
-    former_locations: tuple[str, ...] = ()  # at earlier commits
-    modified_at: float = 0.0  # the earliest modification time of its whole copies, if known
+    table: str = ""  # the name of the Delta table that has it, if any
 
     def get_locations(self) -> tuple[str, ...]:
         return self.locations or (self.path,)
@@ -91,9 +90,10 @@ class BlockChanges(Struct, frozen=True, array_like=True):
     """An entry of a dataset's change log. A checkpoint lists every block."""
 
     removed: list[str]  # identities
-    updated: list[HeldBlock]
+    updated: Raw  # a list of `HeldBlock`
     # More updated blocks, as compressed lists. Millions would not fit in memory as objects.
     batches: list[bytes] = []
+    has_tables: bool = False  # before format 5, other fields follow a block's `locations`
 
 
 class SnapshotRecord(Struct, frozen=True, array_like=True):
@@ -102,15 +102,15 @@ class SnapshotRecord(Struct, frozen=True, array_like=True):
     summary: SnapshotSummary
     checkpoint_sequence: int
     sequence: int
-    idempotency_key: str | None = None  # of the commit that made it
-    request_digest: str = ""  # detects a key that is reused for another request
+    idempotency_key: str | None = None  # before format 5, of the commit that made it
+    request_digest: str = ""  # before format 5, of that commit's options
     schema: Schema | None = None  # only if it differs from that of the previous snapshot
-    is_compaction: bool = False  # Delta logs show that it has the rows of the previous snapshot
+    is_compaction: bool = False  # unused since format 5
     request_id: str | None = None  # see `CommitRequest`
 
 
 class KeyedCommit(Struct, frozen=True, array_like=True):
-    """The snapshot that a commit returned, and that each retry with its key returns again."""
+    """The key of a commit that made no snapshot. `migration` makes it a delivery's name."""
 
     idempotency_key: str
     request_digest: str
@@ -119,7 +119,7 @@ class KeyedCommit(Struct, frozen=True, array_like=True):
 
 
 class RefusedCommit(Struct, frozen=True, array_like=True):
-    """The outcome that each retransmission of a refused request gets."""
+    """The outcome that each retransmission of a request that made no snapshot gets."""
 
     sequence: int  # among the dataset's refusals
     request_id: str
@@ -138,23 +138,20 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     require_deliveries: bool = False
     members: tuple[str, ...] = ()
     new_members: tuple[str, ...] = ()  # those that a scan has added since the last commit
-    # By worker, the committed version of its Delta table, which a replica may not have reached.
-    table_versions: dict[str, TableVersion] = {}
     table_state: TableState = TableState()
-    # By worker, the latest status change time of its files in any commit that it answered.
-    change_times: dict[str, float] = {}
+    # The workers that have had files at a commit. They confirm that the store is current.
+    committed_members: tuple[str, ...] | None = None
     latest_snapshot: str | None = None
     snapshots: dict[str, SnapshotRecord] = {}  # by id, oldest first
     deliveries: dict[str, DeliveryRecord] = {}  # by name, oldest first
     sequence: int = 0  # of the last log entry; an entry that changes only holders has no snapshot
     checkpoint_sequence: int = 0
     replay_cost: int = 0  # of the log entries after the checkpoint, in blocks
-
-    def get_commit_time(self, worker: str) -> float:
-        """Return the status change time up to which a commit has seen the worker's files."""
-        if self.latest_snapshot in self.snapshots and not self.change_times:  # format version 1
-            return self.snapshots[self.latest_snapshot].summary.committed_at
-        return self.change_times.get(worker, -math.inf if self.change_times else math.inf)
+    # By worker, the table of the blocks that it held according to the log entries before format 5.
+    legacy_tables: dict[str, str] = {}
+    # Fields of the formats before 5, which `migration` converts and clears.
+    table_versions: dict[str, WorkerTableVersion] = {}
+    change_times: dict[str, float] = {}
 
     def get_schema(self, snapshot_id: str | None) -> Schema | None:
         """Return None for no snapshot, and for one that a release before 0.4.0 committed."""
@@ -167,9 +164,9 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 # The records of other modules, by prefix. `Repository.get_records` has them in memory, and
 # `write_records` changes them. Backups, restores and `store verify` need no further entry.
 MODULE_RECORD_TYPES: dict[str, type] = {}
-RECORD_TYPES: dict[str, type] = {
+RECORD_TYPES: dict[str, Any] = {
     **MODULE_RECORD_TYPES,
-    DELIVERY_PREFIX: DeliveryRecord,
+    DELIVERY_PREFIX: list[DeliveryRecord],
     LEADERSHIP_PREFIX: int,
     JOB_PREFIX: JobStatus,
     DATASET_PREFIX: DatasetRecord,

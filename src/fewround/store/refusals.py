@@ -1,4 +1,4 @@
-"""The refused commits of each dataset, whose delayed duplicates must not commit."""
+"""The commits of each dataset that made no snapshot, whose delayed duplicates must not commit."""
 
 import xxhash
 from msgspec.structs import replace
@@ -25,7 +25,8 @@ class RefusalLog:
                 return record.outcome
             if digest in record.evicted_digests:
                 raise ConflictError(
-                    f"A commit with request_id {request_id!r} was refused. Use a new request_id."
+                    f"A commit with request_id {request_id!r} was refused or changed nothing. "
+                    "Use a new request_id."
                 )
         return None
 
@@ -40,7 +41,7 @@ class RefusalLog:
             changes=[],
             tombstoned=[],
             uncommitted=[],
-            retained=[],
+            proposal=None,
             column_types={},
             omitted_counts={},
         )

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping, Set
+from collections.abc import Callable, Collection, Mapping, Sequence, Set
 from contextlib import nullcontext
 from itertools import islice
 from typing import Self
@@ -15,9 +15,10 @@ from fewround.lru import LruCache
 from fewround.protocol.api import FINAL_STATES, DatasetCreation, JobStatus
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks
 from fewround.protocol.commit import CommitOutcome
-from fewround.protocol.datasets import Snapshot, TableVersion
+from fewround.protocol.datasets import Snapshot
 from fewround.protocol.deliveries import DeliveryRecord, RowIdentity
 from fewround.protocol.schema import Schema
+from fewround.protocol.tables import TableState
 from fewround.store.audit_lines import audit_write
 from fewround.store.changelog import (
     NO_BLOCKS,
@@ -37,11 +38,13 @@ from fewround.store.interface import (
     StoreUnavailableError,
 )
 from fewround.store.job_repository import JobRepository
+from fewround.store.migration import migrate_dataset
 from fewround.store.record_repository import serialize_write
 from fewround.store.records import (
     CHANGE_PREFIX,
     COMMIT_PREFIX,
     DATASET_PREFIX,
+    DELIVERY_PREFIX,
     IDENTITY_PREFIX,
     JOB_PREFIX,
     REFUSAL_PREFIX,
@@ -71,7 +74,6 @@ class Repository(JobRepository):
         super().__init__(store)
         self.refusals = RefusalLog({})
         self._datasets: dict[str, DatasetRecord] = {}
-        self._commits: dict[str, KeyedCommit] = {}  # by `format_commit_key`
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._blocks: dict[str, tuple[int, PackedBlocks[HeldBlock]]] = {}  # with their sequence
         self._committed_ids: dict[str, IdentitySet] = {}
@@ -96,16 +98,14 @@ class Repository(JobRepository):
         """
         fenced_store = await FencedStore.begin(store)
         repository = cls(fenced_store, previous)
-        repository._datasets, commits, refusals, *_ = await asyncio.gather(
+        repository._datasets, refusals, *_ = await asyncio.gather(
             _read_datasets(fenced_store),
-            fenced_store.read_records(COMMIT_PREFIX, KeyedCommit),
             fenced_store.read_records(REFUSAL_PREFIX, RefusedCommit),
             repository._read_jobs(),
             repository._read_module_records(),
         )
         await fenced_store.confirm_leadership()  # no other leader wrote between the reads
         await fenced_store.add_checksums()
-        repository._commits = {COMMIT_PREFIX + key: commit for key, commit in commits.items()}
         repository.refusals = RefusalLog(refusals)
         return repository
 
@@ -198,37 +198,28 @@ class Repository(JobRepository):
         is_whole = await self._save_request_record(REFUSAL_PREFIX + key, record, short_record)
         self.refusals.records[key] = record if is_whole else short_record
 
-    def find_commit(self, name: str, idempotency_key: str) -> KeyedCommit | None:
-        """Return the accepted commit with this key, whether or not it made its snapshot."""
-        for commit in self._iterate_snapshot_commits(name):
-            if commit.idempotency_key == idempotency_key:
-                return commit
-        return self._commits.get(format_commit_key(name, idempotency_key))
-
-    def list_commits(self, name: str) -> list[KeyedCommit]:
-        """Return every commit that `find_commit` finds."""
-        prefix = f"{COMMIT_PREFIX}{name}/"
-        unchanged = (commit for key, commit in self._commits.items() if key.startswith(prefix))
-        return [*self._iterate_snapshot_commits(name), *unchanged]
-
-    def _iterate_snapshot_commits(self, name: str) -> Iterator[KeyedCommit]:
-        for record in self._datasets[name].snapshots.values():
-            if record.idempotency_key:
-                yield KeyedCommit(record.idempotency_key, record.request_digest, record.summary.id)
-
     @serialize_write
     async def delete_commit_key(self, name: str, idempotency_key: str) -> None:
-        """Free the key for another commit. A concurrent commit would conflict."""
-        dataset, key = self._datasets[name], format_commit_key(name, idempotency_key)
-        if key in self._commits:
-            await self._store.write({}, {}, [key])
-            del self._commits[key]
-        elif commit := self.find_commit(name, idempotency_key):
-            record = replace(dataset.snapshots[commit.snapshot_id], idempotency_key=None)
-            key = format_sequence_key(SNAPSHOT_PREFIX, name, record.sequence)
-            await self._store.write({key: record}, {})
-            snapshots = dataset.snapshots | {commit.snapshot_id: record}
-            self._datasets[name] = replace(dataset, snapshots=snapshots)
+        """Free the name of a resolver's delivery for another commit, unless a chain has it."""
+        dataset = self._datasets[name]
+        delivery = dataset.deliveries.get(idempotency_key)
+        links = (item.previous for item in dataset.deliveries.values())
+        if not delivery or not delivery.is_resolved or delivery.previous or delivery.name in links:
+            return
+        record, records = dataset.snapshots[delivery.snapshot], {}
+        keys = [format_commit_key(name, idempotency_key)]  # its key before format 5
+        if record.idempotency_key == idempotency_key:
+            record = replace(record, idempotency_key=None)
+            records[format_sequence_key(SNAPSHOT_PREFIX, name, record.sequence)] = record
+        keys.append(format_sequence_key(DELIVERY_PREFIX, name, delivery.sequence))
+        await self._store.write(records, {}, keys)
+        self._datasets[name] = replace(
+            dataset,
+            snapshots=dataset.snapshots | {delivery.snapshot: record},
+            deliveries={
+                key: item for key, item in dataset.deliveries.items() if item is not delivery
+            },
+        )
 
     def get_latest_blocks(self, name: str) -> BlockTable:
         """Return the latest snapshot's blocks. `load_blocks` must have run in this leadership."""
@@ -264,18 +255,14 @@ class Repository(JobRepository):
             blocks = await self._replay_log(name, record.checkpoint_sequence, record.sequence)
             _check_blocks(dataset, snapshot_id, blocks)
             if name in self._blocks:
-                blocks = await asyncio.to_thread(blocks.share_memory, self._blocks[name][1])
+                blocks = await asyncio.to_thread(blocks.share_memory, self._blocks[name][1].entries)
             snapshot = _create_snapshot(dataset, snapshot_id, blocks)
             self._replayed.put_value((name, snapshot_id), snapshot)
             return snapshot
 
     async def load_committed_ids(self, name: str) -> Set[str]:
-        """Return every identity and path key committed so far, as an immutable object."""
+        """Return every identity committed so far, as an immutable object."""
         return await self._load_identity_set(name)
-
-    async def load_changes(self, name: str, sequence: int) -> bytes:
-        """Return the encoded `BlockChanges` of the log entry `sequence`."""
-        return (await self._read_log(CHANGE_PREFIX, name, sequence, sequence))[0]
 
     async def load_new_ids(self, name: str, sequence: int) -> Set[str]:
         """Return the ids that the log entry `sequence` has added to the committed ids."""
@@ -289,75 +276,50 @@ class Repository(JobRepository):
         blocks: BlockTable,
         members: Collection[str],
         *,
-        change_times: Mapping[str, float] | None = None,
-        idempotency_key: str | None = None,
-        request_digest: str = "",
+        deliveries: Sequence[DeliveryRecord] = (),
         schema: Schema | None = None,
         submitter: str | None = None,
-        path_keys: Set[str] = frozenset(),
         request_id: str | None = None,
-        table_versions: Mapping[str, TableVersion] | None = None,
-        is_compaction: bool = False,
         row_identity: RowIdentity | None = None,
+        table_state: TableState | None = None,
+        committed_members: Collection[str] = (),
     ) -> DatasetRecord:
         """Advance the dataset from `expected`, or raise `ConflictError` if it has changed.
 
-        There is a new snapshot only if `blocks` differs in more than its holders, or with a
-        `schema`, which is given only if it changes. `path_keys` are added to the committed ids.
-        Members that were added since `expected` stay. If `request_id` is a job's id, that job
-        must not be final, and its status gets the new snapshot in the same transaction.
+        There is a new snapshot only if `blocks` differs in more than its placement, or with a
+        `schema`, which is given only if it changes. `deliveries` get their `snapshot`, `sequence`
+        and time here. Members that were added since `expected` stay. If `request_id` is a job's id,
+        that job must not be final, and its status gets the snapshot in the same transaction.
         """
         name, current = expected.name, self._datasets[expected.name]
-        added = set(current.members).difference(expected.members)
-        all_members = tuple(sorted(added.union(expected.members)))
-        if current != replace(expected, members=all_members, new_members=current.new_members):
+        is_retired = not set(current.members).issuperset(expected.members)
+        if is_retired or _get_commit_state(current) != _get_commit_state(expected):
             raise ConflictError(f"Dataset {name!r} changed during the commit. Commit again.")
         if (job := self._jobs.get(request_id or "")) and job.status in FINAL_STATES:
             raise ConflictError(f"Job {job.job_id} is already {job.status}.")
-        expected = current
-        previous, blocks = await self.load_blocks(expected), pack_blocks(blocks)
+        added = set(current.members).difference(expected.members)
+        previous, blocks = await self.load_blocks(current), pack_blocks(blocks)
         dataset = replace(
-            expected,
+            current,
             members=tuple(sorted(added.union(members))),
             new_members=tuple(sorted(added.difference(members))),
-            change_times=dict(change_times or {}),
-            table_versions=dict(table_versions or {}),
-            row_identity=expected.row_identity or row_identity,
+            committed_members=tuple(
+                sorted({*(current.committed_members or ()), *committed_members})
+            ),
+            row_identity=current.row_identity or row_identity,
+            table_state=table_state or current.table_state,
         )
-        commits = {}  # saved unless a new snapshot records the key
-        if idempotency_key and expected.latest_snapshot:
-            commit = KeyedCommit(
-                idempotency_key,
-                request_digest,
-                expected.latest_snapshot,
-                request_id,
-            )
-            commits[format_commit_key(name, idempotency_key)] = commit
-        is_unchanged = dataset == expected and blocks.entries == previous.entries
-        if is_unchanged and expected.latest_snapshot and not schema:
-            if commits:
-                await self._store.write(commits, {})
-                self._commits |= commits
-            return expected
+        if blocks.entries == previous.entries and current.latest_snapshot and not schema:
+            if deliveries or job or dataset != current:
+                await self._save_commit(dataset, {}, {}, deliveries, time.time(), job)
+            return self._datasets[name]
         committed_ids = await self._load_identity_set(name)
-        self._evict_unshared_snapshots(expected)
+        self._evict_unshared_snapshots(current)
         is_large_change = await asyncio.to_thread(_is_large_change, previous, blocks)
         entry = await asyncio.to_thread(
             create_entry,
-            dataset,
-            previous,
-            blocks,
-            committed_ids,
-            time.time(),
-            idempotency_key,
-            request_digest,
-            schema,
-            submitter,
-            path_keys,
-            is_compaction,
-            request_id,
+            *(dataset, previous, blocks, committed_ids, time.time(), schema, submitter, request_id),
         )
-        commits = commits if entry.snapshot is None else {}
         committed_ids = await asyncio.to_thread(committed_ids.merge_new, entry.new_identities)
         audit = audit_write(  # here, because a cancelled job does not wait for this write
             "snapshot_committed",
@@ -367,46 +329,69 @@ class Repository(JobRepository):
             row_count=blocks.row_count,
         )
         with audit if entry.snapshot else nullcontext():
-            await self._save_entry(entry, blocks, commits, job)
-        if expected.latest_snapshot:  # a refit compares the new snapshot with it
-            self._cache_snapshot(expected, expected.latest_snapshot, previous)
+            await self._save_entry(entry, blocks, deliveries, job)
+        if current.latest_snapshot:  # a refit compares the new snapshot with it
+            self._cache_snapshot(current, current.latest_snapshot, previous)
         if is_large_change:
             self._large_change_sequences[name] = entry.dataset.sequence
         self._committed_ids[name] = committed_ids
-        return entry.dataset
+        return self._datasets[name]
 
     @serialize_write
     async def write_checkpoint(self, name: str) -> None:
         """Shorten the log that loads the latest blocks. A concurrent commit would conflict."""
         dataset = self._datasets[name]
         blocks = await self.load_blocks(dataset)
-        await self._save_entry(
-            await asyncio.to_thread(create_checkpoint, dataset, blocks), blocks, {}
-        )
+        await self._save_entry(await asyncio.to_thread(create_checkpoint, dataset, blocks), blocks)
 
     async def _save_entry(
         self,
         entry: LogEntry,
         blocks: PackedBlocks[HeldBlock],
-        commits: dict[str, KeyedCommit],
+        deliveries: Sequence[DeliveryRecord] = (),
         job: JobStatus | None = None,
     ) -> None:
         name, sequence = entry.dataset.name, entry.dataset.sequence
-        records = _create_dataset_records(entry.dataset)
+        records, committed_at = dict[str, object](), time.time()
         if entry.snapshot is not None:
             records[format_sequence_key(SNAPSHOT_PREFIX, name, sequence)] = entry.snapshot
+            committed_at = entry.snapshot.summary.committed_at
         contents = ((CHANGE_PREFIX, entry.changes), (IDENTITY_PREFIX, entry.new_identities))
         blobs = {
             format_sequence_key(prefix, name, sequence): await compress_blob(content)
             for prefix, content in contents
         }
-        jobs = {job.job_id: replace(job, snapshot=entry.dataset.latest_snapshot)} if job else {}
-        records |= {f"{JOB_PREFIX}{job_id}/": status for job_id, status in jobs.items()}
-        await self._store.write(records | commits, blobs)
-        self._jobs |= jobs
-        self._commits |= commits
-        self._datasets[name] = entry.dataset
+        await self._save_commit(entry.dataset, records, blobs, deliveries, committed_at, job)
         self._blocks[name] = (sequence, blocks)
+
+    async def _save_commit(
+        self,
+        dataset: DatasetRecord,
+        records: dict[str, object],
+        blobs: Mapping[str, bytes],
+        deliveries: Sequence[DeliveryRecord],
+        committed_at: float,
+        job: JobStatus | None,
+    ) -> None:
+        """Write `dataset`, and give its latest snapshot to `deliveries` and `job`, atomically."""
+        snapshot_id, last = (
+            dataset.latest_snapshot,
+            next(reversed(dataset.deliveries.values()), None),
+        )
+        first_sequence = last.sequence + 1 if last else 0
+        saved = [
+            replace(item, snapshot=snapshot_id, sequence=sequence, committed_at=committed_at)
+            for sequence, item in enumerate(deliveries, first_sequence)
+        ]
+        if saved:
+            records[format_sequence_key(DELIVERY_PREFIX, dataset.name, first_sequence)] = saved
+            named = {item.name: item for item in saved}
+            dataset = replace(dataset, deliveries=dataset.deliveries | named)
+        jobs = {job.job_id: replace(job, snapshot=snapshot_id)} if job else {}
+        records |= {f"{JOB_PREFIX}{job_id}/": status for job_id, status in jobs.items()}
+        await self._store.write(records | _create_dataset_records(dataset), blobs)
+        self._jobs |= jobs
+        self._datasets[dataset.name] = dataset
 
     async def _save_dataset(self, dataset: DatasetRecord) -> None:
         await self._store.write(_create_dataset_records(dataset), {})
@@ -416,7 +401,7 @@ class Repository(JobRepository):
         self, name: str, first: int, last: int, blocks: PackedBlocks[HeldBlock] = NO_BLOCKS
     ) -> PackedBlocks[HeldBlock]:
         entries = await self._read_log(CHANGE_PREFIX, name, first, last)
-        return await asyncio.to_thread(replay_entries, entries, blocks)
+        return await asyncio.to_thread(replay_entries, self._datasets[name], entries, blocks)
 
     def _cache_snapshot(
         self, dataset: DatasetRecord, snapshot_id: str, blocks: PackedBlocks[HeldBlock]
@@ -471,10 +456,29 @@ def _compute_size(snapshot: Snapshot) -> int:
     return min(max(snapshot.block_count, minimum), _CACHED_BLOCK_COUNT)
 
 
+def _get_commit_state(dataset: DatasetRecord) -> tuple[object, ...]:
+    """Return what the checks of a commit have relied on."""
+    settings = [getattr(dataset, name) for name in _LAYOUT_FIELDS]
+    return dataset.sequence, len(dataset.deliveries), dataset.key_version, *settings
+
+
 async def _read_datasets(store: FencedStore) -> dict[str, DatasetRecord]:
-    """Another leader may commit between the two reads."""
+    """Return the datasets in the current format. Another leader may commit between the reads."""
     datasets = await store.read_records(DATASET_PREFIX, DatasetRecord)
-    attach_snapshots(datasets, await store.read_records(SNAPSHOT_PREFIX, SnapshotRecord))
+    snapshots, commits, backlogs = await asyncio.gather(
+        store.read_records(SNAPSHOT_PREFIX, SnapshotRecord),
+        store.read_records(COMMIT_PREFIX, KeyedCommit),
+        store.read_records(DELIVERY_PREFIX, list[DeliveryRecord]),
+    )
+    attach_snapshots(datasets, snapshots)
+    for name, dataset in datasets.items():
+        keyed = (commit for key, commit in commits.items() if key.startswith(f"{name}/"))
+        datasets[name] = migrate_dataset(dataset, keyed)
+    for key, backlog in backlogs.items():
+        if (owner := datasets.get(key.partition("/")[0])) and backlog[
+            0
+        ].snapshot in owner.snapshots:
+            owner.deliveries.update((item.name, item) for item in backlog)
     return datasets
 
 

@@ -12,6 +12,7 @@ from fewround.store.records import (
     BLOB_PREFIXES,
     CHANGE_PREFIX,
     DATASET_PREFIX,
+    DELIVERY_PREFIX,
     HEAD_KEY,
     IDENTITY_PREFIX,
     JOB_PREFIX,
@@ -41,6 +42,10 @@ def verify_entries(entries: Mapping[str, bytes], *, allow_damaged_results: bool 
     datasets = {dataset.name: dataset for dataset in records[DATASET_PREFIX].values()}
     snapshots = records[SNAPSHOT_PREFIX].items()
     attach_snapshots(datasets, {key.removeprefix(SNAPSHOT_PREFIX): x for key, x in snapshots})
+    for key, deliveries in records[DELIVERY_PREFIX].items():
+        dataset = datasets.get(key.split("/")[1])
+        if not (dataset and all(item.snapshot in dataset.snapshots for item in deliveries)):
+            raise StoreCorruptionError(key, "its snapshot is missing")
     unverified = select_entries(entries, RESULT_PREFIX) if allow_damaged_results else {}
     chunks = [x for x in select_entries(entries, *BLOB_PREFIXES).items() if x[0] not in unverified]
     found = {prefix for prefix, _ in decompress_blobs(chunks)}

@@ -1,0 +1,54 @@
+"""The indexes that a coordinator keeps of each dataset, so that a commit follows its change."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Mapping
+
+from fewround.datasets.disk_changes import DiskChanges
+from fewround.datasets.path_index import PathIndex
+from fewround.datasets.replicas import ReplicaIndex
+from fewround.protocol.block_table import PackedBlocks
+from fewround.protocol.datasets import Inventory
+from fewround.store.records import HeldBlock
+from fewround.store.repository import Repository
+
+
+class ReplicaCache:
+    """Each result is a function of the call's arguments. The last one only saves time."""
+
+    def __init__(self) -> None:
+        self._changes: dict[str, DiskChanges] = {}
+        self._paths: dict[str, PathIndex] = {}
+        self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    async def compare_disks(
+        self, repository: Repository, name: str, inventories: Mapping[str, Inventory]
+    ) -> DiskChanges:
+        """Return how `inventories` differ from the latest snapshot of dataset `name`."""
+        async with self._locks[name]:
+            dataset = None
+            while dataset is not repository.datasets[name]:  # a commit may end during the loads
+                dataset = repository.datasets[name]
+                latest = await repository.load_blocks(dataset)
+                committed_ids = await repository.load_committed_ids(name)
+            previous = self._changes.get(name)
+            known = previous.replicas if previous else None
+            assert dataset
+            replicas = await asyncio.to_thread(
+                ReplicaIndex, dataset, inventories, known, latest.entries
+            )
+            changes = await asyncio.to_thread(
+                DiskChanges, replicas, latest, committed_ids, previous
+            )
+            self._changes[name] = changes
+            return changes
+
+    async def index_paths(self, name: str, blocks: PackedBlocks[HeldBlock]) -> PathIndex:
+        paths = self._paths.get(name)
+        if paths is None or paths.blocks is not blocks:
+            paths = self._paths[name] = await asyncio.to_thread(PathIndex, blocks, paths)
+        return paths
+
+    def record_commit(self, name: str, changes: DiskChanges, paths: PathIndex) -> None:
+        """Keep the indexes of a snapshot that has been saved."""
+        self._changes[name], self._paths[name] = changes, paths

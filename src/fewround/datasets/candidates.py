@@ -1,0 +1,135 @@
+"""Applies a request's deliveries to the latest snapshot, and checks that workers hold the result.
+
+No I/O. The workers' files only supply row counts and placement, and never select a block.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fewround.datasets.delivery_changes import apply_delivery
+from fewround.datasets.disk_changes import DiskChanges
+from fewround.datasets.obstacles import Example, report_examples
+from fewround.datasets.path_index import PathIndex
+from fewround.protocol.block_table import PackedBlocks, get_identity
+from fewround.protocol.commit import Obstacle
+from fewround.protocol.deliveries import Addition, Delivery
+from fewround.store.identities import pack_identities
+from fewround.store.records import HeldBlock
+
+# With more additions, the next snapshot's table is worth comparing with that of the held blocks.
+_MINIMUM_SHARED_COUNT = 2**8
+
+
+@dataclass(frozen=True, slots=True)
+class Candidate:
+    """The snapshot that a commit would make. With `obstacles`, it is only a preview."""
+
+    changes: DiskChanges  # relative to the candidate, whose blocks it has
+    paths: PathIndex
+    obstacles: list[Obstacle]
+    added_ids: list[bytes]  # of each delivery but the last, as in `DeliveryRecord`
+
+
+def create_candidate(
+    deliveries: Sequence[Delivery],
+    block_tables: Mapping[str, str],
+    changes: DiskChanges,
+    paths: PathIndex,
+) -> Candidate:
+    """Return the result of `deliveries`, in order. `changes` and `paths` are the parent's."""
+    replicas, committed_ids, latest = changes.replicas, changes.committed_ids, changes.blocks
+    missing_ids = set[str]()
+
+    def create_block(addition: Addition) -> HeldBlock:
+        """A block without a holder gets one row, so that a later delivery can remove it."""
+        block_id, path = addition.block_id, addition.path
+        block = replicas.blocks.get(block_id)
+        is_split = block_id in replicas.active.pieces or block_id in replicas.inactive.pieces
+        if block is None or (is_split and not replicas.blocks.count_replicas(block_id)):
+            if block_id in latest.empty_ids or replicas.is_empty_id(block_id):
+                block = replicas.blocks.get(get_identity(block_id, path, 0))
+                block = block or HeldBlock(block_id, path, 0, ())
+            elif not (block := latest.get(block_id)):
+                missing_ids.add(block_id)
+                return HeldBlock(block_id, path, 1, ())
+        locations = block.locations if replicas.has_local_paths else ()
+        if (path, locations) == (block.path, block.locations):
+            return block
+        return HeldBlock(block_id, path, block.row_count, block.holders, locations)
+
+    blocks, obstacles, added_ids = latest, list[Obstacle](), list[bytes]()
+    for delivery in deliveries:
+        parent, applied = blocks, apply_delivery(blocks, committed_ids, delivery, create_block)
+        blocks, obstacles = applied.blocks, obstacles or applied.obstacles
+        if delivery is not deliveries[-1]:
+            differences = blocks.entries.compare_entries(parent.entries)
+            added_ids.append(pack_identities(key for key, old, _ in differences if not old))
+    missing = [blocks[block_id] for block_id in missing_ids if block_id in blocks]
+    if missing:
+        blocks = blocks.apply_changes((block.id, None) for block in missing)
+    if block_tables:
+        labeled = ((key, blocks.get(key), table) for key, table in block_tables.items())
+        blocks = blocks.apply_changes(
+            (key, replace(block, table=table)) for key, block, table in labeled if block
+        )
+    if sum(len(delivery.additions) for delivery in deliveries) >= _MINIMUM_SHARED_COUNT:
+        blocks = _share_placement(blocks, changes)
+    changes = DiskChanges(replicas, blocks, committed_ids, changes)
+    if changes.get_keys("relocated"):
+        blocks = _share_placement(blocks.apply_changes(changes.iterate_placements()), changes)
+        changes = DiskChanges(replicas, blocks, committed_ids, changes)
+    paths = PathIndex(blocks, paths)
+    obstacles = obstacles or _check_paths(paths, changes) or _check_availability(missing, changes)
+    return Candidate(changes, paths, obstacles, added_ids)
+
+
+def check_row_count(blocks: PackedBlocks[HeldBlock], *expected: int | None) -> list[Obstacle]:
+    """Return an obstacle unless each stated count in `expected` is that of `blocks`."""
+    messages = [
+        f"The snapshot would have {blocks.row_count:,} rows, but the stated count is {count:,}. "
+        "Finish the delivery, or have the producer count its rows again."
+        for count in expected
+        if count not in (None, blocks.row_count)
+    ]
+    return [Obstacle("unexpected_row_count", message) for message in messages[:1]]
+
+
+def _share_placement(
+    blocks: PackedBlocks[HeldBlock], changes: DiskChanges
+) -> PackedBlocks[HeldBlock]:
+    """Return equal blocks that take no memory where the index of the held ones has them too."""
+    return blocks.share_memory(changes.replicas.active.whole)
+
+
+def _check_paths(paths: PathIndex, changes: DiskChanges) -> list[Obstacle]:
+    shared = () if changes.replicas.has_local_paths else paths.iterate_shared_paths()
+    return report_examples(
+        "invalid_change",
+        "These paths would have several blocks",
+        (
+            (blocks[0].path, (), f"{blocks[0].path} ({', '.join(sorted(b.id for b in blocks))})")
+            for blocks in shared
+        ),
+        "A correction must also remove the earlier version, as with `delivery create --remove`.",
+    )
+
+
+def _check_availability(missing: Sequence[HeldBlock], changes: DiskChanges) -> list[Obstacle]:
+    replicas = changes.replicas
+
+    def iterate_examples() -> Iterator[Example]:
+        problems = {file.path: f"{file.worker}: {file.message}" for file in replicas.unreadable}
+        for block in missing:
+            detail = problems.get(block.path, block.id).rstrip(".")
+            yield block.path, replicas.silent_workers, f"{block.path} ({detail})"
+
+    silent = ", ".join(replicas.silent_workers[:10])
+    return report_examples(
+        "missing_blocks",
+        "No worker that answered holds these added blocks",
+        iterate_examples(),
+        "Finish copying them, and commit again. If a later delivery has overwritten them, pass "
+        "its file too." + (f" These members are silent: {silent}." if silent else ""),
+    )

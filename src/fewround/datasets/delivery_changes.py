@@ -1,0 +1,138 @@
+"""The next snapshot's blocks, as a pure function of the parent's blocks and a delivery."""
+
+from collections.abc import Callable, Container, Iterable, Iterator
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fewround.datasets.globs import iterate_matches, match_globs
+from fewround.datasets.key_sets import KeyCollector
+from fewround.datasets.obstacles import Example, describe_path, report_examples
+from fewround.protocol.block_table import PackedBlocks, get_identity
+from fewround.protocol.commit import Obstacle
+from fewround.protocol.deliveries import Addition, Delivery
+from fewround.store.records import HeldBlock
+
+# Returns the entry of a block that the parent lacks. Only its row count affects the snapshot.
+CreateBlock = Callable[[Addition], HeldBlock]
+
+
+@dataclass(frozen=True, slots=True)
+class AppliedDelivery:
+    """`blocks` is only a preview if there are `obstacles`."""
+
+    blocks: PackedBlocks[HeldBlock]
+    obstacles: list[Obstacle]
+
+
+def apply_delivery(
+    parent: PackedBlocks[HeldBlock],
+    committed_ids: Container[str],
+    delivery: Delivery,
+    create_block: CreateBlock,
+) -> AppliedDelivery:
+    """Return the blocks after `delivery`. Those of `committed_ids` that `parent` lacks are removed.
+
+    Unless `delivery` is a full list, this takes time only for its entries and its globs' matches.
+    """
+    removed, unknown_ids = _find_removed_keys(parent, delivery)
+    kept = parent.entries.apply_changes((key, None) for key in removed)
+    present, unstated = list[Example](), list[Example]()
+    listed, new_count = KeyCollector(), 0
+
+    def iterate_changes() -> Iterator[tuple[str, HeldBlock]]:
+        nonlocal new_count
+        for addition in delivery.additions:
+            known = parent.get(addition.block_id) if parent else None
+            block = known or create_block(addition)
+            key = get_identity(block.id, addition.path, block.row_count)
+            is_kept = bool(kept) and key in kept
+            new_count += not is_kept
+            if delivery.is_full_list and parent:
+                listed.add_key(key)
+            elif is_kept and known:
+                present.append((addition.path, (), f"{addition.path} (as {known.path})"))
+                continue
+            if block.row_count and not known and needs_reinstatement(key, addition.path):
+                unstated.append(describe_path(addition.path))
+            if block.path != addition.path:
+                yield key, replace(block, path=addition.path)
+            elif not is_kept:
+                yield key, block
+
+    def needs_reinstatement(key: str, path: str) -> bool:
+        return (
+            delivery.previous is None
+            and key in committed_ids
+            and not match_globs(delivery.reinstate, [path])
+        )
+
+    entries = kept.apply_changes(iterate_changes())
+    has_repeats = len(entries) < len(kept) + new_count
+    if delivery.is_full_list and parent:
+        listed_keys = listed.get_keys()
+        has_repeats = len(listed_keys) < len(delivery.additions)
+        if len(listed_keys) < len(entries):
+            entries = entries.apply_changes((key, None) for key in kept if key not in listed_keys)
+    obstacles = [
+        *report_examples(
+            "invalid_change",
+            "The delivery removes blocks that the latest snapshot lacks",
+            (("", (), block_id) for block_id in unknown_ids),
+            "Commit the deliveries that precede it first, or delete these entries.",
+        ),
+        *report_examples(
+            "invalid_change",
+            "The delivery adds blocks that the latest snapshot already has",
+            present,
+            "Delete these entries. A file with other records needs other bytes.",
+        ),
+        *report_examples(
+            "invalid_change",
+            "These added files have the same bytes as another added file",
+            _iterate_repeats(delivery.additions, create_block) if has_repeats else (),
+            "List each block once. A file with other records needs other bytes.",
+        ),
+        *report_examples(
+            "invalid_change",
+            "An earlier commit removed these blocks, so the delivery may be a delayed one",
+            unstated,
+            "To add them again, pass --reinstate GLOB.",
+        ),
+    ]
+    return AppliedDelivery(parent.replace_entries(entries), obstacles)
+
+
+def _find_removed_keys(
+    parent: PackedBlocks[HeldBlock], delivery: Delivery
+) -> tuple[Iterable[str], list[str]]:
+    """Return the identities that `delivery` removes by id or glob, and its ids that match none."""
+    globs = delivery.remove_globs
+    matches = iterate_matches(parent, globs)  # it also matches locations, which are only advisory
+    keys = {key: None for key, block in matches if match_globs(globs, [block.path])}
+    unknown_ids, empty_keys = [], dict[str, list[str]]()
+    for block_id in delivery.removals:
+        if block_id in parent:
+            keys[block_id] = None
+        elif block_id in parent.empty_ids:  # files without rows share an id: each entry removes one
+            if block_id not in empty_keys:
+                items = parent.entries.iterate_items(block_id)
+                empty_keys[block_id] = sorted(key for key, block in items if block.id == block_id)
+            keys |= dict.fromkeys(empty_keys[block_id][-1:])
+            del empty_keys[block_id][-1:]
+        else:
+            unknown_ids.append(block_id)
+    return keys, unknown_ids
+
+
+def _iterate_repeats(additions: Iterable[Addition], create_block: CreateBlock) -> Iterator[Example]:
+    paths: dict[str, str] = {}  # by block id
+    for addition in additions:
+        # Equal files that have not arrived may have no rows. They refuse the commit in any case.
+        if (
+            addition.block_id in paths
+            and (block := create_block(addition)).row_count
+            and block.holders
+        ):
+            yield addition.path, (), f"{addition.path} = {paths[addition.block_id]}"
+        paths.setdefault(addition.block_id, addition.path)

@@ -1,0 +1,241 @@
+"""The delivery that a scan of plain files stands for. No I/O.
+
+A scan only appends. A committed block leaves if `remove` matches it, which needs a row count.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
+
+from fewround.datasets.disk_changes import DiskChanges
+from fewround.datasets.globs import iterate_matches, match_globs
+from fewround.datasets.obstacles import Example, describe_block, describe_path, report_examples
+from fewround.datasets.path_index import PathIndex
+from fewround.datasets.resolution import Resolution
+from fewround.datasets.scan_checks import (
+    PathFindings,
+    check_silent_members,
+    check_workers,
+    iterate_linked_files,
+    iterate_missing_parts,
+)
+from fewround.protocol.api import CommitRequest
+from fewround.protocol.commit import Obstacle
+from fewround.protocol.deliveries import Addition, Delivery
+from fewround.store.records import HeldBlock
+
+# Independent writers can produce equal bytes for so few rows. A larger equal file is a replica.
+_MAXIMUM_COINCIDENT_ROW_COUNT = 1000
+
+# By cause, its examples.
+Ambiguities = Mapping[str, Iterable[Example]]
+
+
+def report_ambiguities(ambiguities: Ambiguities) -> list[Obstacle]:
+    """Return one obstacle with all causes that have examples, and the remedy for any of them."""
+    parts = [
+        obstacle
+        for cause, examples in ambiguities.items()
+        for obstacle in report_examples("ambiguous_changes", cause, examples)
+    ]
+    if not parts:
+        return []
+    message = " ".join(part.message for part in parts) + (
+        " The disks do not show what is intended, so state it: repeat this command with "
+        "`--dry-run --output FILE`, review FILE, and commit it with `--delivery FILE`."
+    )
+    paths = sorted({path for part in parts for path in part.paths})
+    workers = sorted({worker for part in parts for worker in part.workers})
+    return [Obstacle("ambiguous_changes", message, tuple(paths), tuple(workers))]
+
+
+def iterate_new_blocks(
+    request: CommitRequest, changes: DiskChanges
+) -> Iterator[tuple[str, HeldBlock]]:
+    """Yield the held blocks that no snapshot has had, and those that `request` reinstates."""
+    yield from changes.iterate_held("new")
+    for key in changes.get_keys("removed") if request.reinstate else ():
+        if match_globs(request.reinstate, changes.replicas.list_names(key)):
+            yield key, changes.replicas.active_blocks[key]
+
+
+def iterate_lost_blocks(changes: DiskChanges) -> Iterator[tuple[str, HeldBlock]]:
+    """Yield the committed blocks that all members answer without."""
+    return changes.iterate_committed("absent") if not changes.replicas.silent_workers else iter(())
+
+
+def resolve_scan(
+    request: CommitRequest, changes: DiskChanges, paths: PathIndex, has_table_changes: bool = False
+) -> Resolution:
+    """Return the delivery of all new files. With obstacles, it has the disks' apparent changes."""
+    return _ScanResolver(request, changes, paths).resolve(has_table_changes)
+
+
+class _ScanResolver:
+    def __init__(self, request: CommitRequest, changes: DiskChanges, paths: PathIndex) -> None:
+        self._request, self._changes, self._paths = request, changes, paths
+        self._replicas, self._dataset = changes.replicas, changes.replicas.dataset
+        self._has_count = request.expect_rows is not None
+        self._removed = dict(iterate_matches(changes.blocks, request.remove))
+        self._findings = PathFindings(request, changes)
+        self._additions: list[Addition] = []
+        self._renamed: set[str] = set()
+        self._replaced: dict[str, HeldBlock] = {}  # the kept blocks whose path has a new file
+        self._ambiguities: defaultdict[str, list[Example]] = defaultdict(list)
+        self._unfinished: list[Example] = []
+
+    def resolve(self, has_table_changes: bool) -> Resolution:
+        self._add_files()
+        lost = dict(iterate_lost_blocks(self._changes))
+        # The loss of a file without rows changes no result, so it needs no statement.
+        self._removed |= {key: block for key, block in lost.items() if not block.row_count}
+        obstacles = self._check_completion(
+            bool(has_table_changes or self._additions or self._removed)
+        )
+        obstacles = obstacles or report_ambiguities(self._list_ambiguities(lost))
+        removals = {*self._removed, *self._renamed}
+        if obstacles:
+            self._propose_reinstatements({**lost, **self._removed})
+            removals.update(lost, self._replaced)
+        delivery = Delivery(
+            dataset=self._dataset.name,
+            additions=tuple(self._additions),
+            removals=tuple(sorted(removals)),
+            reinstate=("*",),  # `_additions` has only those that the request reinstates
+        )
+        return Resolution(delivery, obstacles)
+
+    def _add_files(self) -> None:
+        """Add the new blocks, and the moved ones under their new paths."""
+        changes, replicas = self._changes, self._replicas
+        moved = {
+            key: held for key, held in changes.iterate_held("moved") if key not in self._removed
+        }
+        by_path: dict[str, str] = {}  # the ids of the additions with rows, unless paths are local
+        for key, block in iterate_new_blocks(self._request, changes):
+            self._findings.add_block(block)
+            if not self._check_copies(key, block):
+                continue
+            needs_own_path = block.row_count and not replicas.has_local_paths
+            if needs_own_path and by_path.setdefault(block.path, block.id) != block.id:
+                self._report_conflict(block, replicas.active_blocks[by_path[block.path]])
+                continue
+            self._additions.append(Addition(block.id, block.path))
+            for name in block.get_locations() if changes.blocks else ():
+                for old in self._paths.find_blocks(name):
+                    if old.id not in self._removed and not (self._has_count and old.id in moved):
+                        self._replaced[old.id] = old
+        for key, held in moved.items():
+            # A lagging replica's name for a block must not replace its path.
+            is_complete = len(held.holders) >= self._dataset.replica_count
+            if key not in self._replaced and (is_complete or changes.blocks[key].path in by_path):
+                self._renamed.add(key)
+                self._additions.append(Addition(key, held.path))
+        for key in () if replicas.has_local_paths else self._renamed:
+            path = moved[key].path
+            if by_path.setdefault(path, key) != key:
+                self._report_conflict(moved[key], replicas.active_blocks[by_path[path]])
+            for old in self._paths.find_blocks(path):
+                if old.id not in self._removed and old.id not in self._renamed:
+                    self._replaced[old.id] = old
+
+    def _check_copies(self, key: str, block: HeldBlock) -> bool:
+        """Record what is wrong with a new block's files. Return whether they have all its rows."""
+        replicas, required = self._replicas, self._dataset.replica_count
+        replica_count = len(block.holders)
+        if key in replicas.active.pieces:
+            replica_count = replicas.active_blocks.count_replicas(key)
+        if replica_count < required:
+            self._unfinished.append(describe_block(block))
+        is_small = 0 < block.row_count <= _MAXIMUM_COINCIDENT_ROW_COUNT
+        is_stated = self._has_count and replicas.has_local_paths
+        if block.locations and len(replicas.list_paths(block)) > 1 and not is_stated:
+            cause = "These new files have the same bytes under different paths"
+            self._ambiguities[cause].append(describe_block(block))
+        elif replicas.has_local_paths and is_small and replica_count > required and not is_stated:
+            cause = "These small files have equal bytes on more workers than --replicas"
+            self._ambiguities[cause].append(describe_block(block))
+        return replica_count > 0
+
+    def _report_conflict(self, *blocks: HeldBlock) -> None:
+        cause = (
+            "These paths have different bytes on different workers, which is normal only in a "
+            "dataset that was created with --worker-local-paths"
+        )
+        self._ambiguities[cause] += map(describe_block, blocks)
+
+    def _check_completion(self, has_changes: bool) -> list[Obstacle]:
+        """Return the obstacles that end with a running delivery, or with a worker's absence."""
+        obstacles = self._findings.check_temporary_files()
+        if not (self._has_count and has_changes):
+            remedy = "Start them, or state the change with --expect-rows N."
+            if self._has_count:
+                remedy = "The other members show no change, so start these, or retire them."
+            obstacles += check_silent_members(self._replicas, remedy)
+        if not (self._has_count and (has_changes or self._dataset.latest_snapshot)):
+            obstacles += check_workers(self._replicas)
+        if self._has_count or obstacles:
+            return obstacles
+        return report_examples(
+            "unfinished_delivery",
+            f"These new files are not whole on {self._dataset.replica_count} of the workers",
+            self._unfinished,
+            "Finish the delivery, or state its result with --expect-rows N.",
+        ) + report_examples(
+            "unfinished_delivery",
+            "A _committed_ID marker lists these parts, but no worker has them",
+            iterate_missing_parts(self._changes, self._paths),
+            "Finish the delivery, or state its result with --expect-rows N.",
+        )
+
+    def _list_ambiguities(self, lost: Mapping[str, HeldBlock]) -> Ambiguities:
+        changes, request = self._changes, self._request
+
+        def describe_kept(items: Iterable[tuple[str, HeldBlock]], text: str) -> Iterator[Example]:
+            for key, block in items:
+                if block.row_count and key not in self._removed and key not in self._replaced:
+                    yield describe_block(block, text)
+
+        ambiguities: dict[str, Iterable[Example]] = {
+            **self._ambiguities,
+            "These committed paths have new bytes, and --remove does not match them": (
+                describe_path(block.path) for block in self._replaced.values()
+            ),
+            "These committed files are on no worker, and --remove does not match them": (
+                describe_kept(lost.items(), "last on")
+            ),
+            "These new files are links to others, with other partition values": (
+                iterate_linked_files(changes, request.allow_repeats)
+            ),
+            "These new files have a partition column that begins with '_', which the others lack": (
+                self._findings.iterate_hidden_partitions()
+            ),
+        }
+        if self._has_count:
+            return ambiguities
+        added = {item.block_id for item in self._additions} if request.reinstate else set()
+        removed = (item for item in changes.iterate_held("removed") if item[0] not in added)
+        degraded = (item for item in changes.iterate_held("degraded") if item[0] not in lost)
+        return ambiguities | {
+            "--remove needs --expect-rows, and matches these files": (
+                describe_path(block.path) for block in self._removed.values() if block.row_count
+            ),
+            "Without --expect-rows, these committed files need more holders": (
+                describe_kept(degraded, "only on")
+            ),
+            "Without --expect-rows, these removed files may have been delivered again": (
+                describe_kept(removed, "on")
+            ),
+            "Without --expect-rows, these copies of committed files may be new deliveries": (
+                describe_kept(changes.iterate_held("duplicated"), "on")
+            ),
+        }
+
+    def _propose_reinstatements(self, vacated: Mapping[str, HeldBlock]) -> None:
+        """Add each removed block that is the only file at the path of a `vacated` one."""
+        names = set(chain.from_iterable(block.get_locations() for block in vacated.values()))
+        taken = {item.path for item in self._additions} if names else set()
+        for _, block in self._changes.iterate_held("removed") if names else ():
+            if block.path not in taken and not names.isdisjoint(block.get_locations()):
+                taken.add(block.path)
+                self._additions.append(Addition(block.id, block.path))
