@@ -199,10 +199,67 @@ def test_computed_condition_is_priced(term, condition, has_evaluation):
     test_condition_beyond_a_cap_or_at_a_fraction_is_priced(term, condition, values, has_evaluation)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A step's rows have 12 digits.")
-def test_value_that_equals_a_constant_to_twelve_digits_is_priced():
-    values = np.arange(40) * 0.05  # includes 0.35000000000000003
-    test_condition_beyond_a_cap_or_at_a_fraction_is_priced("x", "x > 0.35", values, False)
+@pytest.mark.parametrize("has_evaluation", [False, True])
+@pytest.mark.parametrize(
+    ("condition", "values"),
+    [
+        ("x > 0.35", np.arange(40) * 0.05),  # includes 0.35000000000000003
+        ("x > 0.35", [*np.arange(40) * 0.05, 0.35]),
+        ("x > 0.35", np.arange(8) * 0.05),  # which is the maximum
+        ("x == 0.35", [*np.arange(40) * 0.05, 0.35]),
+        ("x >= 0.9", [*np.arange(7) * 0.3, 0.9]),  # includes 0.8999999999999999
+        ("x >= 0.9", [*np.arange(3, 9) * 0.3, 0.9]),  # which is the minimum
+        ("x > 0.5", [0.1, 0.3, 0.5, 0.5000000000000001]),
+        ("x < -0.35", np.arange(40) * -0.05),
+        ("x * 3 > 0.3", np.arange(40) / 100),
+    ],
+)
+def test_value_beside_a_step_is_priced_exactly(condition, values, has_evaluation):
+    test_condition_beyond_a_cap_or_at_a_fraction_is_priced("x", condition, values, has_evaluation)
+
+
+def test_step_has_the_adjacent_float_with_a_note():
+    fit = fit_terms(
+        "x + I(x > 0.35)",
+        ROWS.assign(x=ROWS.value / 30_000, claims=ROWS.claims + (ROWS.value > 10_500)),
+    )
+    table = fit.get_rating_tables(per_value=True).set_index("level_1")
+    assert table.note["0.35000000000000003"] == "the first value above 0.35"
+    jump = table.estimate["0.35000000000000003"] - table.estimate["0.35"]
+    assert jump == pytest.approx(fit.params.filter(like=">").item())
+
+
+BAND = "cut(age, [0, 25, inf], labels=['young', 'other'])"
+BAND_RATES = f"lookup({BAND}, {{'young': 1.5, 'other': 1}})"
+FUEL_RATES = "lookup(fuel, {'diesel': 1.2}, default=0.9)"
+
+
+@pytest.mark.parametrize("per_value", [False, True])
+@pytest.mark.parametrize(
+    ("terms", "options", "table_count"),
+    [
+        (f"offset(log({BAND_RATES}))", {}, 1),
+        (f"offset({BAND_RATES})", {}, 1),
+        (f"offset(log({BAND_RATES} * {FUEL_RATES}))", {}, 2),
+        (f"offset(log({BAND_RATES})) + offset(log({FUEL_RATES})) + offset(log(power))", {}, 2),
+        ("1", {"offset": f"log({BAND_RATES})"}, 1),
+        ("fixed", {"terms": {"fixed": f"offset(log({BAND_RATES}))"}}, 1),
+    ],
+)
+def test_fixed_relativities_of_any_key_are_tables(terms, options, table_count, per_value):
+    fit = fit_terms(terms, **options)
+    tables = fit.get_rating_tables(per_value=per_value)
+    keys = {BAND: np.where(ROWS.age <= 25, "young", "other"), "fuel": ROWS.fuel}
+    variables, predictor = {"log(power)": np.log(ROWS.power)}, np.zeros(len(ROWS))
+    for _, table in tables.groupby("table"):
+        if pd.isna(name := table.factor_1.iloc[0]):
+            predictor += table.estimate.item() * variables.get(table.variable.item(), 1)
+        else:
+            estimates = dict(zip(table.level_1.fillna(""), table.estimate, strict=True))
+            predictor += [estimates.get(key, estimates.get("")) for key in keys[name]]
+    assert tables.factor_1.nunique() == table_count
+    np.testing.assert_allclose(predictor, np.log(fit.predict(ROWS)))
+    assert f"offset({BAND})" in [card[0] for card in read_cards(fit.render_report())]
 
 
 def test_column_with_a_lookup_has_a_range():

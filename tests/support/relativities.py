@@ -15,6 +15,7 @@ from fewround.model.design.saved import load_model
 from fewround.model.families.families import get_family
 from fewround.protocol.rows import Batch
 from fewround.results.derived_columns import derive_columns
+from fewround.results.merged_factors import merge_factors
 from fewround.results.report.charts import format_value
 
 ROW_COUNT = 200
@@ -27,7 +28,7 @@ def check_relativities(fit, rows, evaluation=None):
     `fit` must be able to score `rows`. `evaluation`, of its fitted rows, changes the base.
     """
     rows = rows.iloc[:ROW_COUNT].reset_index(drop=True)
-    _check_tables(fit, rows, fit.get_rating_tables(evaluation))
+    _check_tables(fit, rows, fit.get_rating_tables(evaluation), is_merged=False)
     rows = add_derived_columns(fit, rows)
     cards = read_cards(fit.render_report(evaluation))
     rows = _round_to_listed_values(fit, rows, cards)
@@ -73,8 +74,9 @@ def read_cards(page, anchor="relativities"):
 class _Inputs:
     """The levels, the unshifted variables, and the offset plus log(exposure) of a frame's rows."""
 
-    def __init__(self, fit, rows):
+    def __init__(self, fit, rows, is_merged=True):
         design = create_scoring_design(load_model(fit.result)[0])
+        design = merge_factors(design) if is_merged else design
         by_name = {x.name: x for x in design.variables}  # a centred and a plain one share a name
         powers = [(x, power) for x in by_name.values() for power in x.powers]
         variables = tuple(replace(x, expression=power.expression) for x, power in powers)
@@ -102,8 +104,8 @@ class _Inputs:
         return name in self._levels
 
 
-def _check_tables(fit, rows, tables):
-    inputs = _Inputs(fit, rows)
+def _check_tables(fit, rows, tables, is_merged=True):
+    inputs = _Inputs(fit, rows, is_merged)
     predictor = inputs.offsets.copy()
     effects = tables.estimate
     if "relativity" in tables:
@@ -114,9 +116,16 @@ def _check_tables(fit, rows, tables):
         names = table.filter(like="factor_").iloc[0].dropna().tolist()
         listed, actual = [[0] * len(table)], [[0] * len(rows)]
         for number, name in enumerate(names, 1):
-            convert = str if inputs.is_factor(name) else lambda x: format_value(float(x))
-            listed.append([convert(x) for x in table[f"level_{number}"].fillna("nan")])
-            actual.append([convert(x) for x in inputs.list_values(name)])
+            levels, values = table[f"level_{number}"].fillna("nan"), inputs.list_values(name)
+            if not inputs.is_factor(name):  # the rows have a table's values as the page rounds them
+                levels = [repr(float(level)) for level in levels]
+                exact = {format_value(float(level)): level for level in levels}
+                values = [
+                    text if text in levels else exact[format_value(float(text))]
+                    for text in map(repr, map(float, values))
+                ]
+            listed.append(list(levels))
+            actual.append(list(map(str, values)))
         by_key = dict(zip(zip(*listed, strict=True), table.effect, strict=True))
         values = np.array([by_key[key] for key in zip(*actual, strict=True)])
         if pd.notna(variable := table.variable.iloc[0]):

@@ -96,8 +96,6 @@ def format_penalty(fit: FitResult, penalty: PenaltySummary) -> str:
     ]
     if fit.covariance is None:
         lines.append("With alpha or a monotonic term, no standard error or test is valid")
-    else:
-        lines.append("Standard errors are posterior standard deviations, given the credibility")
     if penalty.credibility:
         lines += ["", format_columns(tabulate_credibility(penalty.credibility))]
     return "\n".join(lines)

@@ -2,7 +2,8 @@
 
 A coefficient is a contrast of the linear predictor: between a level and the reference for a factor
 with treatment coding, at one level for a factor with full coding, and at the reference for every
-factor outside its term. Both fits evaluate the same contrasts, whatever their own references are.
+factor outside its term. A factor with credibility in both fits has the average level as its
+reference. Both fits evaluate the same contrasts, whatever their own references are.
 """
 
 import itertools
@@ -19,6 +20,7 @@ from numpy.polynomial import Polynomial
 from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
+from fewround.model.design.average_levels import AVERAGE_LEVEL, has_average_level
 from fewround.model.design.design import Design, Factor, Term, Variable
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import Label
@@ -35,6 +37,7 @@ from fewround.protocol.comparison import (
 )
 from fewround.protocol.results import FitResult, ManifestBlock
 from fewround.results.deviance_test import compute_deviance_test
+from fewround.results.merged_factors import merge_factors
 
 _CHANGE_KINDS = get_args(Change.__annotations__["kind"])
 # A variable's column, independent of its spelling: a multiplier and powers of expressions.
@@ -47,7 +50,7 @@ Substitutions = dict[Expression, list[tuple[Expression | None, float]]]
 class _CommonFactor:
     name: str
     levels: list[Label]  # those of either fit
-    reference: Label
+    reference: Label  # a level of both fits, or `AVERAGE_LEVEL`
 
 
 @dataclass(frozen=True)
@@ -94,30 +97,42 @@ class _IndexedFit:
             variable, (key, _) = self.get_variable(term), next(self.expand_variable(term))
             own = [self.design.factors[index] for index in term.factor_indices]
             parameters = np.reshape(term.parameter_indices, [len(item.levels) for item in own])
-            axes = []
+            axes: list[list[tuple[Expression, Label, bool] | None]] = []
             for axis, factor in enumerate(own):
-                is_treatment = bool(np.all(parameters.take(factor.reference_index, axis) < 0))
+                by_level = np.moveaxis(parameters, axis, 0).reshape(len(factor.levels), -1)
+                is_treatment = bool((by_level < 0).all(axis=1).any())
                 is_treatment |= term.credibility is not None  # its levels overlap other terms
                 common = factors[factor.expression]
                 levels = [x for x in common.levels if not is_treatment or x != common.reference]
                 axes.append([(factor.expression, level, is_treatment) for level in levels])
-            for cell in itertools.product(*axes):
+                if term.credibility is not None and common.reference is not AVERAGE_LEVEL:
+                    axes[-1].insert(0, None)  # the cells at the reference have parameters too
+            for choice in itertools.product(*axes):
+                cell = list(filter(None, choice))
                 names = [
-                    f"{factors[expression].name}[{'T.' * is_treatment}{level}]"
-                    for expression, level, is_treatment in cell
+                    _name_level(factors[key], level, is_treatment)
+                    for key, level, is_treatment in cell
                 ]
-                name = ":".join(names + ([variable.name] if variable else [])) or term.name
-                yield _Contrast(frozenset(cell), key), name
+                if names or variable or not own:
+                    name = ":".join(names + ([variable.name] if variable else [])) or term.name
+                    yield _Contrast(frozenset(cell), key), name
 
     def evaluate_contrast(
         self, contrast: _Contrast, factors: dict[Expression, _CommonFactor]
     ) -> ContrastEstimate | None:
         """Return the estimate and its standard error, or None if this fit lacks the contrast."""
-        signed_levels = {key: [(factors[key].reference, 1)] for key in self.levels}
+        references = {  # every term is zero at the average level
+            key: [] if factors[key].reference is AVERAGE_LEVEL else [factors[key].reference]
+            for key in self.levels
+        }
+        signed_levels = {key: [(level, 1) for level in references[key]] for key in self.levels}
         for key, level, is_treatment in contrast.cell:
             if level not in self.levels.get(key, ()):
                 return None
-            signed_levels[key] = [(level, 1), *[(factors[key].reference, -1)] * is_treatment]
+            signed_levels[key] = [
+                (level, 1),
+                *[(other, -1) for other in references[key]] * is_treatment,
+            ]
         differenced = {key for key, _, is_treatment in contrast.cell if is_treatment}
         weights: dict[int, float] = defaultdict(float)
         for term, weight in self.terms.get(contrast.variable, ()):
@@ -143,8 +158,11 @@ class _IndexedFit:
 def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
     """Return the changes from `first` to `second`, with shifts in standard errors of `first`."""
     old_design, new_design = load_model(first)[0], load_model(second)[0]
-    before = _IndexedFit(first, _number_repeated_factors(old_design, new_design))
-    numbered = _number_repeated_factors(new_design, old_design)
+    old_merged, new_merged = (
+        merge_factors(design, only_shrunk=True) for design in (old_design, new_design)
+    )
+    before = _IndexedFit(first, _number_repeated_factors(old_merged, new_merged))
+    numbered = _number_repeated_factors(new_merged, old_merged)
     after = _IndexedFit(second, _match_levels(numbered, before.design), old_design)
     factors, references = _find_common_factors(before, after)
     names: dict[_Contrast, str] = {}
@@ -318,12 +336,24 @@ def _find_common_factors(
 ) -> tuple[dict[Expression, _CommonFactor], list[ReferenceChange]]:
     """Choose each factor's reference, and list the factors whose own references differ."""
     factors = {
-        factor.expression: _CommonFactor(factor.name, list(factor.levels), _get_reference(factor))
-        for factor in (*after.design.factors, *before.design.factors)
+        factor.expression: _CommonFactor(
+            factor.name,
+            list(factor.levels),
+            AVERAGE_LEVEL if has_average_level(design, index) else _get_reference(factor),
+        )
+        for design in (after.design, before.design)
+        for index, factor in enumerate(design.factors)
     }
     references = []
-    for old, new in itertools.product(before.design.factors, after.design.factors):
+    pairs = itertools.product(enumerate(before.design.factors), enumerate(after.design.factors))
+    for (old_index, old), (new_index, new) in pairs:
         if old.expression != new.expression:
+            continue
+        levels = list(dict.fromkeys([*old.levels, *new.levels]))
+        if has_average_level(before.design, old_index) and has_average_level(
+            after.design, new_index
+        ):
+            factors[old.expression] = _CommonFactor(old.name, levels, AVERAGE_LEVEL)
             continue
         candidates = (_get_reference(old), _get_reference(new), *old.levels)
         shared = set(old.levels) & set(new.levels)
@@ -336,7 +366,6 @@ def _find_common_factors(
                 [old.name],
             )
         name = new.name if reference == _get_reference(new) != _get_reference(old) else old.name
-        levels = list(dict.fromkeys([*old.levels, *new.levels]))
         factors[old.expression] = _CommonFactor(name, levels, reference)
         if _get_reference(old) != _get_reference(new):
             own = _get_reference(old), _get_reference(new)
@@ -370,6 +399,11 @@ def _list_rebased_terms(
                     factors,
                     {(x.expression, x.exponent) for x in powers if x.expression != column},
                 )
+
+
+def _name_level(factor: _CommonFactor, level: Label, is_treatment: bool) -> str:
+    prefix = "T." if is_treatment and factor.reference is not AVERAGE_LEVEL else ""
+    return f"{factor.name}[{prefix}{level}]"
 
 
 def _get_reference(factor: Factor) -> Label:

@@ -59,9 +59,9 @@ def find_column_range(design: Design, name: str) -> ColumnRange | None:
         return None
     minimum, maximum = min(x.minimum for x in ranges), max(x.maximum for x in ranges)
     digit_count = 8 - math.floor(math.log10(min(maximum - minimum, 1.0)))
-    minimum, maximum = (_round_end(design, name, x, digit_count) for x in (minimum, maximum))
-    lower = _find_outer_end(design, name, minimum, minimum - maximum)
-    upper = _find_outer_end(design, name, maximum, maximum - minimum)
+    low, high = (_round_end(design, name, x, digit_count) for x in (minimum, maximum))
+    lower = _find_outer_end(design, name, low, minimum, low - high)
+    upper = _find_outer_end(design, name, high, maximum, high - low)
     return None if lower is None or upper is None else ColumnRange(lower, upper, ranges[0].typical)
 
 
@@ -90,10 +90,13 @@ def _round_end(design: Design, name: str, end: float, digit_count: int) -> float
     return [*candidates, float(exact)][0] + 0.0
 
 
-def _find_outer_end(design: Design, name: str, end: float, span: float) -> float | None:
+def _find_outer_end(
+    design: Design, name: str, end: float, unrounded: float, span: float
+) -> float | None:
     """Return `end` or the next round value, if any fitted row beyond it has the same variables.
 
-    `span` is the width of the range, with the sign of the outward direction.
+    `span` is the width of the range, with the sign of the outward direction. A row may be at
+    `unrounded`, such as 0.35000000000000003 for the `end` 0.35.
     """
     step = 1.0 if end % 1 == 0 and abs(span) >= 5 else choose_step(abs(span) / 100 or 1.0)
     powers = _list_powers(design, name)
@@ -110,12 +113,16 @@ def _find_outer_end(design: Design, name: str, end: float, span: float) -> float
 
     constants = np.array([x for power in powers for x in list_breakpoints(power)])
 
+    def is_beside_step(start: float) -> bool:
+        return (unrounded - start) * span > 0 and math.isclose(unrounded, start, rel_tol=1e-12)
+
     def list_outer_points(start: float) -> FloatArray:
         """A condition such as `x == 99` may hold only at or just beyond its constant."""
         outer = np.unique(constants[(constants - start) * span > 0])
         offsets = span * np.geomspace(1e-3, 10, 50)
         midpoints = (outer[1:] + outer[:-1]) / 2
-        return np.concatenate([start + offsets, outer, outer + offsets[0], midpoints])
+        nearest = [unrounded] if start in constants and is_beside_step(start) else []
+        return np.concatenate([start + offsets, outer, outer + offsets[0], midpoints, nearest])
 
     if is_outer_end(end, list_outer_points(end), 1e-9):
         # The outer step of floor(log(x)) can be narrower than the first of `offsets`.

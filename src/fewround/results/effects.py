@@ -13,10 +13,11 @@ from fewround.columns.operations import shorten_float32
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import EvaluationError
-from fewround.model.design.design import Design, Term, Variable
+from fewround.model.design.average_levels import AVERAGE_LEVEL, find_open_factors, has_average_level
+from fewround.model.design.design import Design, Factor, Term, Variable
 from fewround.model.design.periods import map_later_periods
 from fewround.model.design.saved import load_model
-from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import NORMAL_QUANTILE, EvaluationResult, FitResult, GroupTable
 from fewround.results.checksums import CHECKSUM_PROBLEM, has_wrong_checksum
 from fewround.results.curves import (
@@ -33,6 +34,7 @@ from fewround.results.curves import (
 from fewround.results.derived_columns import derive_columns, list_integer_columns
 from fewround.results.design_matrix import NO_LEVEL, create_design_matrix, tabulate_term
 from fewround.results.interpolation import INTERPOLATION_TOLERANCE, refine_values
+from fewround.results.merged_factors import merge_factors
 from fewround.results.row_overlap import has_same_files, list_conjuncts
 
 Point = Mapping[str, Any]  # a value for some axes, by name; the others are at their base
@@ -55,6 +57,7 @@ class Axis:
     is_numeric: bool
     is_discrete: bool = True  # no row is between two of `values`
     accepts_null: bool = False  # a numeric column whose terms all use fillna() or isnull()
+    is_open: bool = False  # a factor that scores an unseen label at its average level
 
     def list_table_values(self) -> list[Any]:
         return [*self.values, *[NULL] * self.accepts_null]
@@ -78,7 +81,7 @@ class FittedModel:
     def __init__(self, fit: FitResult, evaluations: Sequence[EvaluationResult] = ()) -> None:
         check_evaluations(fit, evaluations)
         design, self.coefficients = load_model(fit)
-        self.design, self._derived = derive_columns(design)
+        self.design, self._derived = derive_columns(merge_factors(design))
         self._integer_names = list_integer_columns(design, self._derived)
         self.ratio_name = RATIO_NAMES.get(str(fit.model.link))
         self._covariance = (
@@ -89,10 +92,8 @@ class FittedModel:
         own = [evaluation for evaluation in evaluations if has_fitted_rows(fit, evaluation)]
         # The tables of factors are first, and a named factor may have the name of a column.
         tables = {table.name: table for table in reversed(own[0].tables if own else ())}
-        self.axes = {
-            factor.name: _create_factor_axis(self.design, index, tables.get(factor.name))
-            for index, factor in enumerate(self.design.factors)
-        }
+        self.factor_axes = _create_factor_axes(design, design, tables)  # before `merge_factors`
+        self.axes = _create_factor_axes(self.design, design, tables)
         for name in list_columns(*(variable.expression for variable in self.design.variables)):
             if name not in self.axes and (
                 axis := self._create_numeric_axis(name, tables.get(name))
@@ -392,16 +393,39 @@ def _choose_base_value(variable: Variable) -> float:
     return float(f"{round(mean / step) * step:.12g}")
 
 
-def _create_factor_axis(design: Design, index: int, table: GroupTable | None) -> Axis:
-    factor, terms = design.factors[index], [x for x in design.terms if index in x.factor_indices]
-    has_reference = any(term.credibility is None for term in terms)
-    base = factor.levels[factor.reference_index] if has_reference else None
-    by_label = {group.label: group.exposure for group in table.groups} if table else {}
-    exposures = [by_label.get(level, 0.0) for level in factor.levels] if table else None
-    if exposures:  # a period that a refit merged has its own group
-        for label, level_index in map_later_periods(factor, list(by_label)).items():
-            exposures[level_index] += by_label[label]
-    return Axis(factor.name, factor.levels, base, exposures, False)
+def _create_factor_axes(
+    design: Design, saved: Design, tables: Mapping[str, GroupTable]
+) -> dict[str, Axis]:
+    """Return an axis for each factor of `design`, which is `saved` or has its merged factors."""
+    axes, open_indices = {}, find_open_factors(design, [saved])
+    for index, factor in enumerate(design.factors):
+        members = [item for item in saved.factors if item.expression == factor.expression]
+        exposures: dict[Label, float] = {}
+        for member in [factor] if design is saved else members:
+            for label, exposure in _sum_exposures(member, tables).items():
+                # A member's fallback level also has the rows of other labels.
+                exposures[label] = min(exposure, exposures.get(label, math.inf))
+        reference = factor.levels[factor.reference_index]
+        axes[factor.name] = Axis(
+            factor.name,
+            factor.levels,
+            AVERAGE_LEVEL if has_average_level(design, index) else reference,
+            [exposures.get(level, 0.0) for level in factor.levels] if exposures else None,
+            is_numeric=False,
+            is_open=index in open_indices,
+        )
+    return axes
+
+
+def _sum_exposures(factor: Factor, tables: Mapping[str, GroupTable]) -> dict[Label, float]:
+    """Return the exposure of each level that has rows, or nothing if `factor` has no table."""
+    groups = tables[factor.name].groups if factor.name in tables else ()
+    exposures = {group.label: group.exposure for group in groups}
+    # A period that a refit merged has its own group.
+    for label, level_index in map_later_periods(factor, list(exposures)).items():
+        level = factor.levels[level_index]
+        exposures[level] = exposures.get(level, 0.0) + exposures.pop(label)
+    return exposures
 
 
 def _list_subsets(names: Sequence[str]) -> list[tuple[str, ...]]:

@@ -1,11 +1,24 @@
-"""What a fit's standard errors and shape are, where they differ from the default."""
+"""What a fit's standard errors and shape are."""
 
 from fewround.errors import abbreviate_names
 from fewround.protocol.results import EXACT_CLUSTER_COUNT, FitResult
 
+POSTERIOR_NOTE = (
+    "Standard errors are posterior standard deviations given the credibility, and intervals are"
+    " posterior intervals."
+)
+
 
 def get_drift_unit(fit: FitResult) -> str:
     return "model-based standard errors" if fit.model.covariance == "robust" else "standard errors"
+
+
+def get_interval_name(fit: FitResult) -> str:
+    """Return what the fit's 95% intervals are. Those of a penalized fit depend on its prior."""
+    if fit.penalty:
+        return "95% posterior intervals"
+    kind = "robust" if fit.model.covariance == "robust" else "model-based"
+    return f"{kind if fit.model.cluster is None else 'clustered'} 95% confidence intervals"
 
 
 def describe_inference(fit: FitResult) -> list[str]:
@@ -20,6 +33,13 @@ def describe_inference(fit: FitResult) -> list[str]:
         sentences += [sketch] if error > 1e-6 else []
     elif model.covariance == "robust":
         sentences.append("Standard errors and tests are robust (HC0).")
+    elif fit.covariance is not None and fit.penalty:
+        sentences.append(POSTERIOR_NOTE)
+    elif fit.covariance is not None:
+        sentences.append(
+            "Standard errors and tests are model-based: they assume independent rows and the"
+            " family's variance."
+        )
     withheld = [entry.name for entry in fit.coefficients if entry.standard_error is None]
     if withheld and model.covariance == "robust":
         unit = "row" if model.cluster is None else "cluster"

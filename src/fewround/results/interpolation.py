@@ -11,7 +11,8 @@ from fewround.protocol.aggregate import FloatArray
 INTERPOLATION_TOLERANCE = 1e-3  # on the scale of the link
 _MAXIMUM_SAMPLE_COUNT = 50_000
 _MAXIMUM_ROW_COUNT = 2_000
-_DIGIT_COUNT = 12  # significant; a spreadsheet must keep the two sides of a step apart
+_DIGIT_COUNT = 12  # significant, of a probe; `_bisect_steps` finds the remaining ones
+_BISECTION_COUNT = 20  # from `_DIGIT_COUNT` digits to adjacent floats
 _FRACTIONS = (0.23, 0.5, 0.79)  # uneven, so that a periodic term cannot be equal at all of them
 
 
@@ -24,7 +25,7 @@ def refine_values(
 ) -> list[float] | None:
     """Return `values` and those between them that `tolerance` needs, or None if they are too many.
 
-    `compute_curves` returns a row for each point. A step gets the nearest number on each side.
+    `compute_curves` returns a row for each point. A step gets the nearest float on each side.
     """
     seeds = {round(x) if is_integer else x for x in breakpoints if values[0] < x < values[-1]}
     points = sorted({*values, *seeds})
@@ -57,7 +58,34 @@ def refine_values(
                 index = start + 1 + int(errors.argmax())
                 kept.append(points[index])
                 spans += [(start, index), (index, stop)]
-    return sorted(kept) if len(kept) <= _MAXIMUM_ROW_COUNT else None
+    if len(kept) > _MAXIMUM_ROW_COUNT:
+        return None
+    steps = [
+        (left, right)
+        for left, right in pairwise(sorted(kept))
+        if left * right > 0  # the neighbours of 0 are subnormal, and their slope would overflow
+        and not (is_integer or _list_probes(left, right, False))
+        and np.fmax.reduce(np.abs(samples[right] - samples[left]), initial=0) > tolerance / 2
+    ]
+    replaced = {end for step in steps for end in step}.difference(values, seeds)
+    return sorted(set(kept).difference(replaced).union(_bisect_steps(steps, compute_curves)))
+
+
+def _bisect_steps(
+    steps: Sequence[tuple[float, float]], compute_curves: Callable[[FloatArray], FloatArray]
+) -> list[float]:
+    """Return the two adjacent floats between which the curves jump in each of `steps`."""
+    if not steps:
+        return []
+    left, right = np.array(steps, float).T
+    sides = compute_curves(left), compute_curves(right)
+    for _ in range(_BISECTION_COUNT):
+        middle = (left + right) / 2
+        curves = compute_curves(middle)
+        distances = [np.fmax.reduce(np.abs(curves - side), 1, initial=0) for side in sides]
+        is_left = distances[0] < distances[1]
+        left, right = np.where(is_left, middle, left), np.where(is_left, right, middle)
+    return [*left.tolist(), *right.tolist()]
 
 
 def _list_probes(left: float, right: float, is_integer: bool) -> list[float]:

@@ -3,7 +3,7 @@
 import itertools
 import math
 import shlex
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any
@@ -12,6 +12,7 @@ import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_summands
+from fewround.expressions.source_text import find_source_text
 from fewround.model.design.design import Design, Factor, Term, Variable, has_basis_column
 from fewround.model.design.periods import find_latest_period
 from fewround.model.design.saved import load_model
@@ -98,14 +99,20 @@ def list_rating_rows(
     if per_value:
         tables = _tabulate_values(model, tables)
     factor_count = max(1, *(len(table.factor_names) for table in tables))
+    axes = model.factor_axes | model.axes if per_value else model.factor_axes
     exposures: dict[object, float] = {
         ((axis.name,), (value,)): exposure
-        for axis in model.axes.values()
+        for axis in axes.values()
         for value, exposure in zip(axis.values, axis.exposures or (), strict=False)
     }
     rows = []
     for table in tables:
         definitions = _define_names(model, table)
+        definitions += [
+            f"an unlisted level of {name} has the estimate 0"
+            for name in table.factor_names
+            if name in axes and axes[name].is_open
+        ]
         for cell in table.cells:
             row: Document = {"table": table.name}
             pairs = itertools.zip_longest(range(factor_count), table.factor_names, cell.levels)
@@ -168,6 +175,9 @@ def _tabulate_axes(model: FittedModel, names: tuple[str, ...], terms: list[Term]
         if axis.is_numeric:
             note = [] if axis.is_discrete else ["interpolate the estimate between values"]
             notes.append({int(x) if x % 1 == 0 else x: note for x in model.table_values[axis.name]})
+            for left, right in itertools.pairwise(list(notes[-1])):
+                if not axis.is_discrete and math.nextafter(left, math.inf) == right:
+                    notes[-1] |= _describe_step(left, right)
             notes[-1] |= {NULL: [f"for null values of {axis.name}"]} if axis.accepts_null else {}
         else:
             factor, indices = factors[axis.name], enumerate(axis.values)
@@ -181,6 +191,13 @@ def _tabulate_axes(model: FittedModel, names: tuple[str, ...], terms: list[Term]
             cells.append(Cell(levels, effect, "; ".join(["reference"] * is_reference + texts)))
     name = "Q('Intercept')" if names == ("Intercept",) else ":".join(names) or "Intercept"
     return RatingTable(name, names, None, cells)
+
+
+def _describe_step(left: float, right: float) -> dict[float, list[str]]:
+    """Return the note of the longer of two adjacent floats, which a spreadsheet would round."""
+    if len(repr(left)) > len(repr(right)):
+        return {left: [f"the last value below {right!r}"]}
+    return {right: [f"the first value above {left!r}"]}
 
 
 def _choose_unit(estimates: FloatArray) -> float:
@@ -219,28 +236,65 @@ def _define_splines(design: Design, variable: Variable | None) -> Iterator[str]:
 
 
 def _list_offset_tables(design: Design) -> list[RatingTable]:
-    """Return a table per `log(lookup(column, ...))` of the offset, or one for all of it."""
+    """Return a table per `lookup` of the offset or its logarithm, and one for any other part."""
     offset = design.roles.offset
     if offset is None:
         return []
-    tables = [_tabulate_lookup(summand) for summand in list_summands(offset.expression)]
-    if None in tables or len({x.name for x in tables if x}) < len(tables):
-        return [RatingTable("offset", (), offset.name, [Cell((), Effect(1.0, None), "fixed")])]
-    return [table for table in tables if table]
+    definitions = design.specification.terms or {}
+    texts = [offset.name, *definitions.values()]
+
+    def find_text(expression: Expression) -> str | None:
+        return next(filter(None, (find_source_text(text, expression) for text in texts)), None)
+
+    tables: dict[str, RatingTable] = {}
+    others = []
+    for summand in _list_offset_summands(offset.expression):
+        table = _tabulate_lookup(summand, find_text)
+        if table and table.name not in tables:
+            tables[table.name] = table
+        else:
+            others.append(find_text(summand))
+    if None in others or not tables:
+        tables, others = {}, [offset.name]
+    if others:
+        variable_name = " + ".join(map(str, others))
+        tables["offset"] = RatingTable(
+            "offset", (), variable_name, [Cell((), Effect(1.0, None), "fixed")]
+        )
+    return list(tables.values())
 
 
-def _tabulate_lookup(summand: Expression) -> RatingTable | None:
-    match summand:
-        case Expression(
-            "log", [Expression("lookup", [Expression("column", _, [name])], [default, *pairs])]
-        ):
-            entries = [(x, y, "fixed") for x, y in zip(pairs[::2], pairs[1::2], strict=True)]
-            entries += [] if default is None else [(None, default, f"fixed; {OTHER_LEVELS_NOTE}")]
-            cells = [
-                Cell((level,), Effect(math.log(value), None), note)
-                if isinstance(value, int | float) and value > 0
-                else Cell((level,), Effect(math.nan, None), f"{note}; cannot be scored")
-                for level, value, note in entries
-            ]
-            return RatingTable(f"offset({name})", (str(name),), None, cells)
-    return None
+def _list_offset_summands(offset: Expression) -> Iterator[Expression]:
+    """Yield the summands of `offset`, with the logarithm of a product of lookups as a sum."""
+    for summand in list_summands(offset):
+        operands = _list_operands(summand.arguments[0]) if summand.operator == "log" else []
+        if operands and all(item.operator == "lookup" for item in operands):
+            yield from (Expression("log", (item,)) for item in operands)
+        else:
+            yield summand
+
+
+def _list_operands(product: Expression) -> list[Expression]:
+    if product.operator != "multiply":
+        return [product]
+    return [operand for argument in product.arguments for operand in _list_operands(argument)]
+
+
+def _tabulate_lookup(
+    summand: Expression, find_text: Callable[[Expression], str | None]
+) -> RatingTable | None:
+    """Return the table of `log(lookup(KEY, ...))` or `lookup(KEY, ...)`, for any expression KEY."""
+    is_logarithm = summand.operator == "log"
+    lookup = summand.arguments[0] if is_logarithm else summand
+    if lookup.operator != "lookup" or not (name := find_text(lookup.arguments[0])):
+        return None
+    default, *pairs = lookup.constants
+    entries = [(key, value, "fixed") for key, value in zip(pairs[::2], pairs[1::2], strict=True)]
+    entries += [] if default is None else [(None, default, f"fixed; {OTHER_LEVELS_NOTE}")]
+    cells = [
+        Cell((level,), Effect(math.log(value) if is_logarithm else value, None), note)
+        if isinstance(value, int | float) and (value > 0 or not is_logarithm)
+        else Cell((level,), Effect(math.nan, None), f"{note}; cannot be scored")
+        for level, value, note in entries
+    ]
+    return RatingTable(f"offset({name})", (name,), None, cells)

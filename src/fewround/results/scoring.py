@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from datetime import datetime
+from functools import reduce
 from typing import Any
 
 import numpy as np
@@ -23,6 +24,7 @@ from fewround.columns.operations import (
 )
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
+from fewround.model.design.average_levels import add_average_level, find_open_factors
 from fewround.model.design.design import Design, EncodedBatch, Factor
 from fewround.model.design.encoding import Encoder, create_scoring_design
 from fewround.model.design.periods import find_latest_period
@@ -47,12 +49,24 @@ class Scorer:
         design = add_operand_ranges(design, fit)
         self._design = create_scoring_design(design)
         estimate = convert_to_working(design, coefficients)
-        self._effects = [tabulate_term(design, term) @ estimate for term in design.terms]
+        self._open_indices = find_open_factors(design)
+        self._extended = reduce(add_average_level, self._open_indices, design)
+        self._effects = [
+            tabulate_term(self._extended, term) @ estimate for term in self._extended.terms
+        ]
         self.fallback_row_counts = Counter(  # of all the tables so far
-            {factor.name: 0 for factor in design.factors if factor.fallback_index is not None}
+            {
+                factor.name: 0
+                for factor in self._extended.factors
+                if factor.fallback_index is not None
+            }
         )
         self.extrapolation = ExtrapolationCounter(design)
-        self._encoder = Encoder(self._design, fallback_row_counts=self.fallback_row_counts)
+        self._encoder = Encoder(
+            self._design,
+            fallback_row_counts=self.fallback_row_counts,
+            open_indices=self._open_indices,
+        )
         self._merged_levels = fit.merged_levels
         self.column_names = self._encoder.column_names
 
@@ -85,7 +99,7 @@ class Scorer:
                 )
             raise RefusalError(errors[0].code, "\n".join(lines), [error.column for error in errors])
         with np.errstate(over="ignore", invalid="ignore"):
-            predictor = compute_predictor(self._design, self._effects, batch)
+            predictor = compute_predictor(self._extended, self._effects, batch)
             means = np.asarray(get_family(self._design.specification).compute_mean(predictor))
         self.extrapolation.add_batch(batch)
         self._check_finite(means)
@@ -111,8 +125,8 @@ class Scorer:
     def list_notices(self) -> list[str]:
         """Return a sentence for each column with rows so far that the fit does not cover."""
         entries = [
-            (factor.name, count, _describe_replacement(factor))
-            for factor in self._design.factors
+            (factor.name, count, _describe_replacement(factor, index in self._open_indices))
+            for index, factor in enumerate(self._design.factors)
             if (count := self.fallback_row_counts[factor.name])
         ]
         extrapolated = self.extrapolation.row_counts.items()
@@ -150,10 +164,12 @@ class Scorer:
         return create_partition_column(text, row_count)
 
 
-def _describe_replacement(factor: Factor) -> str:
+def _describe_replacement(factor: Factor, is_open: bool) -> str:
+    average = "with an unseen level used the average level"
     if factor.fallback_index is None and (index := find_latest_period(factor)) is not None:
-        return f"of a later period used the latest period, {factor.levels[index]!r}"
-    return "with an unknown level used the fallback"
+        later = f"of a later period used the latest period, {factor.levels[index]!r}"
+        return f"{later}, or {average}" if is_open else later
+    return average if is_open else "with an unknown level used the fallback"
 
 
 def _is_text_level(level: Label) -> bool:

@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -47,7 +47,8 @@ class Encoder:
 
     A label without a level is an error in either case.
     With `fallback_row_counts`, a later period counts as the latest one. It receives, by factor, the
-    rows whose label that period or the fallback level replaces.
+    rows whose label that period or the fallback level replaces. A factor of `open_indices` gives
+    any other label the index that follows its levels.
     """
 
     def __init__(
@@ -55,11 +56,15 @@ class Encoder:
         design: Design,
         checks_values: bool = True,
         fallback_row_counts: Counter[str] | None = None,
+        open_indices: Container[int] = (),
     ) -> None:
         self._design = design
         self._checks_values = checks_values
         self._family = get_family(design.specification)
-        self._factors = [_FactorEncoder(factor, fallback_row_counts) for factor in design.factors]
+        self._factors = [
+            _FactorEncoder(factor, fallback_row_counts, index in open_indices)
+            for index, factor in enumerate(design.factors)
+        ]
         self._variables = [Input(item.name, item.expression) for item in design.variables]
         self._splines = {
             index: item.expression
@@ -144,7 +149,10 @@ class Encoder:
 
 
 class _FactorEncoder:
-    def __init__(self, factor: Factor, fallback_row_counts: Counter[str] | None) -> None:
+    def __init__(
+        self, factor: Factor, fallback_row_counts: Counter[str] | None, is_open: bool
+    ) -> None:
+        self._is_open = is_open
         self._factor = factor
         self._fallback_row_counts = fallback_row_counts
         self._input = Input(factor.name, factor.expression)
@@ -180,6 +188,8 @@ class _FactorEncoder:
             is_unknown = np.array([label not in self._indices for label in labels], bool)
             if row_count := count_rows(column, is_unknown):
                 self._fallback_row_counts[self._factor.name] += row_count
+        if self._is_open:
+            indices = [len(self._factor.levels) if index < 0 else index for index in indices]
         if -1 in indices:
             if -1 in indices[int(values.min()) : int(values.max()) + 1]:
                 self._report_unknown(

@@ -2,9 +2,9 @@
 
 from collections.abc import Mapping, Sequence
 
-import numpy as np
 from msgspec.structs import replace
 
+from fewround.model.design.average_levels import add_average_level, has_average_level
 from fewround.model.design.design import Design, Factor
 from fewround.model.design.periods import find_latest_period, is_period
 from fewround.model.formula.parser import Component
@@ -61,21 +61,15 @@ def add_default_levels(design: Design) -> Design:
     """Return `design` such that any label is scored: as the latest period, with the effect 0 of a
     credibility level that has no rows, or as the reference.
     """
-    factors, terms = list(design.factors), list(design.terms)
     for index, factor in enumerate(design.factors):
         if factor.fallback_index is not None:
             continue
-        own_terms = {i: term for i, term in enumerate(terms) if index in term.factor_indices}
-        levels, default = factor.levels, find_latest_period(factor)
-        if default is None and all(term.credibility is not None for term in own_terms.values()):
-            levels, default = (*levels, None), len(levels)  # no row has the label None
-            for term_index, term in own_terms.items():
-                shape = [len(factors[i].levels) for i in term.factor_indices]
-                widths = [(0, int(i == index)) for i in term.factor_indices]
-                cells = np.pad(
-                    np.reshape(term.parameter_indices, shape), widths, constant_values=-1
-                )
-                terms[term_index] = replace(term, parameter_indices=tuple(cells.ravel().tolist()))
-        default = factor.reference_index if default is None else default
-        factors[index] = replace(factor, levels=levels, fallback_index=default)
-    return replace(design, factors=tuple(factors), terms=tuple(terms))
+        default = find_latest_period(factor)
+        if default is None and has_average_level(design, index):
+            design = add_average_level(design, index)
+        else:
+            factors = list(design.factors)
+            default = factor.reference_index if default is None else default
+            factors[index] = replace(factor, fallback_index=default)
+            design = replace(design, factors=tuple(factors))
+    return design

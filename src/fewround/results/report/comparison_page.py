@@ -10,7 +10,7 @@ from fewround.protocol.limits import list_broken_limits
 from fewround.protocol.results import FitResult
 from fewround.results.comparison import compare_fits
 from fewround.results.effects import NULL, Axis, FittedModel
-from fewround.results.inference_text import describe_inference, get_drift_unit
+from fewround.results.inference_text import describe_inference, get_drift_unit, get_interval_name
 from fewround.results.report.charts import format_number
 from fewround.results.report.effect_sections import (
     create_effect_card,
@@ -65,8 +65,10 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
     else:
         counts = ", ".join(f"{len(x):,} {kind}" for kind, x in blocks.group_changes().items())
         statements.append(f"Blocks: {blocks.unchanged_count:,} unchanged, {counts}.")
-    for side, fit in zip(SIDES, (first, second), strict=True):
-        statements += [f"The {side} fit: {sentence}" for sentence in describe_inference(fit)]
+    sentences = describe_inference(first), describe_inference(second)
+    statements += [f"Both fits: {text}" for text in sentences[0] if text in sentences[1]]
+    for side, own, other in zip(SIDES, sentences, sentences[::-1], strict=True):
+        statements += [f"The {side} fit: {text}" for text in own if text not in other]
     is_consecutive = has_previous_fit(second, first)
     is_broken = second.changes and list_broken_limits(second.changes)
     if second.changes and not is_consecutive:
@@ -90,7 +92,9 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
     sections = [
         *(describe_changes(second, has_shifts=False) if is_consecutive else ()),
         _describe_fits(first, second, comparison),
-        _describe_effects(FittedModel(first), FittedModel(second)),
+        _describe_effects(
+            FittedModel(first), FittedModel(second), _describe_intervals(first, second)
+        ),
         _describe_coefficients(columns),
         _describe_data_changes(comparison),
     ]
@@ -133,8 +137,17 @@ def _describe_fits(first: FitResult, second: FitResult, comparison: FitCompariso
     return Section("fits", "Fits", "", cards)
 
 
-def _describe_effects(first: FittedModel, second: FittedModel) -> Section:
-    note = "The inputs of both fits, from a common base. Any interval is of 95% confidence."
+def _describe_intervals(first: FitResult, second: FitResult) -> str:
+    """Return a sentence on each kind of interval that the charts have."""
+    pairs = zip(SIDES, (first, second), strict=True)
+    names = {side: get_interval_name(fit) for side, fit in pairs if fit.covariance is not None}
+    if len(names) == len(SIDES) and len(set(names.values())) == 1:
+        return f" Both have {names['first']}."
+    return "".join(f" The {side} fit has {name}." for side, name in names.items())
+
+
+def _describe_effects(first: FittedModel, second: FittedModel, interval_note: str) -> Section:
+    note = f"The inputs of both fits, from a common base.{interval_note}"
     is_same_link = first.design.specification.link == second.design.specification.link
     cards = list(_compare_axes(first, second)) if is_same_link else []
     titles = {card.title for card in cards}

@@ -11,6 +11,7 @@ import numpy as np
 from fewround.model.design.design import Term
 from fewround.protocol.results import FitResult, exponentiate
 from fewround.results.effects import NULL, Axis, Effect, FittedModel, Point
+from fewround.results.inference_text import get_interval_name
 from fewround.results.rating_tables import RatingTable, list_rating_tables
 from fewround.results.report.charts import (
     Series,
@@ -49,7 +50,7 @@ def describe_relativities(fit: FitResult, model: FittedModel) -> Section:
     if any(len(names) > 1 for names in tables):
         note += " An interaction's chart includes the charts of its inputs: count those only once."
     if fit.covariance is not None:
-        note += " Lines and bands are 95% confidence intervals."
+        note += f" Lines and bands are {get_interval_name(fit)}."
     if any(axis.exposures for axis in model.axes.values()):
         note += f" Grey bars show the {exposure_name.lower()} that the model was fitted to."
     name = get_effect_name(model)
@@ -151,6 +152,8 @@ def _format_point(point: Mapping[str, Any]) -> str:
 def _describe_main_effect(model: FittedModel, axis: Axis, exposure_name: str) -> Card:
     base, name = {axis.name: axis.base}, get_effect_name(model)
     note = describe_conditions(base, model.list_held_values([axis.name]))
+    if axis.is_open:
+        note += "; an unseen level is scored at the average"
     if omitted := model.list_omitted_inputs(axis):
         note += f"; without {', '.join(omitted)}, shown separately"
     keys = [(value,) for value in axis.list_table_values()]

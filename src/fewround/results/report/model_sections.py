@@ -9,6 +9,7 @@ import msgspec
 from fewround.protocol.results import EvaluationResult, FitResult, Group
 from fewround.protocol.spline_notes import describe_splines
 from fewround.results.effects import has_fitted_rows
+from fewround.results.inference_text import get_interval_name
 from fewround.results.premium_text import describe_pure_premium
 from fewround.results.report.charts import (
     Series,
@@ -74,7 +75,7 @@ def describe_terms(fit: FitResult) -> Section:
 def describe_coefficients(fit: FitResult) -> Section:
     columns = tabulate_coefficients(fit.coefficients)
     columns.pop("relativity", None)  # not relative to the page's base
-    intervals = ", with 95% confidence intervals" if "lower" in columns else ""
+    intervals = f", with {get_interval_name(fit)}" if "lower" in columns else ""
     note = f"On the scale of the {fit.model.link} link{intervals}."
     card = Card(f"{len(fit.coefficients):,} coefficients", create_table(columns), is_wide=True)
     return Section("coefficients", "Coefficients", note, [card])

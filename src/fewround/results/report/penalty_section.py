@@ -1,6 +1,7 @@
 """The section of the report that describes a fit's penalties."""
 
 from fewround.protocol.results import FitResult, PenaltySummary
+from fewround.results.inference_text import POSTERIOR_NOTE
 from fewround.results.report.charts import format_number
 from fewround.results.report.layout import Card, Section, create_table
 from fewround.results.summary_tables import tabulate_credibility
@@ -11,7 +12,7 @@ def describe_penalty(fit: FitResult, penalty: PenaltySummary) -> Section:
         "Effective degrees of freedom": format_number(penalty.effective_degrees_of_freedom),
         "Non-zero coefficients": format_number(sum(x.estimate != 0 for x in fit.coefficients)),
     }
-    note = "Standard errors are posterior standard deviations, given the credibility."
+    note = POSTERIOR_NOTE
     if fit.covariance is None:
         note = (
             "With alpha or a monotonic term, no standard error or test is valid. The bound on the"
