@@ -137,7 +137,7 @@ def _write_proposal(outcome: dict[str, Any], path: str) -> None:
     from fewround.protocol.deliveries import Delivery
     from fewround.protocol.delivery_files import encode_delivery
 
-    if outcome["proposal"] is None:
+    if outcome.get("proposal") is None:
         raise OSError(f"cannot write {path}: this dry run proposes no delivery")
     labels = {
         change["previous_id"] or change["id"]: change["previous_path"] or change["path"]

@@ -1,8 +1,9 @@
 """Responses of the HTTP API to a commit and to a request for a dataset's description."""
 
-from typing import Literal
+from types import NoneType
+from typing import Any, Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from fewround.protocol.deliveries import Delivery, RowIdentity
 
@@ -70,7 +71,12 @@ class Change(Struct, frozen=True, gc=False):
     previous_row_count: int | None = None
 
 
-class CommitOutcome(Struct, frozen=True, kw_only=True):
+def _write_default(value_type: type) -> Any:
+    """Return a field that is encoded even at its default, `value_type()`."""
+    return field(default_factory=lambda: value_type())
+
+
+class CommitOutcome(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What a commit did. A dry run that would be refused has the status "refused"."""
 
     status: Literal["committed", "unchanged", "dry_run", "refused"]
@@ -80,15 +86,20 @@ class CommitOutcome(Struct, frozen=True, kw_only=True):
     block_count: int  # of the new or proposed snapshot
     row_count: int
     previous_row_count: int
-    changes: list[Change] = []  # applied only if the status is "committed"
-    obstacles: list[Obstacle] = []  # not empty exactly if the status is "refused"
-    tombstoned: list[BlockLocation] = []  # copies of removed or replaced blocks, left out
-    uncommitted: list[str] = []  # paths of other files that were left out
-    retained: list[str] = []  # before release 0.6.0, paths that `remove` matched and that stayed
-    silent_workers: list[str] = []
-    under_replicated_count: int | None = None  # of the latest snapshot's blocks, if it is known
-    column_types: dict[str, str] = {}  # of the columns that are new or have another type or order
-    omitted_counts: dict[str, int] = {}  # of truncated lists, by name or by kind of change
+    changes: list[Change] = _write_default(list)  # applied only if the status is "committed"
+    obstacles: list[Obstacle] = _write_default(list)  # not empty exactly if the status is "refused"
+    # Copies of removed or replaced blocks, left out.
+    tombstoned: list[BlockLocation] = _write_default(list)
+    uncommitted: list[str] = _write_default(list)  # paths of other files that were left out
+    # Before release 0.6.0, paths that `remove` matched and that stayed.
+    retained: list[str] = _write_default(list)
+    silent_workers: list[str] = _write_default(list)
+    under_replicated_count: int | None = _write_default(NoneType)  # of the latest snapshot's blocks
+    # Of the columns that are new or have another type or order.
+    column_types: dict[str, str] = _write_default(dict)
+    # Of truncated lists, by name or by kind of change.
+    omitted_counts: dict[str, int] = _write_default(dict)
+    # The remaining fields are written only if set, so that earlier results keep their checksums.
     delivery: str | None = None  # the name of the delivery, or of a backlog's last one
     superseded: list[str] = []  # the names of a backlog's earlier deliveries
     proposal: Delivery | None = None  # of a dry run: the changes that the disks appear to have

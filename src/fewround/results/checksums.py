@@ -11,7 +11,6 @@ from fewround.protocol.results import Result, ResultType, encode_json
 from fewround.results.manifests import compute_row_digest
 
 CHECKSUM_PROBLEM = "The content does not match `checksum`, so it was edited or damaged."
-_LATER_COMMIT_FIELDS = ("superseded", "table_versions")
 
 
 def add_checksum(result: ResultType) -> ResultType:
@@ -33,8 +32,6 @@ def _compute_checksum(result: Result) -> str:
     text = encode_json(fields.pop("covariance", None))
     covariance = msgspec.Raw(text.replace(b"-0.0,", b"0.0,").replace(b"-0.0]", b"0.0]"))
     fields["checksum"] = None
-    if commit := msgspec.to_builtins(fields.get("commit")):  # results before 0.6.0 lack these two
-        fields["commit"] = commit | {key: commit[key] or None for key in _LATER_COMMIT_FIELDS}
     fields["manifest"] = replace(
         manifest,
         blocks=[],
