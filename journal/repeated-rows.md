@@ -1,5 +1,7 @@
 # Finding repeated rows
 
+Since 0.6.0, a [recorded row identity](row-identity.md) replaces the tests for legitimate repeats below.
+
 Retried appends, leftover parts and half-finished overwrites gave complete fits that were up to 61
 standard errors off. Row counts cannot see them, so workers send samples of salted row hashes. All
 times are from a shared machine with a load average of 14 to 30 on 32 cores.
