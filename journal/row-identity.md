@@ -20,10 +20,13 @@ collisions).
 
 | A first commit whose sample repeats rows | Result |
 |---|---|
-| Refuse it until the user states an identity | No partial repeat passes unasked, but every first use of data with equal rows needs an option, and so does the first night of such a dataset after an upgrade. Not built |
-| Choose `all_columns` up to a small share of repeats | A threshold again. Data with rare chance repeats would be refused on a later night, when nobody attends. Not built |
-| Choose `none`, and print it | Chosen. By itself, it accepted a first export that had run twice, with its leftover parts |
-| Also refuse to choose if every sampled row of a file occurs exactly twice | Added. It is a refusal with one remedy, and happens once for a dataset |
+| Refuse it until the user states an identity | Every first use of data with equal rows needs an option. Not built |
+| Choose `none`, and print it | Built first. One duplicate row switched the check off, and three failure scripts counted 2,000 to 4,000 of 16,000 rows twice again, about 5 SE each |
+| Choose `none` only if most rows recur. Otherwise accept the repeats, print their share, and choose `all_columns` | Chosen. The share only decides whether a later commit asks: data with a few legitimate repeats is refused once, until `--row-identity none` |
+| Also refuse if every sampled row of a file occurs exactly twice | Added, since a first export that ran twice was accepted with its leftover parts |
+
+The share is measured against the sample's expected size. The sample itself can lack all of a few common
+values, and then looked distinct.
 
 A dataset of an earlier format is judged by its committed rows alone, so that its next delivery cannot
 switch the check off by repeating them.
@@ -32,20 +35,16 @@ Deleting the digest that ignores times of day and partition values made two fail
 (`keyless_rewrite_doubles_rows`, 3.8 SE, and `spare_copy_outside_partition_doubles_rows`, 4.4 SE). It is exact, so it
 came back, without its two thresholds: different values of a partition column now always tell files apart.
 
+Sums over whole directories alone missed a compaction of three of five files
+(`compaction_with_new_input_doubles_rows`, 1.5 SE). So a new file is also compared with each run of its neighbours
+by path, through prefix sums of their digests. The orders by size and by file time, which were kept for all blocks, are gone.
+
 ## What is lost
 
-Under `none`, which one duplicate row in the first commit selects, these scripts of `commits/` count rows
-twice again. A key refuses the first two, and `--row-identity all_columns` the first three.
-
-| Script | Rows that count twice | Drift |
-|---|---|---|
-| `few_duplicate_identifiers_disable_overlap_check` | 2,000 of 16,008 | 5.0 SE |
-| `one_duplicate_row_disables_doubled_check` | 4,000 of 16,001 | 4.9 SE |
-| `keyless_partial_repeat` | 2,000 of 16,002 | 5.0 SE |
-| `compaction_with_new_input_doubles_rows` (three of a directory's five files) | 9,000 of 15,000 | 1.5 SE |
-
-The last one needed three sort orders of all blocks, one of them by file time. A compaction of a whole
-directory is still found, by sums over a hash of the directory that the index keeps for each block.
+- Under `none`: a part of a file among new rows, and a compaction whose inputs are not adjacent by path.
+- In the commit that chooses the identity: repeats that make up no whole file. It prints their share.
+- A partition that is copied under another value, with a key that has the partition column or without a key.
+  A delivery does not list it.
 
 ## A kept block without a holder
 

@@ -63,7 +63,7 @@ def test_every_night_finds_the_repeats_of_the_full_comparison(delivery, seed):
         new = {f"{night % 3}/{night:02}-{number}": rows for number, rows in enumerate(files)}
         kept = {name: rows for name, rows in kept.items() if name not in dropped}
         comparison = create_comparison(index, kept, new, dropped, seed)
-        partners, _ = find_repeats(comparison, identity)
+        partners = find_repeats(comparison, identity)
         required, possible = compare_all_rows(kept, new, identity, seed, index.maximum_hash)
         assert required <= partners.keys() <= possible.keys()
         for name, others in partners.items():

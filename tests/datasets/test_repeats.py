@@ -7,11 +7,12 @@ from scipy.stats import poisson
 
 from fewround.columns.hashing import create_digest_column
 from fewround.datasets.hash_index import compute_maximum_hash
-from fewround.datasets.repeats import count_collisions
+from fewround.datasets.repeats import choose_row_identity, count_collisions
 from fewround.protocol.hash_samples import HASH_LIMIT
 from tests.support.repeats import (
     CORRECT_DELIVERIES,
     compare_files,
+    create_index,
     draw_distinct,
     find_repeated_files,
 )
@@ -23,12 +24,29 @@ def name_files(directory, files):
 
 @pytest.mark.parametrize("kind", CORRECT_DELIVERIES)
 @pytest.mark.parametrize("file_count", [12, 60])
-def test_first_commit_chooses_all_columns_only_for_distinct_rows(kind, file_count):
+def test_first_commit_is_accepted_and_chooses_none_only_if_most_rows_recur(kind, file_count):
     for seed in range(3):
         files = CORRECT_DELIVERIES[kind](np.random.default_rng(seed), file_count, 2000)
-        is_distinct = len(np.unique(files)) == 2000 * file_count
-        expected = "all_columns" if is_distinct else "none"
-        assert compare_files({}, name_files("a", files), None, seed) == ({}, expected)
+        share = 1 - (np.unique(files, return_counts=True)[1] == 1).sum() / (2000 * file_count)
+        choice = choose_row_identity(create_index(name_files("a", files), seed, HASH_LIMIT - 1))
+        assert choice == ("none" if share > 0.5 else "all_columns", pytest.approx(share, abs=0.15))
+        assert (choice.repeated_share == 0) == (share == 0)
+        assert compare_files({}, name_files("a", files), None, seed) == {}
+
+
+def test_few_common_values_choose_none_although_the_sample_lacks_them():
+    files = name_files("a", CORRECT_DELIVERIES["2e+00_values"](np.random.default_rng(0), 4, 10**5))
+    assert choose_row_identity(create_index(files, 0, HASH_LIMIT // 1000)) == ("none", 1)
+
+
+@pytest.mark.parametrize("kept_count", [0, 3, 4, 5])
+@pytest.mark.parametrize("name", ["a/0", "a/2b", "a/merged"])
+def test_compaction_of_neighbouring_files_of_common_values_is_found(kept_count, name):
+    files = CORRECT_DELIVERIES["1e+02_values"](np.random.default_rng(0), 6, 3000)
+    items = list(name_files("a", files).items())[1:]
+    kept, new = dict(items[:kept_count]), dict(items[kept_count:])
+    partners = compare_files(kept, new | {name: np.concatenate(files[2:5])}, "none")
+    assert partners == {name: {"a/2", "a/3", "a/4"}}
 
 
 @pytest.mark.parametrize("kind", CORRECT_DELIVERIES)
@@ -40,13 +58,13 @@ def test_legitimate_repeats_are_accepted_without_an_identity(kind, file_count, n
         assert find_repeated_files(kept, files[-new_count:], "none", salt=seed) == []
 
 
-def test_double_export_does_not_choose_the_identity():
+def test_first_commit_refuses_a_double_export():
     files = draw_distinct(np.random.default_rng(0), 4, 2000)
     doubled = name_files("a", [np.r_[files[0], files[0]], *files[1:]])
-    assert compare_files({}, doubled, None) == ({"a/0": {"a/0"}}, None)
+    assert compare_files({}, doubled, None) == {"a/0": {"a/0"}}
     leftover = name_files("a", [*files, np.r_[files[2][1000:], files[3][:500]]])
-    assert compare_files({}, leftover, None) == ({"a/4": {"a/2", "a/3"}}, None)
-    assert compare_files({}, leftover, "none") == ({}, "none")
+    assert compare_files({}, leftover, None) == {"a/4": {"a/2", "a/3"}}
+    assert compare_files({}, leftover, "none") == {}
 
 
 @pytest.mark.parametrize("kind", sorted(CORRECT_DELIVERIES.keys() - {"2e+00_values"}))
@@ -65,9 +83,9 @@ def test_compaction_of_a_directory_of_common_values_is_found(kept_count, directo
     files = CORRECT_DELIVERIES["1e+02_values"](np.random.default_rng(0), 8, 3000)
     items, merged = list(name_files("a", files[:5]).items()), np.concatenate(files[:5])
     kept, new = name_files("c", files[5:]) | dict(items[:kept_count]), dict(items[kept_count:])
-    partners, _ = compare_files(kept, new | {f"{directory}/merged": merged}, "none")
+    partners = compare_files(kept, new | {f"{directory}/merged": merged}, "none")
     assert partners[f"{directory}/merged"] == dict(items).keys()
-    assert not compare_files(kept, new | {f"{directory}/merged": (merged + 1) % 100}, "none")[0]
+    assert not compare_files(kept, new | {f"{directory}/merged": (merged + 1) % 100}, "none")
 
 
 def test_rewrite_of_a_directory_of_common_values_is_found_until_its_inputs_are_removed():

@@ -326,11 +326,11 @@ def test_removed_file_that_is_delivered_again_refuses_a_fit(site):
 def test_compaction_of_common_values_is_refused_until_its_input_is_deleted(site):
     tables = [create_cells(seed, 1000 + seed) for seed in range(6)]
     total = site.commit_tables(tables)
-    site.write_file("compacted", pa.concat_tables(tables).sort_by("claims"))
-    assert site.expect_refusal()["paths"] == ["compacted", *(f"part-{n}" for n in range(6))]
-    for index in range(6):
+    site.write_file("compacted", pa.concat_tables(tables[1:4]).sort_by("claims"))
+    assert site.expect_refusal()["paths"] == ["compacted", "part-1", "part-2", "part-3"]
+    for index in (1, 2, 3):
         site.get_path(f"part-{index}", f"w{index % 2}").unlink()
-    assert site.commit(remove="part-*", expect_rows=total) == total
+    assert site.commit(remove="part-[123]", expect_rows=total) == total
 
 
 def test_appends_of_common_values_need_no_option(site):

@@ -1,6 +1,7 @@
 """The search for repeated rows, with sets of all rows: the oracle of the hash index."""
 
 from collections import Counter, defaultdict
+from itertools import accumulate
 from posixpath import dirname
 
 from fewround.datasets.equal_files import MINIMUM_DISTINCT_ROWS
@@ -51,12 +52,18 @@ def _list_equal_groups(rows, kept, new):
 
     groups = [{name} for name in rows]
     groups += [group for names in (kept, new, rows) for group in list_directories(names)]
-    totals, directories = list(map(count_rows, groups)), list_directories(rows)
+    totals = list(map(count_rows, groups))
     for outputs in [{name} for name in new] + list_directories(new):
         total = count_rows(outputs)
         for inputs, other_total in zip(groups, totals, strict=True):
             if outputs.isdisjoint(inputs) and other_total == total:
                 yield outputs, inputs
-            is_directory = len(outputs) == 1 and outputs < inputs and inputs in directories
-            if is_directory and other_total == total + total:
-                yield outputs, inputs - outputs
+    for directory in list_directories(rows):
+        for output in directory & new.keys():
+            names = sorted(directory - {output})
+            for start in range(len(names)):
+                for stop, total in enumerate(accumulate(map(rows.get, names[start:])), start + 1):
+                    if total == rows[output]:
+                        yield {output}, set(names[start:stop])
+                    if total.total() >= rows[output].total():
+                        break

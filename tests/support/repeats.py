@@ -69,7 +69,7 @@ def find_repeated_files(kept, new, identity="all_columns", *, salt=0, dropped=()
     kept = {f"kept-{index:05}": values for index, values in enumerate(kept)}
     new = {str(index): values for index, values in enumerate(new)}
     dropped = {f"old-{index}": values for index, values in enumerate(dropped)}
-    return sorted(map(int, compare_files(kept, new, identity, salt, dropped)[0]))
+    return sorted(map(int, compare_files(kept, new, identity, salt, dropped)))
 
 
 def draw_distinct(generator, file_count, row_count):

@@ -18,8 +18,8 @@ LOCATION_TITLES = {
     "tombstoned": "Copies of removed or replaced blocks",
 }
 _ROW_IDENTITY_TEXTS = {
-    "all_columns": "no sampled row repeats. A commit that repeats a row will be refused",
-    "none": "some rows repeat. Only copies of whole files will be refused",
+    "all_columns": "A later commit that repeats a row will be refused",
+    "none": "Only exact copies of files will be refused",
 }
 
 
@@ -101,8 +101,12 @@ def format_row_identity(outcome: dict[str, Any]) -> list[str]:
     """Return a line if the commit has chosen the dataset's row identity."""
     if not (identity := outcome.get("row_identity")):
         return []
+    share = outcome.get("repeated_share")
+    repeats = (
+        f"{100 * share:.3g}% of the sampled rows repeat" if share else "no sampled row repeats"
+    )
     return [
-        f"Row identity: {identity}, because {_ROW_IDENTITY_TEXTS[identity]}. To change it, pass "
+        f"Row identity: {identity}; {repeats}. {_ROW_IDENTITY_TEXTS[identity]}. To change it, pass "
         "--key COLUMN or --row-identity to `fewround dataset create`."
     ]
 

@@ -39,6 +39,7 @@ class RowComparison:
     record_commit: Callable[[], None] = lambda: None  # to be called if the snapshot is saved
     row_identity: RowIdentity | None = None  # if the comparison has chosen it
     is_complete: bool = True  # False if some kept blocks had neither a sample nor a holder
+    repeated_share: float | None = None  # of the rows that have decided `row_identity`
 
 
 CompareRows = Callable[[Difference, SchemaChange], Awaitable[RowComparison]]

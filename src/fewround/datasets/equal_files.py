@@ -15,6 +15,9 @@ from fewround.protocol.hash_samples import HASH_LIMIT, Hashes
 from fewround.storage.partitions import parse_partitions
 
 MINIMUM_DISTINCT_ROWS = 16  # if rows may repeat, files with fewer can be equal by chance
+# In each directory, the last indexed files are searched for the inputs of the largest new ones.
+_MAXIMUM_RUN_FILE_COUNT = 2**12
+_MAXIMUM_OUTPUT_COUNT = 16
 
 
 class _Groups(NamedTuple):
@@ -33,7 +36,7 @@ class _Groups(NamedTuple):
 def find_equal_files(comparison: Comparison, has_distinct_rows: bool) -> BlockPairs:
     """Find each new file, and the new files of each directory, that equal other files.
 
-    The others are one file, or all the kept, new or other files of a directory.
+    The others are one file, the kept or new files of a directory, or a run of a file's neighbours.
     """
     new, committed = comparison.new, comparison.committed
     blocks, digests = np.arange(new.block_count), new.get_column("digest")
@@ -58,12 +61,41 @@ def find_equal_files(comparison: Comparison, has_distinct_rows: bool) -> BlockPa
             for group, other in _match_groups(groups, other_groups):
                 if is_tested[outputs := groups.list_blocks(group)].any():
                     yield from _pair_blocks(outputs, other_groups.list_blocks(other))
-    # A file equals the rest of its directory if the directory has its rows twice.
-    doubled = _list_files(blocks[is_tested], 2 * digests[is_tested] % np.uint64(HASH_LIMIT))
-    for group, other in _match_groups(doubled, whole):
-        (output,), members = doubled.list_blocks(group), whole.list_blocks(other)
-        if output in members:
-            yield from _pair_blocks([output], [block for block in members if block != output])
+    lowest_hashes = new.get_column("lowest_hash")
+    is_output = locate_values(np.sort(lowest_hashes), lowest_hashes)[1] > 1
+    is_output |= np.isin(lowest_hashes, lowest.hashes[comparison.mark_kept(lowest.blocks)])
+    yield from _find_runs(comparison, whole, np.flatnonzero(is_output & is_tested))
+
+
+def _find_runs(comparison: Comparison, directories: _Groups, outputs: Indices) -> BlockPairs:
+    """Find the `outputs` that equal files which are adjacent, by path, in their own directory."""
+    new, limit = comparison.new, np.uint64(HASH_LIMIT)
+    positions = np.flatnonzero(mark_members(directories.blocks, outputs))
+    for group in np.unique(directories.starts.searchsorted(positions, "right") - 1).tolist():
+        if group < 0:  # an output that is alone in its directory
+            continue
+        members = directories.blocks[directories.starts[group] : directories.stops[group]]
+        new_members, kept = np.split(members, [members.searchsorted(new.block_count)])
+        members = np.sort(np.r_[kept, new_members][-_MAXIMUM_RUN_FILE_COUNT:])
+        new_members, kept = np.split(members, [members.searchsorted(new.block_count)])
+        records = np.r_[
+            new.get_records(new_members), comparison.committed.get_records(kept - new.block_count)
+        ]
+        order = np.argsort([comparison.blocks[key.decode()].path for key in records["id"].tolist()])
+        members, records = members[order], records[order]
+        candidates = np.flatnonzero(mark_members(members, outputs))
+        candidates = candidates[np.argsort(-records["row_count"][candidates], kind="stable")]
+        for output in candidates[:_MAXIMUM_OUTPUT_COUNT].tolist():
+            inputs = np.delete(np.arange(len(members)), output)
+            rows = np.cumsum(np.r_[0, records["row_count"][inputs]])
+            sums = np.cumsum(np.r_[np.uint64(0), records["digest"][inputs]])
+            stops = rows.searchsorted(rows[:-1] + records["row_count"][output]).clip(
+                max=len(inputs)
+            )
+            is_equal = (sums[stops] - sums[:-1]) % limit == records["digest"][output]
+            for start in np.flatnonzero(is_equal)[:1].tolist():
+                run = members[inputs[start : stops[start]]]
+                yield from _pair_blocks([int(members[output])], run.tolist())
 
 
 def find_reloaded_files(comparison: Comparison, has_distinct_rows: bool) -> BlockPairs:

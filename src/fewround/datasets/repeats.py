@@ -6,6 +6,7 @@ docs/repeated-rows.md has the rules, and journal/repeated-rows.md their derivati
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Set
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -17,7 +18,6 @@ from fewround.datasets.equal_files import (
 from fewround.datasets.globs import match_globs
 from fewround.datasets.hash_index import MAXIMUM_COPIES, BlockPairs, Comparison, HashIndex
 from fewround.datasets.hash_runs import (
-    NO_ENTRIES,
     Entries,
     concatenate_entries,
     locate_values,
@@ -29,6 +29,7 @@ from fewround.errors import abbreviate_names
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import RowIdentity
+from fewround.protocol.hash_samples import HASH_LIMIT
 from fewround.store.records import DatasetRecord, HeldBlock
 
 _COLLISION_PROBABILITY = 1e-6  # that hash collisions alone refuse a commit
@@ -53,52 +54,63 @@ class ComparedChange:
         return match_globs(self.allow_repeats, [self.blocks[key].path])
 
 
+class IdentityChoice(NamedTuple):
+    identity: RowIdentity
+    repeated_share: float  # of the sampled rows, those that have an equal one
+
+
+def choose_row_identity(index: HashIndex) -> IdentityChoice:
+    """Return "none" if most rows of `index` have an equal one, and otherwise "all_columns"."""
+    single_count = repeated_count = value_count = 0
+    for entries in index.iterate_partitions():
+        is_repeated = entries.mark_shared() | (entries.counts > 1)
+        single_count += int(np.count_nonzero(~is_repeated))
+        repeated_count += int(entries.counts[is_repeated].sum())
+        value_count += len(np.unique(entries.hashes[is_repeated]))
+    # The sample can lack all of a few common values, so compare it with its expected size.
+    expected_count = int(index.get_column("row_count").sum()) * index.maximum_hash / HASH_LIMIT
+    if 2 * single_count < expected_count:
+        return IdentityChoice("none", 1 - single_count / expected_count)
+    if value_count <= count_collisions(index.entry_count**2 // 2, index.maximum_hash):
+        return IdentityChoice("all_columns", 0.0)
+    return IdentityChoice("all_columns", repeated_count / (repeated_count + single_count))
+
+
 def find_repeats(
     comparison: Comparison,
     identity: RowIdentity | None,
     found_pairs: Iterable[tuple[str, str]] = (),
-) -> tuple[Partners, RowIdentity | None]:
-    """Return the new blocks that repeat rows, and the row identity after the commit.
+) -> Partners:
+    """Return the new blocks that repeat rows.
 
-    A key counts as "all_columns", since only its columns are hashed. An `identity` of None is
-    chosen here by the new blocks, unless they look like a double export.
+    A key counts as "all_columns", since only its columns are hashed. None is for a commit that
+    chooses the identity by rows that repeat: it refuses only copies and doubled files.
     Each of `found_pairs` is a new block, and a kept one in which a search has found its rows.
     """
     new, committed = comparison.new, comparison.committed
-    if not new.runs:
-        return defaultdict(set), identity
-    repeated = NO_ENTRIES if identity == "none" else _list_repeated_entries(comparison)
-    pairs: list[tuple[int, int]] = []
-    if identity is None:
-        identity = choose_row_identity(new)
-        if identity == "none" and (pairs := list(_find_doubled_files(new, repeated))):
-            identity = None
     partners: Partners = defaultdict(set)
+    if not new.runs:
+        return partners
     has_distinct_rows = identity == "all_columns"
+    pairs = [
+        *find_equal_files(comparison, has_distinct_rows),
+        *find_reloaded_files(comparison, has_distinct_rows),
+    ]
     if has_distinct_rows:
+        repeated = _list_repeated_entries(comparison)
         pair_count = new.entry_count * (new.entry_count // 2 + committed.entry_count)
         if len(np.unique(repeated.hashes)) > count_collisions(pair_count, new.maximum_hash):
             pairs += _pair_entries(repeated, new.block_count)
         pairs += find_contained_small_files(comparison, repeated)
         for key, other_key in found_pairs:
             partners[key].add(other_key)
-    pairs += find_equal_files(comparison, has_distinct_rows)
-    pairs += find_reloaded_files(comparison, has_distinct_rows)
+    elif identity is None:
+        pairs += _find_doubled_files(new, _list_repeated_entries(comparison))
     blocks = np.unique(np.array(pairs, np.int64))
     block_ids = dict(zip(blocks.tolist(), comparison.get_ids(blocks), strict=True))
     for block, other in pairs:
         partners[block_ids[block]].add(block_ids[other])
-    return partners, identity
-
-
-def choose_row_identity(index: HashIndex) -> RowIdentity:
-    """Return "all_columns" if the sampled rows of `index` are distinct, and otherwise "none"."""
-    remaining_count = count_collisions(index.entry_count**2 // 2, index.maximum_hash)
-    for entries in index.iterate_partitions():
-        is_repeated = entries.mark_shared() | (entries.counts > 1)
-        if (remaining_count := remaining_count - len(np.unique(entries.hashes[is_repeated]))) < 0:
-            return "none"
-    return "all_columns"
+    return partners
 
 
 def count_collisions(pair_count: int, maximum_hash: int) -> int:
@@ -128,11 +140,14 @@ def report_repeats(
     if not examples:
         return
     compared = f"the key ({', '.join(key_columns)})" if key_columns else "all columns"
-    remedy = "add --allow-repeats GLOB"
     if key_columns:
-        remedy += ", or correct the key with `fewround dataset create --key`"
-    elif identity != "none":
-        remedy += ", or run `fewround dataset create --row-identity none` if rows often repeat"
+        remedy = "correct the key with `fewround dataset create --key`"
+    elif identity == "none":
+        remedy = "add --allow-repeats GLOB"
+    else:
+        remedy = "run `fewround dataset create` once with --row-identity none"
+    if identity != "none":
+        remedy += ". --allow-repeats GLOB accepts single files"
     yield Obstacle(
         "repeated_rows",
         f"These new files repeat rows, compared by {compared}: "
@@ -175,7 +190,7 @@ def _pair_entries(repeated: Entries, new_count: int) -> BlockPairs:
 def _find_doubled_files(new: HashIndex, repeated: Entries) -> BlockPairs:
     """Find the blocks of which every sampled row occurs exactly twice.
 
-    An export that ran twice leaves them, so they must not decide that rows may repeat.
+    An export that ran twice leaves them, so they are no evidence that rows may repeat.
     """
     starts, sizes = locate_values(repeated.hashes, repeated.hashes)
     totals = np.r_[0, np.cumsum(repeated.counts, dtype=np.int64)]

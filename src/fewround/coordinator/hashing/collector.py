@@ -38,6 +38,7 @@ from fewround.datasets.hash_index import Comparison, compute_maximum_hash
 from fewround.datasets.hash_runs import merge_entries
 from fewround.datasets.repeats import (
     ComparedChange,
+    IdentityChoice,
     choose_row_identity,
     find_repeats,
     report_repeats,
@@ -50,7 +51,6 @@ from fewround.mapped_arrays import MappingCorruptionError, verify_on_exit
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import Obstacle
-from fewround.protocol.deliveries import RowIdentity
 from fewround.protocol.hash_samples import (
     HASH_LIMIT,
     HashSettings,
@@ -178,7 +178,9 @@ class HashSampleCollector:
                 return RowComparison(obstacles)
             if restored.index.runs:
                 state = await self._cache.add_samples(name, state, restored.index)
-            identity = identity or await asyncio.to_thread(_choose_by_kept_blocks, state, change)
+            choice = None
+            if not identity and (choice := await asyncio.to_thread(_choose_by_kept, state, change)):
+                identity = choice.identity
             exchanges.on_start, searches = options.on_read, identity != "none"
             new = await collect_new_samples(exchanges, request, change, state.index, searches)
             pairs = set[tuple[str, str]]()
@@ -200,12 +202,16 @@ class HashSampleCollector:
                 compute_small_row_limit(request.maximum_hash),
                 merge_entries(new.unindexed),
             )
-            partners, chosen = find_repeats(comparison, identity, pairs)
-            obstacles = list(report_repeats(change, partners, chosen))
-            if dataset.key_columns or dataset.row_identity or obstacles or reachable.error:
-                chosen = None
+            chosen, checked = choice, identity
+            if not identity and new.index.runs:
+                chosen = choose_row_identity(new.index)
+                checked = None if chosen.repeated_share else chosen.identity
+            partners = find_repeats(comparison, checked, pairs)
+            obstacles = list(report_repeats(change, partners, checked))
             is_complete = not (reachable.error and new.index.runs)
-            return RowComparison(obstacles, record_commit, chosen, is_complete)
+            if obstacles or reachable.error or not chosen:
+                return RowComparison(obstacles, record_commit, is_complete=is_complete)
+            return RowComparison([], record_commit, chosen.identity, True, chosen.repeated_share)
 
         def record_commit() -> None:
             self._cache.record_commit(state, change, new.index)
@@ -260,7 +266,7 @@ class HashSampleCollector:
         await self._cache.save_index(dataset)
 
 
-def _choose_by_kept_blocks(state: SnapshotIndex, change: ComparedChange) -> RowIdentity | None:
+def _choose_by_kept(state: SnapshotIndex, change: ComparedChange) -> IdentityChoice | None:
     """Return the row identity of a dataset whose earlier commits chose none, if it keeps rows."""
     with verify_on_exit(state.list_storages()):
         kept = state.index.remove_blocks(state.index.find_blocks(change.dropped))
