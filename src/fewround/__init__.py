@@ -15,6 +15,7 @@ __all__ = [
     "Fit",
     "RateChangeError",
     "RefusalError",
+    "RunError",
     "describe",
     "evaluate",
     "fit",
@@ -27,7 +28,7 @@ TYPE_CHECKING = False
 
 if TYPE_CHECKING:
     from fewround.client.client import Client
-    from fewround.client.errors import ClientError, CommitRefusedError
+    from fewround.client.errors import ClientError, CommitRefusedError, RunError
     from fewround.client.fit import Fit, RateChangeError
     from fewround.errors import RefusalError
     from fewround.notebook.functions import describe, evaluate, fit, terms
@@ -41,6 +42,7 @@ _MODULES = {
     "Fit": "fewround.client.fit",
     "RateChangeError": "fewround.client.fit",
     "RefusalError": "fewround.errors",
+    "RunError": "fewround.client.errors",
     "describe": "fewround.notebook.functions",
     "terms": "fewround.notebook.functions",
     "evaluate": "fewround.notebook.functions",

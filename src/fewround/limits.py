@@ -12,3 +12,4 @@ MAXIMUM_REQUEST_BYTES = 32 * 2**20
 MAXIMUM_DELIVERY_CHANGE_COUNT = 4_000_000  # in all delivery files of one commit
 MAXIMUM_DELIVERY_BYTES = 2**30  # the same
 MAXIMUM_UPLOAD_BYTES = 4 * 2**20  # of each segment in which a delivery file is uploaded
+DEFAULT_MAX_DELIVERY_RATIO = 1.5  # of a job that sets only `max_rate_change`

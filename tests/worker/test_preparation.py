@@ -115,9 +115,9 @@ async def test_latest_fits_own_rows_precede_the_backlog_of_earlier_fits(tmp_path
     service, names, tasks = preparation.Preparation(data.scanner, queue, root), {}, []
     run_task = queue.run_task
 
-    async def record_task(task):
+    async def record_task(task, rank):
         tasks.append((names[bytes(task.request)], *task.ranges))
-        return await run_task(task)
+        return await run_task(task, rank)
 
     monkeypatch.setattr(queue, "run_task", record_task)
     async with asyncio.timeout(60):

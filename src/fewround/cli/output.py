@@ -10,6 +10,7 @@ from fewround.files import write_atomically
 EXIT_FAILURE = 1
 EXIT_USAGE = 2
 EXIT_REFUSED = 3
+EXIT_TRANSIENT = 75  # EX_TEMPFAIL: the same call may succeed later
 
 ERASE_LINE = "\r\x1b[K"
 

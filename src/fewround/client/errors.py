@@ -31,3 +31,19 @@ class CommitRefusedError(ClientError):
 
     def __reduce__(self) -> tuple[Any, ...]:
         return type(self), (self.outcome,), self.__dict__
+
+
+class RunError(ClientError):
+    """A run has a result that is not published. `run` has the result of every model."""
+
+    def __init__(self, run: dict[str, Any]) -> None:
+        messages = [
+            f"Model {result['model']!r} is {result['status']}. {result['message']}"
+            for result in run["results"]
+            if result["status"] != "published"
+        ]
+        super().__init__("not_published", "\n".join(messages))
+        self.run = run
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.run,), self.__dict__

@@ -53,6 +53,12 @@ def format_changes(entry: RefitEntry | None, changes: RefitChanges) -> str:
         format_columns(tabulate_shifts(changes.shifts))
         or "No coefficient has a shift in standard errors",
         _format_new_blocks(changes.new_blocks),
+        *(
+            f"    {escape_text(name)}: {_format_new_blocks(blocks)}"
+            for name, blocks in (
+                (changes.new_blocks and changes.new_blocks.deliveries) or {}
+            ).items()
+        ),
         *map(_format_limit, list_limits(changes)),
         *(
             escape_text(f"{item.factor}: {_LEVEL_SENTENCES[item.change].format(item.level)}")

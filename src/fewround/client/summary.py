@@ -2,6 +2,7 @@
 
 from fewround.client.refit_text import format_changes, format_reads
 from fewround.client.text import escape_text, format_columns, format_count, format_submitter
+from fewround.protocol.limits import describe_held_deliveries
 from fewround.protocol.results import (
     CrossValidation,
     FitResult,
@@ -28,6 +29,7 @@ def format_fit(fit: FitResult) -> str:
         format_penalty(fit, fit.penalty) if fit.penalty else "",
         format_statistics(fit),
         format_validation(fit),
+        "\n".join(map(escape_text, describe_held_deliveries(fit.held_deliveries))),
     ]
     if fit.changes:
         lines = [format_changes(fit.manifest.refit, fit.changes), format_reads(fit.manifest)]

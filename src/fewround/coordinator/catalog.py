@@ -64,7 +64,7 @@ def resolve_snapshot(dataset: DatasetRecord, requested: str | None) -> str:
 async def load_fits(repository: Repository, submission: AnySubmission) -> dict[str, SavedFit]:
     """Return each fit of `list_fit_references`, from the submission or from its job."""
     return {
-        name: await _load_fit(repository, fit) if isinstance(fit, str) else fit
+        name: await load_fit(repository, fit) if isinstance(fit, str) else fit
         for name, fit in list_fit_references(submission).items()
     }
 
@@ -87,7 +87,7 @@ def _subtract_blocks(snapshot: Snapshot, known: Snapshot) -> Iterator[Block]:
     return (block for block in added if block.row_count and not known.has_block(block.id))
 
 
-async def _load_fit(repository: Repository, job_id: str) -> SavedFit:
+async def load_fit(repository: Repository, job_id: str) -> SavedFit:
     job = get_job(repository, job_id)
     if (JOB_KINDS[job.kind].result_type, job.status) != (FitResult, "complete"):
         message = f"Job {job_id} is a {job.status} {job.kind} job; a complete fit is required."

@@ -61,7 +61,8 @@ class Driver:
         self._is_aborted = False
         self._replies: dict[str, asyncio.Queue[Any]] = {}  # by job id
         self._scans: dict[str, asyncio.Future[dict[str, Inventory]]] = {}  # by request id
-        self._preparations: dict[str, PreparationRequest] = {}  # the latest, by dataset
+        # The latest, by dataset and registered model.
+        self._preparations: dict[tuple[str, str | None], PreparationRequest] = {}
 
     def handle_event(self, event: Event) -> None:
         for instruction in self.core.handle_event(event):
@@ -124,7 +125,13 @@ class Driver:
 
     def request_preparation(self, message: PreparationRequest) -> None:
         """Send `message` to every worker, also to one that is paused or that connects later."""
-        self._preparations[message.dataset] = message
+        self._preparations[message.dataset, message.model] = message
+        if (names := message.model_names) is not None:
+            self._preparations = {
+                key: replace(other, model_names=names)
+                for key, other in self._preparations.items()
+                if other.model is None or other.model in names
+            }
         for worker in () if self._is_aborted else self.core.registry.list_workers(*Liveness):
             self._send_message(worker, message)
 

@@ -28,7 +28,6 @@ from fewround.protocol.results import ExchangeEntry, FitResult, Result
 from fewround.protocol.tokens import compute_estimate_digest
 
 _MAXIMUM_TASK_REQUEST_BYTES = MAXIMUM_MESSAGE_BYTES * 7 // 8  # the rest is for row ranges
-_PREPARATION_DELAY_SECONDS = 0.5  # so that saving and sending the result come first
 
 WaitForTurn = Callable[[], Awaitable[None]]  # it precedes each step of the program
 
@@ -54,6 +53,7 @@ class Execution:
         self._levels = levels
         self.snapshot = job.snapshot
         self.records: list[ExchangeRecord] = []
+        self.fit: FitResult | None = None  # as the program has returned it
         self._phase = "holders"
         self._round_count = 0
         self._is_open = False
@@ -123,11 +123,7 @@ class Execution:
             for entry in records[-1].result.contributions:
                 entry.aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
 
-        if isinstance(step, FitResult) and (
-            step.manifest.next_basis or step.manifest.expected_jump
-        ):
-            loop = asyncio.get_running_loop()
-            loop.call_later(_PREPARATION_DELAY_SECONDS, self._request_preparation, step)
+        self.fit = step if isinstance(step, FitResult) else None
         network_bytes = self._driver.byte_counts[job.job_id]
         return complete_result(
             step,
@@ -141,10 +137,16 @@ class Execution:
             diagnostics=replace(step.manifest.diagnostics, network_bytes=network_bytes),
         )
 
-    def _request_preparation(self, fit: FitResult) -> None:
-        encoded = tuple(Raw(encode_value(request)) for request in list_next_requests(fit))
-        self._driver.request_preparation(
-            PreparationRequest(self._job.job_id, self.snapshot.dataset, encoded)
+    def create_preparation(self, model: str | None) -> PreparationRequest:
+        """Return the stored passes of the next refit of `fit`, and of a registered `model`."""
+        assert self.fit
+        requests = (record.exchange.request for record in self.records if model)
+        return PreparationRequest(
+            self._job.job_id,
+            self.snapshot.dataset,
+            tuple(Raw(encode_value(request)) for request in list_next_requests(self.fit)),
+            model,
+            tuple(Raw(encode_value(request)) for request in requests if request.is_stored),
         )
 
     async def _resume_program(self, aggregates: list[Aggregate] | None) -> Exchange | Result:

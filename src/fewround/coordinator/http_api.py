@@ -65,7 +65,7 @@ def create_client_routes() -> list[web.RouteDef]:
 async def _submit_job(request: web.Request, leader: Leader) -> web.Response:
     defaults = {"kind": "fit", "client": request.remote or ""}
     check_submission_size(await request.read())
-    submission: AnySubmission = await _read_body(request, AnySubmission, defaults)
+    submission: AnySubmission = await read_body(request, AnySubmission, defaults)
     if isinstance(submission, RefitSubmission) and submission.commit:
         # The store keeps the submission, so its deliveries count towards the limit on its size.
         async with leader.uploads.expand_request(
@@ -76,17 +76,17 @@ async def _submit_job(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _list_jobs(request: web.Request, leader: Leader) -> web.Response:
-    job_ids = itertools.islice(reversed(list(leader.repository.jobs)), _read_query(request).limit)
+    job_ids = itertools.islice(reversed(list(leader.repository.jobs)), read_query(request).limit)
     return create_json_response({"jobs": [leader.jobs.get_status(job_id) for job_id in job_ids]})
 
 
 async def _get_job(request: web.Request, leader: Leader) -> web.Response:
     job_id = request.match_info["job_id"]
-    return create_json_response(await leader.jobs.wait_for_job(job_id, _read_query(request).wait))
+    return create_json_response(await leader.jobs.wait_for_job(job_id, read_query(request).wait))
 
 
 async def _get_result(request: web.Request, leader: Leader) -> web.Response:
-    query = _read_query(request)
+    query = read_query(request)
     status = await leader.jobs.wait_for_job(request.match_info["job_id"], query.wait)
     if status.status not in FINAL_STATES:
         return create_json_response(status, web.HTTPAccepted.status_code)
@@ -107,7 +107,7 @@ async def _create_dataset(request: web.Request, leader: Leader) -> web.Response:
     # A new installation may create its datasets before any worker runs.
     if any(dataset.latest_snapshot for dataset in leader.repository.datasets.values()):
         leader.check_serving()
-    creation: DatasetCreation = await _read_body(request, DatasetCreation, {})
+    creation: DatasetCreation = await read_body(request, DatasetCreation, {})
     with audit_write(
         "dataset_created", submitter=get_submitter(request).name, dataset=creation.name
     ):
@@ -130,7 +130,7 @@ async def _get_latest_snapshot(request: web.Request, leader: Leader) -> web.Resp
 
 async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
     name = _get_dataset_name(request, leader)
-    commit: CommitRequest = await _read_body(request, CommitRequest, {})
+    commit: CommitRequest = await read_body(request, CommitRequest, {})
     async with leader.uploads.expand_request(commit) as whole_commit:
         outcome = await run_commit(leader, name, whole_commit, get_submitter(request).name)
     return create_json_response(outcome)
@@ -155,7 +155,7 @@ async def _get_missing_files(request: web.Request, leader: Leader) -> web.Respon
 async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
     name = _get_dataset_name(request, leader)
     worker = request.match_info["worker"]
-    if_silent = _read_query(request).if_silent
+    if_silent = read_query(request).if_silent
     try:
         async with leader.commit_locks[name]:
             # The scan follows the wait for `commit_locks`, during which `worker` may return.
@@ -200,14 +200,14 @@ def _get_dataset_name(request: web.Request, leader: Leader) -> str:
     return catalog.get_dataset(leader.repository, request.match_info["name"]).name
 
 
-def _read_query(request: web.Request) -> _Query:
+def read_query(request: web.Request) -> _Query:
     try:
         return msgspec.convert(dict(request.query), _Query, strict=False)
     except msgspec.ValidationError as error:
         raise ApiError("invalid_request", f"Invalid query: {error}") from None
 
 
-async def _read_body(request: web.Request, body_type: Any, defaults: dict[str, str]) -> Any:
+async def read_body(request: web.Request, body_type: Any, defaults: dict[str, str]) -> Any:
     try:
         # Untyped, a body of nested lists would take 40 times its size before it is rejected.
         fields = msgspec.json.decode(await request.read() or b"{}", type=dict[str, msgspec.Raw])

@@ -30,6 +30,8 @@ from fewround.coordinator.levels_cache import LevelsCache
 from fewround.coordinator.manifests.assignments import LogHead, prepare_log
 from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import create_stored_result
+from fewround.coordinator.models import decisions, records
+from fewround.coordinator.models.lineage import Lineage
 from fewround.errors import Reason, RefusalError, abbreviate_names, create_reason
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
 from fewround.node import defer_cancellation
@@ -46,7 +48,8 @@ from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind, list_fit_references
-from fewround.protocol.results import FitResult, ManifestForm, Result
+from fewround.protocol.messages import PreparationRequest
+from fewround.protocol.results import FitResult, HeldDelivery, ManifestForm, Result
 from fewround.protocol.submission_digests import (
     compute_fits_digest,
     compute_submission_digest,
@@ -64,6 +67,8 @@ from fewround.store.repository import Repository
 
 _FULL_STORE_RETRY_SECONDS = 1.0
 _PLAN_POLL_SECONDS = 0.25
+_PREPARATION_DELAY_SECONDS = 0.5  # so that saving and sending the result come first
+_MODEL_PREPARATION_DELAY_SECONDS = 0.1  # until then, a worker may evict the job's new sums
 _MEMBER_POLL_SECONDS = 0.1
 _RESUMPTION_POLL_SECONDS = 0.002
 _RESUMPTION_POLL_COUNT = 100  # it limits the wait for a job that commits or loads a snapshot
@@ -89,6 +94,8 @@ class _ActiveJob:
     commit_delay: Reason | None = None
     is_committing: bool = False
     commit: CommitOutcome | None = None
+    # Of `start_early_job`: its snapshot, and its status once the store has it.
+    candidate: tuple[Snapshot, asyncio.Future[JobStatus]] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -128,6 +135,7 @@ class JobService:
     ) -> None:
         self.active: dict[str, _ActiveJob] = {}
         self.attempts = JobAttempts(repository, self.active, self._is_waiting)
+        self.lineage = Lineage(repository)
         self._repository = repository
         self._driver = driver
         self._create_task = create_task
@@ -161,8 +169,13 @@ class JobService:
             self._create_task(self._resume_in_order(queue))
 
     async def submit_job(
-        self, submission: AnySubmission, submitter: Submitter = UNNAMED_SUBMITTER
+        self,
+        submission: AnySubmission,
+        submitter: Submitter = UNNAMED_SUBMITTER,
+        model: str | None = None,
+        early_job_id: str | None = None,
     ) -> JobStatus:
+        """Accept a job. A run names its `model`, and any early job that has this submission."""
         if _get_commit(submission):
             submitter.check_role("administer", "A job that commits")
         refused = await self._find_repeated_refusal(submission, submitter)
@@ -171,9 +184,11 @@ class JobService:
             snapshot_id = catalog.resolve_snapshot(dataset, submission.snapshot)
             if commit := _get_commit(submission):
                 # Like a delayed commit request, a resumed job must not undo a later commit.
-                commit = replace(commit, parent=commit.parent or snapshot_id or "none")
+                if not commit.deliveries:  # which state their own order
+                    commit = replace(commit, parent=commit.parent or snapshot_id or "none")
                 submission, snapshot_id = replace(submission, commit=commit), ""
             status = _create_status(submission, snapshot_id, submitter)
+            status = replace(status, job_id=early_job_id or status.job_id, model=model)
             if earlier := refused or await self._find_equivalent_job(status, submission):
                 # The key of a complete job always returns that job.
                 if status.request_id and earlier.status != "complete":
@@ -199,8 +214,33 @@ class JobService:
             with _audit_job_event("job_accepted", status, submitter.name):
                 await self._repository.save_job(status, submission)
             self._job_ids_by_key[_get_scoped_key(status)] = status.job_id
-            self._start_job(status, submission, usage)
+            if (job := self.active.get(status.job_id)) and job.candidate:
+                job.candidate[1].set_result(status)
+            else:
+                self._start_job(status, submission, usage)
             return status
+
+    def start_early_job(
+        self, submission: AnySubmission, submitter: Submitter, candidate: Snapshot
+    ) -> str:
+        """Start the first exchange on a commit's `candidate`, and return the job's id.
+
+        No client sees the job unless `submit_job` accepts it; otherwise it must be discarded.
+        """
+        status = _create_status(submission, candidate.id, submitter)
+        job = self._start_job(status, submission, _measure_usage(status, None))
+        job.candidate = candidate, asyncio.get_running_loop().create_future()
+        return status.job_id
+
+    def discard_early_job(self, job_id: str) -> None:
+        """End the job, unless it was accepted."""
+        if job_id in self.active and job_id not in self._repository.jobs:
+            self.active[job_id].task.cancel()
+
+    def release_stored_sums(self, dataset: str) -> None:
+        """Let the workers evict the sums of the deleted models of `dataset`."""
+        names = frozenset(model.name for model in records.list_models(self._repository))
+        self._driver.request_preparation(PreparationRequest("", dataset, (), model_names=names))
 
     def get_status(self, job_id: str) -> JobStatus:
         status = catalog.get_job(self._repository, job_id)
@@ -257,6 +297,12 @@ class JobService:
         status = catalog.get_job(self._repository, job_id)
         if status.status not in FINAL_STATES:
             raise ApiError("conflict", f"Job {job_id} has not finished. Cancel it first.")
+        if model := records.index_retained_jobs(self._repository).get(job_id):
+            raise ApiError(
+                "conflict",
+                f"Job {job_id} has a result that model {model!r} keeps. To free its space, shorten "
+                f"the model's history with `fewround model update {model} --keep N`.",
+            )
         async with self._assignment_lock.acquire(status.kind):
             log_id = self._assignment_logs.get(status.dataset, ("",))[0]
             users = (job for job in self._repository.jobs.values() if job.assignment_log == log_id)
@@ -381,13 +427,19 @@ class JobService:
                     status = await _retry_while_full(
                         job, partial(self._commit_delivery, status, submission, commit, early)
                     )
+                elif job.candidate:
+                    early.start_job(job.candidate[0])
+                    status = await job.candidate[1]
+                    await early.record_commit(status.snapshot)
                 result = await early.wait_for_result()
             if result is None:
                 snapshot = await self._load_snapshot(status)
                 result = await self._execute_job(status, submission, snapshot)
             assert job.execution
             manifest = replace(result.manifest, submitter=status.submitter)
-            result = replace(result, commit=job.commit, manifest=manifest)
+            held = await self._list_held_deliveries(status)
+            result = replace(result, commit=job.commit, manifest=manifest, held_deliveries=held)
+            self._schedule_preparation(status, job.execution)
             return await _retry_while_full(
                 job, partial(self._save_result, status, job.execution, result)
             )
@@ -407,6 +459,30 @@ class JobService:
                 job.execution.close_job()
         content = encode_unsuccessful_job(status, job.commit)
         return await _retry_while_full(job, partial(self._save_final_status, status, content))
+
+    async def _list_held_deliveries(self, status: JobStatus) -> list[HeldDelivery] | None:
+        """Return the holds in the job's snapshot, except one that this job judges again."""
+        holders = await self.lineage.list_holders(status.dataset, status.snapshot)
+        run = records.find_run(self._repository, status.request_id) if status.model else None
+        own = status.model, run and run.target.delivery
+        others = (holder for holder in holders if (holder.model, holder.delivery) != own)
+        return decisions.list_held_deliveries(others) or None
+
+    def _schedule_preparation(self, status: JobStatus, execution: Execution) -> None:
+        """Have the workers compute the stored sums that a refit of the job's result needs."""
+        if (fit := execution.fit) is None:
+            return
+        is_backfill = records.has_later_result(self._repository, status)
+        model = None if is_backfill else status.model
+
+        def request_preparation() -> None:
+            names = frozenset(item.name for item in records.list_models(self._repository))
+            message = execution.create_preparation(model)
+            self._driver.request_preparation(replace(message, model_names=names if model else None))
+
+        if model or fit.manifest.next_basis or fit.manifest.expected_jump:
+            delay = _MODEL_PREPARATION_DELAY_SECONDS if model else _PREPARATION_DELAY_SECONDS
+            asyncio.get_running_loop().call_later(delay, request_preparation)
 
     async def _save_result(self, status: JobStatus, execution: Execution, result: Result) -> None:
         async with self._assignment_lock.acquire(status.kind):
@@ -513,9 +589,13 @@ class JobService:
         """With `is_committed`, `snapshot` is the candidate of an `EarlyRun`."""
         repository, has_commit = self._repository, _get_commit(submission) is not None
         fits, new_blocks = await catalog.load_fits(repository, submission), None
-        kind = get_job_kind(submission)
+        kind, deliveries = get_job_kind(submission), {}
         if kind.previous_field and (previous := fits.get(kind.previous_field)):
             new_blocks = await catalog.list_new_blocks(repository, previous, snapshot)
+            if status.model and new_blocks:
+                deliveries = await self.lineage.group_new_blocks(
+                    status.dataset, previous.snapshot, snapshot.id
+                )
         await repository.load_blocks(repository.datasets[status.dataset])
         members = repository.datasets[status.dataset].members
         candidate = LatestCommit(members, cast(PackedBlocks[HeldBlock], snapshot.table))
@@ -529,7 +609,7 @@ class JobService:
             job_id=status.job_id,
             snapshot=snapshot,
             committed_ids=None if is_pinned else await self._load_known_ids(snapshot),
-            is_scanned=has_commit,
+            is_scanned=has_commit or is_committed is not None,
             priority=status.priority,
             submitted_at=status.submitted_at,
             delay_timeout=submission.delay_timeout,
@@ -540,7 +620,7 @@ class JobService:
             has_local_paths=dataset.worker_local_paths,
             get_latest_commit=get_latest_commit,
         )
-        program = create_program(submission, fits, new_blocks)
+        program = create_program(submission, fits, new_blocks, deliveries)
         levels = self._levels if kind.uses_cached_levels else LevelsCache()
         execution = Execution(self._driver, job, program, set(members), levels, is_committed)
         self.active[status.job_id].execution = execution

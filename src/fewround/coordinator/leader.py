@@ -26,6 +26,7 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.jobs import JobService
 from fewround.coordinator.members import MemberRecorder
+from fewround.coordinator.runs import RunService
 from fewround.coordinator.standby import DatasetCaches
 from fewround.coordinator.uploads import Uploads
 from fewround.lru import LruCache
@@ -91,6 +92,13 @@ class Leader:
         self._tasks = asyncio.TaskGroup()
         self.jobs = JobService(
             repository, self.driver, self._tasks.create_task, partial(run_commit, self)
+        )
+        self.runs = RunService(
+            repository,
+            self.jobs,
+            self._tasks.create_task,
+            partial(run_commit, self),
+            self.check_serving,
         )
         for dataset, (_, head) in plans.logs.items():
             self.jobs.begin_assignment_log(dataset, head)
@@ -165,6 +173,7 @@ class Leader:
             logger.info("serving", worker_count=len(self._admitted))
             self._tasks.create_task(self.repository.save_newer_node(""))
             self.jobs.resume_jobs()
+            self.runs.resume_runs()
 
     def handle_message(
         self, connection: WorkerConnection, message: WorkerMessage, byte_count: int

@@ -9,6 +9,7 @@ import structlog
 
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Leader
+from fewround.coordinator.models.records import index_retained_jobs
 from fewround.protocol.api import JobStatus
 from fewround.store.changelog import is_checkpoint_due
 from fewround.store.interface import StoreFullError
@@ -20,13 +21,15 @@ logger = structlog.get_logger()
 
 
 async def expire_jobs(leader: Leader, retention_days: float) -> NoReturn:
-    """Delete jobs as `fewround delete` does, while `leader` serves. Snapshots are never deleted."""
+    """Delete jobs as `fewround delete` does, except the results that models keep."""
     period = retention_days * _SECONDS_PER_DAY
     interval = min(max(period / 4, _MINIMUM_INTERVAL_SECONDS), _MAXIMUM_INTERVAL_SECONDS)
     while True:
         await asyncio.sleep(interval)
         cutoff, jobs = time.time() - period, leader.repository.jobs.values()
-        for job in [job for job in jobs if job.finished_at and job.finished_at < cutoff]:
+        retained = index_retained_jobs(leader.repository)
+        finished = (job for job in jobs if job.finished_at and job.finished_at < cutoff)
+        for job in [job for job in finished if job.job_id not in retained]:
             # The store may be unconfirmed or without a reserve, or a client has deleted the job.
             with suppress(ApiError, StoreFullError):
                 leader.check_serving()

@@ -23,6 +23,7 @@ from fewround.coordinator.middleware import (
     encode_error,
     shield_handler,
 )
+from fewround.coordinator.model_routes import create_model_routes
 from fewround.coordinator.relays.listener import open_listener
 from fewround.coordinator.review_routes import create_review_routes
 from fewround.coordinator.service import Coordinator
@@ -61,6 +62,7 @@ def create_application() -> web.Application:
         [
             *create_client_routes(),
             *create_review_routes(),
+            *create_model_routes(),
             web.get(CONNECT_PATH, _connect_worker),
             web.get("/healthz", _check_health),
             web.get("/readyz", _check_readiness),

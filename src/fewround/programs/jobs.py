@@ -1,6 +1,6 @@
 """The program of each submission type of `JOB_KINDS`, on a cluster or on a frame."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import assert_never
 
 from fewround.model.design.saved import upgrade_result
@@ -34,22 +34,30 @@ def create_program(
     submission: AnySubmission,
     fits: Mapping[str, SavedFit],
     new_blocks: Sequence[Block] | None,
+    deliveries: Mapping[str, Set[str]] = {},
 ) -> Program:
-    """`fits` has each fit of `list_fit_references`. `new_blocks` refer to the previous fit."""
-    return require_equal_zone_rules(_run_program(submission, fits, new_blocks))
+    """Return the job's program. `fits` has each fit of `list_fit_references`.
+
+    `new_blocks` refer to the previous fit, and `deliveries` groups their ids as in `Bounds`.
+    """
+    return require_equal_zone_rules(_run_program(submission, fits, new_blocks, deliveries))
 
 
 def _run_program(
-    submission: AnySubmission, fits: Mapping[str, SavedFit], new_blocks: Sequence[Block] | None
+    submission: AnySubmission,
+    fits: Mapping[str, SavedFit],
+    new_blocks: Sequence[Block] | None,
+    deliveries: Mapping[str, Set[str]],
 ) -> Program:
     """Select the program at its first step, so that a damaged fit refuses the job."""
-    return (yield from _select_program(submission, fits, new_blocks))
+    return (yield from _select_program(submission, fits, new_blocks, deliveries))
 
 
 def _select_program(
     submission: AnySubmission,
     saved_fits: Mapping[str, SavedFit],
     new_blocks: Sequence[Block] | None,
+    deliveries: Mapping[str, Set[str]],
 ) -> Program:
     fits = {name: upgrade_result(fit) for name, fit in saved_fits.items()}
     match submission:
@@ -58,9 +66,11 @@ def _select_program(
             program = fit_model(submission.model, submission.options, start, design_from)
             if "previous" not in fits:
                 return program
-            return compare_fit(program, fits["previous"], new_blocks, _get_bounds(submission))
+            return compare_fit(
+                program, fits["previous"], new_blocks, _get_bounds(submission, deliveries)
+            )
         case RefitSubmission():
-            return refit_model(fits["fit"], new_blocks, _get_bounds(submission))
+            return refit_model(fits["fit"], new_blocks, _get_bounds(submission, deliveries))
         case EvaluationSubmission(where=where, by=by, holdout=holdout):
             if where == saved_fits["fit"].model.fitted_condition:  # as a report requests
                 where = fits["fit"].model.fitted_condition
@@ -91,5 +101,5 @@ def estimate_work_share(
     return 1.0
 
 
-def _get_bounds(submission: LimitedSubmission) -> Bounds:
-    return Bounds(submission.max_rate_change, submission.max_delivery_ratio)
+def _get_bounds(submission: LimitedSubmission, deliveries: Mapping[str, Set[str]]) -> Bounds:
+    return Bounds(submission.max_rate_change, submission.max_delivery_ratio, deliveries)

@@ -181,6 +181,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     submitter_role: str = "administer"
     finished_at: float | None = None
     formula: str | None = None
+    model: str | None = None  # the registered model for which a run has submitted it
     priority: int = 0
     idempotency_key: str | None = None
     submission_digest: str = ""  # detects a key that is reused for another request

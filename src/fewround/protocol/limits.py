@@ -1,9 +1,19 @@
 """The limits on what a night may change (docs/refit.md): their rule, and their text."""
 
-from fewround.errors import abbreviate_names
-from fewround.protocol.results import Limit, LimitName, LimitStatus, NewBlocks, RefitChanges
+from collections.abc import Iterable
 
-DEFAULT_MAX_DELIVERY_RATIO = 1.5  # if only `max_rate_change` is set
+from msgspec.structs import replace
+
+from fewround.errors import abbreviate_names
+from fewround.protocol.results import (
+    HeldDelivery,
+    Limit,
+    LimitName,
+    LimitStatus,
+    NewBlocks,
+    RefitChanges,
+)
+
 RATIO_RANGE = (1e-12, 1e12)  # of `NewBlocks.lower` and `upper`
 
 LIMIT_TITLES: dict[LimitName, str] = {
@@ -31,6 +41,27 @@ def list_broken_limits(changes: RefitChanges) -> list[Limit]:
     return [limit for limit in list_limits(changes) if limit.status == "broken"]
 
 
+def list_broken_deliveries(changes: RefitChanges) -> list[str]:
+    """Return those of several new deliveries that break the limit on the delivery ratio alone."""
+    deliveries = (changes.new_blocks and changes.new_blocks.deliveries) or {}
+    return [
+        name
+        for limit in changes.limits
+        for name, blocks in deliveries.items()
+        if limit.name == "delivery_ratio"
+        and create_limit(limit.name, compute_delivery_ratio(blocks), limit.bound).status == "broken"
+    ]
+
+
+def describe_held_deliveries(deliveries: Iterable[HeldDelivery] | None) -> list[str]:
+    """Return a sentence for each held delivery in a result's snapshot. Names are users' text."""
+    return [
+        f"The snapshot has rows of the held delivery {held.delivery!r}, which broke a limit of"
+        f" model {held.model!r} in job {held.job_id} and was not accepted when this job ended."
+        for held in deliveries or ()
+    ]
+
+
 def clip_ratio(ratio: float) -> float:
     return min(max(ratio, RATIO_RANGE[0]), RATIO_RANGE[1])
 
@@ -38,8 +69,13 @@ def clip_ratio(ratio: float) -> float:
 def compute_delivery_ratio(blocks: NewBlocks | None) -> float | None:
     """Return the factor, at least 1, between `usual_ratio` and the range of `lower` to `upper`.
 
-    That of a part replaces it if it is larger. Values in another unit have no expected total.
+    That of a part or of one delivery replaces it if it is larger. Values in another unit have no
+    expected total.
     """
+    if blocks and blocks.deliveries:
+        parts = [replace(blocks, deliveries=None), *blocks.deliveries.values()]
+        ratios = [ratio for part in parts if (ratio := compute_delivery_ratio(part))]
+        return max(ratios) if len(ratios) == len(parts) else None
     if blocks is None or blocks.rescaled_columns:
         return None
     if blocks.actual == blocks.expected == 0:  # no new row is fitted

@@ -86,6 +86,10 @@ class PreparationRequest(_Message, frozen=True):
     job_id: str
     dataset: DatasetName
     requests: tuple[Raw, ...]
+    # A registered model's results are never evicted, and are computed ahead of ordinary jobs.
+    model: DatasetName | None = None
+    used_requests: tuple[Raw, ...] = ()  # of a model: the stored passes of the job itself
+    model_names: frozenset[str] | None = None  # all registered ones; others lose that protection
 
 
 class ReleaseRequest(_Message, frozen=True):

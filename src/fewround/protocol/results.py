@@ -212,6 +212,14 @@ class FitManifest(Manifest, kw_only=True):
     claim_hash_sums: dict[str, tuple[float, ...]] | None = None
 
 
+class HeldDelivery(Record, kw_only=True):
+    """A delivery that has broken a limit of a registered model, and that nobody has accepted."""
+
+    delivery: str
+    model: str
+    job_id: str  # of the model's held result
+
+
 class Result(Record, kw_only=True, tag_field="kind"):
     """The fields of every complete job. A default that has a factory is written too."""
 
@@ -220,6 +228,7 @@ class Result(Record, kw_only=True, tag_field="kind"):
     status: Literal["complete"] = field(default_factory=lambda: "complete")
     checksum: str | None = None  # see `results.checksums`; formats 1 to 3 have none
     commit: CommitOutcome | None = None  # of a refit that made its own snapshot
+    held_deliveries: list[HeldDelivery] | None = None  # those with rows in the snapshot
     manifest: Manifest
 
 
@@ -282,6 +291,8 @@ class NewBlocks(Record, kw_only=True):
     usual_part_ratio: float | None = None
     rescaled_columns: list[str] = []
     file_magnitudes: dict[str, float] = {}
+    # In a run after several deliveries, the blocks of each alone, by its name.
+    deliveries: "dict[str, NewBlocks] | None" = None
 
 
 class Delivery(Record, kw_only=True):

@@ -29,11 +29,13 @@ from fewround.cache_files import (
 )
 from fewround.protocol.datasets import RowRange
 from fewround.storage.checksums import prefetch_file
+from fewround.storage.registered_sums import list_registered_directories
 
 _MINIMUM_FREE_BYTES = 2**28  # no segment is saved on a disk with less free space
 _MAXIMUM_PREFETCH_BYTES = 2**27  # that `prefetch_store` reads at a worker's start
 # The limits on the directories beside a new one. Those that jobs have used and those that are only
 # prepared are counted apart, so that exploratory fits do not evict the sums of a nightly refit.
+# Those of registered models count toward no limit.
 _MAXIMUM_SPACE_SHARE = 0.25  # of the free space and the store's own
 _MAXIMUM_USED_COUNT = 256
 _MAXIMUM_UNUSED_COUNT = 64  # a fit prepares up to 3; each eviction lists the files of all
@@ -85,6 +87,10 @@ class BlockResults:
         self._has_warned = False
         with suppress(OSError):
             os.utime(self._directory)  # eviction starts with the least recently used
+
+    @property
+    def directory_name(self) -> str:
+        return self._name
 
     @property
     def is_prepared(self) -> bool:
@@ -194,7 +200,8 @@ def prefetch_store(root: Path) -> None:
 
 
 def _evict_directories(root: Path, new_directory: Path) -> None:
-    directories = sorted(set(root.iterdir()) - {new_directory}, key=_get_age)
+    kept = {new_directory, *(root / name for name in list_registered_directories(root))}
+    directories = sorted(set(root.iterdir()) - kept, key=_get_age)
     sizes = {directory: _measure_directory(directory) for directory in directories}
     capacity = _MAXIMUM_SPACE_SHARE * (shutil.disk_usage(root).free + sum(sizes.values()))
     used = {directory for directory in directories if os.path.exists(directory / _USED_MARKER)}  # noqa: PTH110

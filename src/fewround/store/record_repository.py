@@ -8,7 +8,7 @@ from functools import wraps
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from fewround.protocol.datasets import StoreRevision
-from fewround.store.fenced_store import FencedStore
+from fewround.store.fenced_store import FencedStore, compress_blob
 from fewround.store.interface import (
     StoreFormatError,
     StoreFullError,
@@ -78,15 +78,17 @@ class RecordRepository:
         records: Mapping[str, object],
         deleted_prefixes: Sequence[str] = (),
         *,
+        blobs: Mapping[str, bytes] = {},
         use_reserve: bool = False,
     ) -> None:
-        """Write `records`, by whole key, and delete `deleted_prefixes` in one transaction.
+        """Write `records` and new `blobs`, by whole key, and delete `deleted_prefixes` atomically.
 
         The caller must be decorated with `serialize_write`. Each key is ASCII, has no "#" and ends
         with "/". No key of `records` may have one of the `deleted_prefixes`.
         """
         assert self._write_lock.locked()
-        await self._store.write(records, {}, deleted_prefixes, use_reserve=use_reserve)
+        compressed = {key: await compress_blob(content) for key, content in blobs.items()}
+        await self._store.write(records, compressed, deleted_prefixes, use_reserve=use_reserve)
         for prefix, cached in self._records.items():
             deleted = tuple(deleted_prefixes)
             for key in [key for key in cached if (prefix + key).startswith(deleted)]:
@@ -94,6 +96,10 @@ class RecordRepository:
             cached |= {
                 key[len(prefix) :]: records[key] for key in records if key.startswith(prefix)
             }
+
+    async def read_blob(self, key: str) -> bytes | None:
+        """Return a blob of `write_records`, or None if there is none."""
+        return next(iter(await self._store.read_blobs(key, key)), None)
 
     @property
     def epoch(self) -> int:

@@ -10,6 +10,7 @@ from fewround.protocol.api import JobStatus
 from fewround.protocol.block_table import Block
 from fewround.protocol.commit import CommitOutcome, SnapshotSummary
 from fewround.protocol.deliveries import DeliveryRecord, RowIdentity
+from fewround.protocol.models import ModelRecord, ModelResult, RunRecord
 from fewround.protocol.schema import Schema
 from fewround.protocol.tables import TableState
 from fewround.store.table_migration import WorkerTableVersion
@@ -27,6 +28,9 @@ REFUSAL_PREFIX = "refusals/"  # + name/index in a ring buffer/: RefusedCommit
 REQUEST_PREFIX = "requests/"  # + job id/digest/: a further `request_id` that has returned the job
 FAILURE_PREFIX = "failures/"  # + name/cause: the time of the last such failure
 ATTEMPT_PREFIX = "attempts/"  # + "jobs/": AttemptRecord
+MODEL_PREFIX = "models/"  # + name/: ModelRecord
+MODEL_RESULT_PREFIX = "model-results/"  # + model/digest of the delivery's name/: ModelResult
+RUN_PREFIX = "runs/"  # + dataset/sequence/: RunRecord
 
 # Blobs: compressed, split into chunks under the prefix, and never overwritten.
 SUBMISSION_PREFIX = "submissions/"  # + job id/
@@ -34,6 +38,7 @@ RESULT_PREFIX = "results/"  # + job id/
 ASSIGNMENT_PREFIX = "assignments/"  # + log id/index/: see `coordinator.manifests.assignments`
 CHANGE_PREFIX = "changes/"  # + name/sequence/: BlockChanges
 IDENTITY_PREFIX = "identities/"  # + name/sequence/: the identities added, 16 bytes each
+IMPORT_PREFIX = "imports/"  # + model/digest of the delivery's name and job id/: a result document
 
 BLOB_PREFIXES = (
     SUBMISSION_PREFIX,
@@ -41,6 +46,7 @@ BLOB_PREFIXES = (
     ASSIGNMENT_PREFIX,
     CHANGE_PREFIX,
     IDENTITY_PREFIX,
+    IMPORT_PREFIX,
 )
 
 
@@ -163,7 +169,11 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 # The records of other modules, by prefix. `Repository.get_records` has them in memory, and
 # `write_records` changes them. Backups, restores and `store verify` need no further entry.
-MODULE_RECORD_TYPES: dict[str, type] = {}
+MODULE_RECORD_TYPES: dict[str, type] = {
+    MODEL_PREFIX: ModelRecord,
+    MODEL_RESULT_PREFIX: ModelResult,
+    RUN_PREFIX: RunRecord,
+}
 RECORD_TYPES: dict[str, Any] = {
     **MODULE_RECORD_TYPES,
     DELIVERY_PREFIX: list[DeliveryRecord],
@@ -186,6 +196,15 @@ def format_commit_key(name: str, idempotency_key: str) -> str:
 
 def format_request_key(job_id: str, request_id: str) -> str:
     return f"{REQUEST_PREFIX}{job_id}/{xxhash.xxh3_128_hexdigest(request_id.encode())}/"
+
+
+def format_result_key(model: str, delivery: str) -> str:
+    return f"{MODEL_RESULT_PREFIX}{model}/{xxhash.xxh3_128_hexdigest(delivery.encode())}/"
+
+
+def format_import_key(result: ModelResult) -> str:
+    digest = xxhash.xxh3_128_hexdigest(f"{result.delivery}/{result.job_id}".encode())
+    return f"{IMPORT_PREFIX}{result.model}/{digest}/"
 
 
 def format_sequence_key(prefix: str, name: str, sequence: int) -> str:

@@ -16,12 +16,14 @@ from fewround.store.records import (
     HEAD_KEY,
     IDENTITY_PREFIX,
     JOB_PREFIX,
+    MODEL_RESULT_PREFIX,
     RECORD_TYPES,
     RESULT_PREFIX,
     SNAPSHOT_PREFIX,
     SUBMISSION_PREFIX,
     DatasetRecord,
     SnapshotRecord,
+    format_import_key,
     format_sequence_key,
 )
 
@@ -52,6 +54,8 @@ def verify_entries(entries: Mapping[str, bytes], *, allow_damaged_results: bool 
     found |= {key[: key.rindex("/") + 1] for key in unverified}
     expected = {x for dataset in datasets.values() for x in _list_dataset_blobs(dataset)}
     expected |= {x for job in records[JOB_PREFIX].values() for x in _list_job_blobs(job)}
+    results = records[MODEL_RESULT_PREFIX].values()
+    expected |= {format_import_key(item) for item in results if item.is_imported and item.job_id}
     if missing := expected - found:
         raise StoreCorruptionError(min(missing), "it is missing")
     # An assignment log keeps the entries of deleted jobs while another job uses it.

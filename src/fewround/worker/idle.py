@@ -52,9 +52,11 @@ class IdleQueue:
         if call := self._calls.pop(key, None):
             call.cancel()
 
-    async def run_task(self, task: Task) -> Contribution | TaskFailure:
-        """Run `task` for its effect on caches. It pauses between batches while a job has a task."""
-        task = replace(task, rank=IDLE_RANK)
+    async def run_task(
+        self, task: Task, rank: tuple[int, float] = IDLE_RANK
+    ) -> Contribution | TaskFailure:
+        """Run `task` for its effect on caches. It pauses for each task that precedes `rank`."""
+        task = replace(task, rank=rank)
         if self._attempts:
             return await self._attempts.run_idle_task(task, self.engine.run_task)
         return await self.engine.run_task(task)

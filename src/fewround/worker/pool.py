@@ -36,6 +36,7 @@ from fewround.worker.engine import (
     CHILD_FAILURE_PREFIX,
     IDLE_ATTEMPT_COUNT,
     IDLE_RANK,
+    PREPARATION_JOB_ID,
     EngineSettings,
 )
 from fewround.worker.job_attempts import JobAttempts
@@ -202,7 +203,7 @@ class EnginePool:
 
     async def _run_part(self, index: int, task: Task) -> Contribution | TaskFailure:
         """Run `task` on a child, or in a new process if the child ends."""
-        is_idle = task.rank == IDLE_RANK  # it pauses for job tasks, so they must not wait for it
+        is_idle = _is_background_task(task)  # it pauses for job tasks, which must not wait for it
         attempt_count = IDLE_ATTEMPT_COUNT if is_idle else ATTEMPT_COUNT
         for _ in range(attempt_count):
             admission = nullcontext(True) if is_idle else self._attempts[index].admit_attempt(task)
@@ -227,7 +228,7 @@ class EnginePool:
                 child.is_end_recorded = True
                 self._attempts[index].record_process_end()
             raise
-        if isinstance(reply, Contribution) and task.rank != IDLE_RANK:
+        if isinstance(reply, Contribution) and not _is_background_task(task):
             self._attempts[index].record_success(task)
         return reply
 
@@ -256,3 +257,7 @@ def _is_divided_on_demand(task: Task) -> bool:
     """Return whether each free child takes the next group of segments, which suits small files."""
     is_divided = inspect_request(task.request).is_divided_by_segment
     return is_divided and count_rows(task.ranges) < _SMALL_RANGE_ROW_COUNT * len(task.ranges)
+
+
+def _is_background_task(task: Task) -> bool:
+    return task.rank == IDLE_RANK or task.token.job_id == PREPARATION_JOB_ID

@@ -1,7 +1,8 @@
 """Computes stored results while the worker is idle, so that later refits read only new blocks.
 
 After a job, those are the results of the blocks that other holders read in it, for a takeover, and
-the results that the coordinator requests for the next refit.
+the results that the coordinator requests for the next refit. A registered model's results do not
+wait for idle time: they precede jobs of the default priority, and no later fit cancels them.
 """
 
 import asyncio
@@ -19,15 +20,19 @@ from fewround.passes.stored_results import BlockRequest, split_ranges
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import PreparationRequest, RowRange, Task, Token
 from fewround.storage.block_results import BlockResults, prefetch_store
+from fewround.storage.registered_sums import register_directories, retain_models
 from fewround.storage.scanner import Scanner
-from fewround.worker.engine import PREPARATION_JOB_ID
+from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID
 from fewround.worker.idle import IdleQueue
 
 _DELAY_SECONDS = 2.0  # so that a script's next command has the cores and the disk to itself
 _TASK_ROW_COUNT = 2**24  # between tasks, `_prepare_entries` stops if the disk is full
 _MAXIMUM_PENDING_FIT_COUNT = 8
 _TOKEN = Token(0, PREPARATION_JOB_ID, 0, "")
+_REGISTERED_RANK = (0, 0.0)  # before each job of priority 0, and after those of a run
 _OWN_RANGES_KEY = "own ranges 1"
+
+_Rank = tuple[int, float]
 
 
 @dataclass(slots=True)
@@ -44,6 +49,7 @@ class _Job:
     largest_task: Task | None = None
     stored_requests: list[Raw] = field(default_factory=list)  # of its tasks
     next_requests: Sequence[Raw] = ()
+    model_request: PreparationRequest | None = None  # if the job is a registered model's
     has_ended: bool = False
 
 
@@ -55,6 +61,8 @@ class Preparation:
         self._jobs: dict[str, _Job] = {}
         self._active_ids: Set[str] = frozenset()
         self._fit_work: list[list[_Work]] = []  # the unfinished work of each fit, latest first
+        self._registration_lock = asyncio.Lock()
+        self._model_lock = asyncio.Lock()  # one model's work at a time, beside the idle work
         self._own_path = results_directory.with_name("own-blocks.msgpack")
         # By dataset, this worker's rows in the last job. They have its cached columns and segments.
         self.own_ranges = (
@@ -72,8 +80,12 @@ class Preparation:
             job.stored_requests.append(task.request)
 
     def record_request(self, message: PreparationRequest) -> None:
+        if message.model_names is not None:
+            register = partial(self._register_model, message)
+            self._queue.submit_work(object(), register, is_concurrent=True)
         job = self._jobs.setdefault(message.job_id, _Job(message.dataset))
         job.next_requests = message.requests
+        job.model_request = message if message.model else None
         if message.job_id not in self._active_ids:
             self._end_job(message.job_id)
 
@@ -92,9 +104,13 @@ class Preparation:
         """Newer work replaces unfinished work with the same purpose."""
         job = self._jobs.pop(job_id)
         dataset, ranges = job.dataset, await self._record_own_ranges(job)
-        if not (job.stored_requests or job.next_requests):
+        if not (job.stored_requests or job.next_requests or job.model_request):
             return
         own_ranges = await asyncio.to_thread(list, split_ranges(ranges))
+        if message := job.model_request:
+            work = partial(self._prepare_model, message, own_ranges, bool(job.stored_requests))
+            self._queue.submit_work(("model", message.model), work, is_concurrent=True)
+            return
         used = {self._get_purpose(request): request for request in job.stored_requests}
         purposes = map(self._get_purpose, job.next_requests)
         prepared = dict(zip(enumerate(purposes), job.next_requests, strict=True))
@@ -115,6 +131,30 @@ class Preparation:
                 else:
                     self._queue.submit_work(key, run)
         self._submit_fit_work(fit_work)
+
+    async def _register_model(self, message: PreparationRequest) -> None:
+        def save_registration() -> None:
+            requests = *message.used_requests, *message.requests
+            names = [self._open_results(message.dataset, item).directory_name for item in requests]
+            if message.model:
+                register_directories(self._root, message.model, names)
+            retain_models(self._root, message.model_names or ())
+
+        async with self._registration_lock:
+            await asyncio.to_thread(save_registration)
+
+    async def _prepare_model(
+        self, message: PreparationRequest, own: list[RowRange], has_own_results: bool
+    ) -> None:
+        """Compute all that a model's next refit may need. The job may have run on other workers."""
+        used = list({self._get_purpose(item): item for item in message.used_requests}.values())
+        for prepare, requests in (
+            (self._prepare_own_rows, [*message.requests, *([] if has_own_results else used)]),
+            (self._prepare_replicas, [*used, *message.requests]),
+        ):
+            async with self._model_lock:  # the own rows of other waiting models precede replicas
+                for request in requests:
+                    await prepare(message.dataset, request, own, _REGISTERED_RANK)
 
     def _submit_fit_work(self, latest: list[_Work]) -> None:
         """Move the work of all fits to the end of the queue, since most are never refitted.
@@ -143,21 +183,27 @@ class Preparation:
             await asyncio.to_thread(save)
         return ranges
 
-    async def _prepare_own_rows(self, dataset: str, request: Raw, own: list[RowRange]) -> None:
+    async def _prepare_own_rows(
+        self, dataset: str, request: Raw, own: list[RowRange], rank: _Rank = IDLE_RANK
+    ) -> None:
         held = [rows for rows in own if self._scanner.find_files(dataset, rows[0])]
-        if await self._prepare_entries(dataset, request, held):
+        if await self._prepare_entries(dataset, request, held, rank):
             await asyncio.to_thread(self._open_results(dataset, request).mark_prepared)
 
-    async def _prepare_replicas(self, dataset: str, request: Raw, own: list[RowRange]) -> None:
+    async def _prepare_replicas(
+        self, dataset: str, request: Raw, own: list[RowRange], rank: _Rank = IDLE_RANK
+    ) -> None:
         await asyncio.to_thread(self._open_results(dataset, request).remove_unheld_segments)
         ranges = await asyncio.to_thread(self._list_other_ranges, dataset, own)
-        await self._prepare_entries(dataset, request, ranges)
+        await self._prepare_entries(dataset, request, ranges, rank)
 
-    async def _prepare_entries(self, dataset: str, request: Raw, ranges: list[RowRange]) -> bool:
+    async def _prepare_entries(
+        self, dataset: str, request: Raw, ranges: list[RowRange], rank: _Rank
+    ) -> bool:
         """Return False if the disk is full, or the entries are too large to keep."""
         list_missing = self._open_results(dataset, request).list_missing_ranges
         for part in _group_ranges(await asyncio.to_thread(list_missing, ranges)):
-            await self._queue.run_task(Task(_TOKEN, 0, (0, 0.0), dataset, part, request))
+            await self._queue.run_task(Task(_TOKEN, 0, rank, dataset, part, request), rank)
             if len(await asyncio.to_thread(list_missing, part)) == len(part):
                 return False
         return True

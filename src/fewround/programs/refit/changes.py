@@ -1,13 +1,14 @@
 """What a night changed against the previous fit, and the limits on that (docs/refit.md)."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Set
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from fewround.columns.text import match_unicode_forms
+from fewround.limits import DEFAULT_MAX_DELIVERY_RATIO
 from fewround.model.design.column_types import add_column_types, copy_int96_fields
 from fewround.model.design.design import Design, Variable, get_coefficient_transform
 from fewround.model.design.saved import convert_to_working, load_model
@@ -31,11 +32,17 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.limits import (
-    DEFAULT_MAX_DELIVERY_RATIO,
     compute_delivery_ratio,
     create_limit,
 )
-from fewround.protocol.results import FitResult, LevelChange, RefitChanges, Shift, TermEffectChange
+from fewround.protocol.results import (
+    FitResult,
+    LevelChange,
+    NewBlocks,
+    RefitChanges,
+    Shift,
+    TermEffectChange,
+)
 from fewround.protocol.saved_fits import SavedFit
 
 SHIFT_COUNT = 10
@@ -48,6 +55,8 @@ Totals = tuple[float, float]  # actual and expected
 class Bounds(NamedTuple):
     max_rate_change: float | None = None
     max_delivery_ratio: float | None = None
+    # By delivery, the ids of its blocks. Each must pass alone, so that the others cannot dilute it.
+    deliveries: Mapping[str, Set[str]] = {}
 
 
 NO_BOUNDS = Bounds()
@@ -92,11 +101,14 @@ def describe_changes(
             experience = yield from score_delivery(
                 earlier, fit, new_blocks, previous.recent_deliveries, known and known.new_blocks
             )
-    max_rate_change, max_delivery_ratio = bounds
+    max_rate_change, max_delivery_ratio, deliveries = bounds
     if max_delivery_ratio is None and max_rate_change is not None:
         max_delivery_ratio = DEFAULT_MAX_DELIVERY_RATIO
     if max_delivery_ratio is not None and new_blocks and experience:
         experience = yield from score_parts(previous, earlier, fit, new_blocks, experience)
+        experience.deliveries = yield from _score_deliveries(
+            previous, earlier, fit, new_blocks, deliveries
+        )
     mean, rms, delivery = limits = [
         create_limit("mean_rate_change", rate_change, max_rate_change),
         create_limit("rms_rate_change", rms_change, max_rate_change),
@@ -132,6 +144,26 @@ def describe_changes(
         limits=limits,
         recent_deliveries=append_delivery(previous.recent_deliveries, experience),
     )
+
+
+def _score_deliveries(
+    previous: SavedFit,
+    earlier: FittedModel,
+    fit: FitResult,
+    new_blocks: Sequence[Block],
+    deliveries: Mapping[str, Set[str]],
+) -> Steps[dict[str, NewBlocks] | None]:
+    """Return the figures of each delivery's `new_blocks`, unless one delivery has them all."""
+    by_id = {block.id: block for block in new_blocks} if deliveries else {}
+    groups = {name: [by_id[key] for key in ids if key in by_id] for name, ids in deliveries.items()}
+    figures = {}
+    for name, blocks in groups.items():
+        if blocks and len(blocks) < len(new_blocks):
+            totals = yield from score_delivery(
+                earlier, fit, blocks, previous.recent_deliveries, None
+            )
+            figures[name] = yield from score_parts(previous, earlier, fit, blocks, totals)
+    return figures or None
 
 
 def _load_models(previous: SavedFit, fit: FitResult) -> Steps[tuple[FittedModel, FittedModel]]:

@@ -6,6 +6,7 @@ from fewround.errors import abbreviate_names
 from fewround.protocol.limits import (
     LIMIT_TITLES,
     describe_causes,
+    describe_held_deliveries,
     format_bound,
     format_value,
     list_broken_limits,
@@ -31,7 +32,11 @@ _LEVEL_CHANGES = {"added": "new", "removed": "removed", "reference": "the new re
 
 
 def add_limits(verdict: Verdict, fit: FitResult, subject: str = "This fit") -> Verdict:
-    """Return `verdict` with the changes of `fit`, as a failure if they break a limit."""
+    """Return `verdict` with the changes of `fit`, as a failure if it breaks a limit or is held."""
+    if held := describe_held_deliveries(fit.held_deliveries):
+        title = f"Verified, but {subject.lower()} has the rows of a held delivery"
+        title = verdict.title if verdict.is_failure else title
+        verdict = Verdict(title, [*held, *verdict.statements], is_failure=True)
     if fit.changes is None:
         return verdict
     broken = list_broken_limits(fit.changes)

@@ -1,0 +1,1 @@
+"""Registered models: their records, the decisions of a run, and held deliveries."""

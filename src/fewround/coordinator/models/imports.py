@@ -1,0 +1,90 @@
+"""A night of an output directory as a result in a model's history. No I/O."""
+
+import msgspec
+from msgspec.structs import replace
+
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.models.decisions import create_imported_target, create_result
+from fewround.errors import RefusalError
+from fewround.model.design.saved import load_model
+from fewround.model.families.families import get_family
+from fewround.programs.inference.sandwich import resolve_covariance
+from fewround.protocol.models import ModelRecord, ModelResult, ResultImport
+from fewround.protocol.results import FitResult, RefitChanges
+from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
+from fewround.results.verification import verify_result
+from fewround.store.records import DatasetRecord
+
+_UNKNOWN_VERSION = 0  # no model has it, so the next run fits anew
+
+
+def create_imported_result(
+    model: ModelRecord, dataset: DatasetRecord, night: ResultImport
+) -> tuple[ModelResult, RefitChanges | None]:
+    """Return the night's result, and the changes that its fit has."""
+    if night.content is None:
+        delivery = dataset.deliveries.get(night.commit or "")
+        snapshot = delivery.snapshot if delivery else night.commit or ""
+        if snapshot not in dataset.snapshots:
+            raise ApiError("not_found", f"The store has no commit of night {night.night!r}.")
+        target = replace(
+            create_imported_target(dataset, snapshot, night.delivery), night=night.night
+        )
+        message = "The night was committed, but has no result. Run it again."
+        fields = {"status": "failed", "message": message, "is_transient": True}
+        return create_result(model, target, is_imported=True, **fields), None
+    fit = _decode_fit(night.night, night.content)
+    target = create_imported_target(dataset, fit.manifest.snapshot, night.delivery)
+    result = create_result(
+        model,
+        replace(target, night=night.night),
+        version=model.version if _is_fit_of_model(fit, model) else _UNKNOWN_VERSION,
+        status="published" if night.is_published else "held",
+        job_id=fit.job_id,
+        message=None if night.is_published else "The store lacks the snapshot of this result.",
+        is_imported=True,
+    )
+    return result, fit.changes
+
+
+def _decode_fit(night: str, content: str) -> FitResult:
+    try:
+        fit = msgspec.json.decode(content, type=FitResult)
+        problems = verify_result(fit)
+    except (ValueError, RefusalError) as error:
+        problems = [str(error)]
+    if problems:
+        raise ApiError(
+            "conflict",
+            f"The result of night {night!r} fails verification: {problems[0]} Restore its file, or "
+            "move it out of the directory.",
+        )
+    return fit
+
+
+def _is_fit_of_model(fit: FitResult, model: ModelRecord) -> bool:
+    """Return whether a refit of `fit` continues `model`, whose defaults a result has resolved."""
+    saved = extract_saved_fit(fit)
+    link = get_family(model.model).link
+    expected = replace(resolve_covariance(model.model), link=link, folds=None, fold_by=None)
+    if expected.has_path and saved.model.alpha is not None:  # a refit keeps the chosen one
+        expected = replace(expected, alpha=saved.model.alpha)
+    return (
+        (saved.dataset, saved.model) == (model.dataset, expected)
+        and saved.options.tolerance == model.options.tolerance
+        and (model.design_from is None or _has_design(saved, model.design_from))
+    )
+
+
+def _has_design(fit: SavedFit, approved: SavedFit) -> bool:
+    """Return whether the factors and splines that both fits have agree in references and knots."""
+    design, expected = load_model(fit)[0], load_model(approved)[0]
+    references = {item.name: item.levels[item.reference_index] for item in expected.factors}
+    return all(
+        references[item.name] == item.levels[item.reference_index]
+        for item in design.factors
+        if item.name in references
+    ) and all(
+        expected.splines.get(name, spline).knots == spline.knots
+        for name, spline in design.splines.items()
+    )

@@ -1,0 +1,181 @@
+"""The store's records of models, of their results and of runs."""
+
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from fewround.coordinator import catalog
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.models.decisions import find_previous_result, sort_results
+from fewround.errors import abbreviate_names, suggest_match
+from fewround.protocol.api import JobStatus
+from fewround.protocol.models import ModelRecord, ModelResult, RunRecord
+from fewround.protocol.results import FitResult
+from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
+from fewround.store.record_repository import serialize_write
+from fewround.store.records import (
+    IMPORT_PREFIX,
+    MODEL_PREFIX,
+    MODEL_RESULT_PREFIX,
+    RUN_PREFIX,
+    format_import_key,
+    format_result_key,
+    format_sequence_key,
+)
+from fewround.store.repository import Repository
+
+_FINISHED_RUN_COUNT = 32  # of each dataset; a client needs its run only until it has the results
+_DELETION_BATCH_SIZE = 40  # results in one transaction, each with up to two prefixes
+
+
+def list_models(repository: Repository, dataset: str | None = None) -> list[ModelRecord]:
+    models = repository.get_records(MODEL_PREFIX).values()
+    selected = (model for model in models if dataset in (None, model.dataset))
+    return sorted(selected, key=lambda model: model.name)
+
+
+def find_model(repository: Repository, name: str) -> ModelRecord | None:
+    return repository.get_records(MODEL_PREFIX).get(f"{name}/")
+
+
+def get_model(repository: Repository, name: str) -> ModelRecord:
+    if model := find_model(repository, name):
+        return model
+    names = [model.name for model in list_models(repository)]
+    hint = suggest_match(name, names) or f" The models are: {abbreviate_names(names) or 'none'}."
+    raise ApiError("not_found", f"There is no model {name!r}.{hint}")
+
+
+def list_results(repository: Repository, model: str) -> list[ModelResult]:
+    """Return the model's history, from its earliest delivery to its latest."""
+    results = repository.get_records(MODEL_RESULT_PREFIX).values()
+    return sort_results(result for result in results if result.model == model)
+
+
+def find_result(repository: Repository, model: str, delivery: str) -> ModelResult | None:
+    key = format_result_key(model, delivery).removeprefix(MODEL_RESULT_PREFIX)
+    return repository.get_records(MODEL_RESULT_PREFIX).get(key)
+
+
+def list_dataset_results(repository: Repository, dataset: str) -> list[ModelResult]:
+    """Return the results of all of the dataset's models, in any order."""
+    names = {model.name for model in list_models(repository, dataset)}
+    results = repository.get_records(MODEL_RESULT_PREFIX).values()
+    return [result for result in results if result.model in names]
+
+
+def list_runs(repository: Repository, dataset: str | None = None) -> list[RunRecord]:
+    """Return the stored runs. Those of one dataset are in the order of their acceptance."""
+    runs = repository.get_records(RUN_PREFIX).values()
+    selected = (run for run in runs if dataset in (None, run.request.dataset))
+    return sorted(selected, key=lambda run: run.sequence)
+
+
+def find_run(repository: Repository, run_id: str | None) -> RunRecord | None:
+    runs = repository.get_records(RUN_PREFIX).values()
+    return next((run for run in runs if run.run_id == run_id), None)
+
+
+def has_later_result(repository: Repository, job: JobStatus) -> bool:
+    """Return whether the job's model has published a result of a later snapshot than the job's."""
+    published = find_previous_result(list_results(repository, job.model)) if job.model else None
+    sequence = repository.datasets[job.dataset].snapshots[job.snapshot].sequence
+    return published is not None and published.position[0] > sequence
+
+
+def index_retained_jobs(repository: Repository) -> dict[str, str]:
+    """Return the model of each job that must not be deleted, by job id."""
+    run_ids = {run.run_id for run in list_runs(repository) if run.results is None}
+    jobs = repository.jobs.values() if run_ids else ()
+    return {job.job_id: job.model for job in jobs if job.model and job.request_id in run_ids} | {
+        result.job_id: result.model
+        for result in repository.get_records(MODEL_RESULT_PREFIX).values()
+        if result.status in ("published", "held") and not result.is_imported
+    }
+
+
+def list_result_snapshots(repository: Repository, dataset: str) -> dict[str, str]:
+    """Return the snapshots of published and held results and of unfinished runs, with that user."""
+    return {
+        run.target.snapshot: f"the unfinished run of {run.target.delivery!r}"
+        for run in list_runs(repository, dataset)
+        if run.results is None
+    } | {
+        result.snapshot: f"the {result.status} result {result.delivery!r} of model {result.model!r}"
+        for result in list_dataset_results(repository, dataset)
+        if result.status in ("published", "held")
+    }
+
+
+def format_run_prefix(dataset: str) -> str:
+    return f"{RUN_PREFIX}{dataset}/"
+
+
+async def load_document(repository: Repository, result: ModelResult) -> bytes:
+    """Return the bytes of a published or held result."""
+    if not result.is_imported:
+        return await catalog.load_stored_result(repository, result.job_id or "")
+    if (content := await repository.read_blob(format_import_key(result))) is None:
+        raise ApiError("not_found", f"The result of job {result.job_id} was deleted.")
+    return content
+
+
+async def load_saved_fit(repository: Repository, result: ModelResult) -> SavedFit:
+    content = await load_document(repository, result)
+    return extract_saved_fit(msgspec.json.decode(content, type=FitResult))
+
+
+@serialize_write
+async def save_model(repository: Repository, model: ModelRecord) -> None:
+    # A full store must accept a lower `keep_count`, which then frees space.
+    existing = find_model(repository, model.name)
+    use_reserve = existing is not None and model.keep_count < existing.keep_count
+    await repository.write_records({f"{MODEL_PREFIX}{model.name}/": model}, use_reserve=use_reserve)
+
+
+@serialize_write
+async def delete_model(repository: Repository, name: str) -> None:
+    prefixes = (MODEL_PREFIX, MODEL_RESULT_PREFIX, IMPORT_PREFIX)
+    await repository.write_records({}, [f"{prefix}{name}/" for prefix in prefixes])
+
+
+@serialize_write
+async def save_results(
+    repository: Repository,
+    results: Sequence[ModelResult],
+    imports: Mapping[str, bytes] = {},
+    finished_run: RunRecord | None = None,
+) -> None:
+    """Write all in one transaction. `imports` has the documents of new imported `results`."""
+    replaced = (find_result(repository, result.model, result.delivery) for result in results)
+    unused = _list_import_keys(list(filter(None, replaced))) - _list_import_keys(results)
+    written: dict[str, object] = {
+        format_result_key(result.model, result.delivery): result for result in results
+    }
+    if finished_run:
+        written[_format_run_key(finished_run)] = finished_run
+    await repository.write_records(written, sorted(unused), blobs=imports)
+
+
+@serialize_write
+async def delete_results(repository: Repository, results: Sequence[ModelResult]) -> None:
+    for start in range(0, len(results), _DELETION_BATCH_SIZE):
+        batch = results[start : start + _DELETION_BATCH_SIZE]
+        keys = [format_result_key(result.model, result.delivery) for result in batch]
+        await repository.write_records({}, [*keys, *_list_import_keys(batch)])
+
+
+@serialize_write
+async def save_run(repository: Repository, run: RunRecord) -> None:
+    """Write `run`, and delete the dataset's oldest finished run beyond `_FINISHED_RUN_COUNT`."""
+    runs = list_runs(repository, run.request.dataset)
+    expired = [other for other in runs if other.results is not None][:-_FINISHED_RUN_COUNT]
+    await repository.write_records({_format_run_key(run): run}, list(map(_format_run_key, expired)))
+
+
+def _format_run_key(run: RunRecord) -> str:
+    return format_sequence_key(RUN_PREFIX, run.request.dataset, run.sequence)
+
+
+def _list_import_keys(results: Sequence[ModelResult]) -> set[str]:
+    return {format_import_key(item) for item in results if item.is_imported and item.job_id}

@@ -1,0 +1,224 @@
+"""The requests that change a model or its history: creation, update, acceptance and import."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Sequence
+from typing import Any
+
+from msgspec import UNSET
+from msgspec.structs import asdict, replace
+
+from fewround.coordinator import catalog
+from fewround.coordinator.access.tokens import Submitter
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.models import decisions, records
+from fewround.coordinator.models.imports import create_imported_result
+from fewround.coordinator.models.lineage import Lineage, list_new_deliveries
+from fewround.errors import RefusalError
+from fewround.model.formula.parser import check_specification
+from fewround.protocol.api import FitReference
+from fewround.protocol.models import (
+    MAXIMUM_MODEL_COUNT,
+    ModelCreation,
+    ModelDescription,
+    ModelRecord,
+    ModelResult,
+    ModelUpdate,
+    ResultImport,
+    RunTarget,
+)
+from fewround.protocol.results import RefitChanges
+from fewround.protocol.saved_fits import SavedFit
+from fewround.protocol.submission_digests import compute_fits_digest
+from fewround.store.audit_lines import audit_write
+from fewround.store.records import format_import_key
+from fewround.store.repository import Repository
+
+
+class ModelRegistry:
+    """`lock` spans each decision about a model and the write that follows it."""
+
+    def __init__(self, repository: Repository, lineage: Lineage) -> None:
+        self.lock = asyncio.Lock()
+        self._repository = repository
+        self._lineage = lineage
+
+    def describe_model(self, name: str) -> ModelDescription:
+        model = records.get_model(self._repository, name)
+        history = records.list_results(self._repository, name)
+        fields = {key: value for key, value in asdict(model).items() if key != "id"}
+        fields["design_from"] = model.design_from.job_id if model.design_from else None
+        published = decisions.find_previous_result(history)
+        return ModelDescription(**fields, published=published, latest=next(reversed(history), None))
+
+    async def create_model(self, creation: ModelCreation, submitter: Submitter) -> None:
+        """Register a model. A repetition changes nothing."""
+        catalog.get_dataset(self._repository, creation.dataset)
+        settings = {key: getattr(creation, key) for key in ModelUpdate.__struct_fields__}
+        async with self.lock:
+            if existing := records.find_model(self._repository, creation.name):
+                await self._replace_model(existing, creation, settings, submitter)
+                return
+            if len(records.list_models(self._repository, creation.dataset)) >= MAXIMUM_MODEL_COUNT:
+                message = f"Dataset {creation.dataset!r} has {MAXIMUM_MODEL_COUNT} models, which is"
+                raise ApiError("conflict", f"{message} the limit. Delete one.")
+            model = ModelRecord(
+                name=creation.name,
+                dataset=creation.dataset,
+                id=secrets.token_hex(8),
+                **await self._resolve_settings(settings, None),
+            )
+            with audit_write("model_created", submitter=submitter.name, model=model.name):
+                await records.save_model(self._repository, model)
+
+    async def update_model(self, name: str, update: ModelUpdate, submitter: Submitter) -> None:
+        settings = {key: value for key, value in asdict(update).items() if value is not UNSET}
+        async with self.lock:
+            existing = records.get_model(self._repository, name)
+            await self._save_update(
+                existing, await self._apply_settings(existing, settings), submitter
+            )
+
+    async def delete_model(self, name: str, submitter: Submitter) -> None:
+        """Delete a model with its history. Its jobs stay, like any others."""
+        async with self.lock:
+            model = records.get_model(self._repository, name)
+            for run in records.list_runs(self._repository, model.dataset):
+                if run.results is None and name in run.request.models:
+                    message = f"Model {name!r} is in the unfinished run of {run.target.delivery!r}."
+                    raise ApiError("conflict", f"{message} Wait for it, or cancel its jobs.")
+            with audit_write("model_deleted", submitter=submitter.name, model=name):
+                await records.delete_model(self._repository, name)
+
+    async def accept_job(
+        self, job_id: str, submitter: str | None, models: Sequence[str] = ()
+    ) -> list[ModelResult]:
+        """Publish the held results that are the job's, in `models` or else in any model."""
+        async with self.lock:
+            results = [
+                result
+                for name in models or [item.name for item in records.list_models(self._repository)]
+                for result in records.list_results(self._repository, name)
+                if result.job_id == job_id and result.status in ("held", "published")
+            ]
+            if not results:
+                raise ApiError(
+                    "not_found",
+                    f"Job {job_id} is not a held result of any model. A later run of its delivery "
+                    "may have replaced it: `fewround model history NAME` lists the present ones.",
+                )
+            for index, result in enumerate(results):
+                if result.status == "held":
+                    results[index] = decisions.accept_result(result, submitter)
+                    fields = {"model": result.model, "delivery": result.delivery, "job_id": job_id}
+                    with audit_write("result_accepted", submitter=submitter, **fields):
+                        await records.save_results(self._repository, [results[index]])
+            return results
+
+    async def import_result(
+        self, name: str, night: ResultImport, submitter: Submitter
+    ) -> ModelResult:
+        """Add a night to the history. Only a published one replaces an unpublished result."""
+        async with self.lock:
+            model = records.get_model(self._repository, name)
+            existing = records.find_result(self._repository, name, night.delivery)
+            if existing and (existing.status == "published" or not night.is_published):
+                return existing
+            dataset = self._repository.datasets[model.dataset]
+            result, changes = await asyncio.to_thread(create_imported_result, model, dataset, night)
+            if result.status == "held" and result.snapshot in dataset.snapshots:
+                previous = decisions.find_previous_result(
+                    records.list_results(self._repository, name), result
+                )
+                plan = decisions.plan_fit(model, previous, is_new_fit=False)
+                judged = await self.judge_result(plan, result, result.job_id or "", changes)
+                result = replace(judged, version=result.version, is_imported=True)
+            result = replace(result, recorded_at=time.time())
+            key, imports = format_import_key(result), {}
+            if night.content and await self._repository.read_blob(key) is None:
+                imports[key] = night.content.encode()
+            fields = {"model": name, "delivery": result.delivery, "status": result.status}
+            with audit_write("result_imported", submitter=submitter.name, **fields):
+                await records.save_results(self._repository, [result], imports)
+            return result
+
+    async def judge_result(
+        self, plan: decisions.FitPlan, target: RunTarget, job_id: str, changes: RefitChanges | None
+    ) -> ModelResult:
+        """Return a verified fit as published or held. The caller has `lock`."""
+        dataset = self._repository.datasets[plan.model.dataset]
+        holders = await self._lineage.list_holders(dataset.name, target.snapshot)
+        holders = decisions.select_applicable_holds(holders, plan, target)
+        deliveries = {}
+        if plan.previous and changes and changes.exceeds_max_rate_change:
+            deliveries = list_new_deliveries(dataset, plan.previous.snapshot, target.snapshot)
+        return decisions.judge_result(plan, target, job_id, changes, holders, deliveries)
+
+    async def delete_expired_results(self, name: str) -> list[str]:
+        """Delete the results beyond the model's `keep_count`, and return the ids of their jobs."""
+        async with self.lock:
+            if (model := records.find_model(self._repository, name)) is None:
+                return []
+            runs = records.list_runs(self._repository, model.dataset)
+            runs = [run for run in runs if name in run.request.models]
+            # The client of the last run may not have exported its results yet.
+            needed = {run.target.delivery for run in runs if run.results is None or run is runs[-1]}
+            history = records.list_results(self._repository, name)
+            expired = decisions.list_expired_results(history, model.keep_count, needed)
+            await records.delete_results(self._repository, expired)
+            return [result.job_id for result in expired if result.job_id and not result.is_imported]
+
+    async def _replace_model(
+        self,
+        existing: ModelRecord,
+        creation: ModelCreation,
+        settings: dict[str, Any],
+        submitter: Submitter,
+    ) -> None:
+        if existing.dataset != creation.dataset:
+            message = f"Model {existing.name!r} exists, and has the dataset {existing.dataset!r}."
+            raise ApiError("conflict", f"{message} Choose another name.")
+        model = await self._apply_settings(existing, settings)
+        if model != existing and not creation.replace:
+            message = f"Model {existing.name!r} exists with other settings."
+            raise ApiError("conflict", f"{message} Change them with `fewround model update`.")
+        await self._save_update(existing, model, submitter)
+
+    async def _apply_settings(self, existing: ModelRecord, settings: dict[str, Any]) -> ModelRecord:
+        """Return `existing` with `settings`, in a new version if they change what it fits."""
+        model = replace(existing, **await self._resolve_settings(settings, existing.design_from))
+        is_same_fit = (model.model, model.options) == (existing.model, existing.options)
+        is_same_fit &= model.design_from is existing.design_from
+        return model if is_same_fit else replace(model, version=model.version + 1)
+
+    async def _save_update(
+        self, existing: ModelRecord, model: ModelRecord, submitter: Submitter
+    ) -> None:
+        if model != existing:
+            fields = {"model": model.name, "version": model.version}
+            with audit_write("model_updated", submitter=submitter.name, **fields):
+                await records.save_model(self._repository, model)
+
+    async def _resolve_settings(
+        self, settings: dict[str, Any], present_design: SavedFit | None
+    ) -> dict[str, Any]:
+        """Return valid `settings`, with the content of the fit that `design_from` refers to."""
+        if "model" in settings:
+            try:
+                await asyncio.to_thread(check_specification, settings["model"])
+            except RefusalError as error:
+                raise ApiError("invalid_request", f"The model is invalid: {error}") from None
+        if (reference := settings.get("design_from")) is None:
+            return settings
+        return settings | {"design_from": await self._load_design(reference, present_design)}
+
+    async def _load_design(self, reference: FitReference, present: SavedFit | None) -> SavedFit:
+        """Return `present` itself if `reference` is that fit, whose job may have been deleted."""
+        if isinstance(reference, str):
+            if present and reference == present.job_id:
+                return present
+            return await catalog.load_fit(self._repository, reference)
+        if present and compute_fits_digest({"": present}) == compute_fits_digest({"": reference}):
+            return present
+        return reference

@@ -1,0 +1,173 @@
+"""Registered models, their results and their runs, as the HTTP API and the store have them."""
+
+from typing import Annotated, Literal
+
+from msgspec import UNSET, Meta, Struct, UnsetType
+
+from fewround.protocol.api import CommitRequest, FitReference
+from fewround.protocol.commit import CommitOutcome
+from fewround.protocol.deliveries import DeliveryName
+from fewround.protocol.results import HeldDelivery
+from fewround.protocol.saved_fits import Identifier, SavedFit
+from fewround.protocol.schema import DatasetName
+from fewround.protocol.specification import FitOptions, ModelSpecification
+
+DEFAULT_MAX_RATE_CHANGE = 0.05
+DEFAULT_KEEP_COUNT = 100  # journal/models-and-runs.md relates it to the store's quota
+DEFAULT_RUN_PRIORITY = 100
+MAXIMUM_MODEL_COUNT = 500  # of one dataset; a run has an unfinished job for each
+MAXIMUM_ATOMIC_MODEL_COUNT = 90  # their results are one transaction of the store
+
+ModelName = DatasetName  # it is a directory's name too
+RunId = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_-]{32,200}\Z")]
+_RateChange = Annotated[float, Meta(ge=0, lt=1)]
+_DeliveryRatio = Annotated[float, Meta(ge=1, le=1e300)]
+_KeepCount = Annotated[int, Meta(ge=1, le=10_000)]
+# The sequence of a snapshot, and that of a delivery among those that have this snapshot.
+Position = tuple[int, int]
+
+
+class ModelCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    name: ModelName
+    dataset: DatasetName
+    model: ModelSpecification
+    options: FitOptions = FitOptions()
+    design_from: FitReference | None = None
+    max_rate_change: _RateChange | None = DEFAULT_MAX_RATE_CHANGE
+    max_delivery_ratio: _DeliveryRatio | None = None  # as for a job
+    keep_count: _KeepCount = DEFAULT_KEEP_COUNT  # of the results in its history
+    replace: bool = False  # these settings update a model of this name and dataset
+
+
+class ModelUpdate(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Each field that is set replaces the model's."""
+
+    model: ModelSpecification | UnsetType = UNSET
+    options: FitOptions | UnsetType = UNSET
+    design_from: FitReference | UnsetType | None = UNSET
+    max_rate_change: _RateChange | UnsetType | None = UNSET
+    max_delivery_ratio: _DeliveryRatio | UnsetType | None = UNSET
+    keep_count: _KeepCount | UnsetType = UNSET
+
+
+class ModelRecord(Struct, frozen=True, kw_only=True):
+    name: str
+    dataset: str
+    id: str  # random, so that a model shares no job with a deleted one of its name
+    version: int = 1  # it increases with each change of `model`, `options` or `design_from`
+    model: ModelSpecification
+    options: FitOptions
+    design_from: SavedFit | None
+    max_rate_change: float | None
+    max_delivery_ratio: float | None
+    keep_count: int
+
+    @property
+    def has_limits(self) -> bool:
+        return (self.max_rate_change, self.max_delivery_ratio) != (None, None)
+
+
+class RunTarget(Struct, frozen=True, kw_only=True):
+    """The delivery to which a run fits its models."""
+
+    delivery: str  # its name, or the id of a snapshot that has none
+    snapshot: str
+    position: Position
+    night: str | None = None  # see `RunRequest`
+
+
+class Hold(Struct, frozen=True):
+    """The deliveries whose blocks made a result break a limit."""
+
+    job_id: str  # of that result
+    deliveries: dict[str, str]  # the snapshot of each
+
+
+class ModelResult(RunTarget, frozen=True, kw_only=True):
+    """What a model has for one delivery. Only a published result is final."""
+
+    model: str
+    version: int  # of the model; 0 for an imported result of another specification
+    status: Literal["running", "published", "held", "refused", "failed"]
+    job_id: str | None = None
+    message: str | None = None  # the cause of any status but "published"
+    is_transient: bool = False  # the cause may pass without a person
+    hold: Hold | None = None  # that this delivery has opened
+    held_deliveries: tuple[HeldDelivery, ...] = ()  # earlier holds that apply to this result
+    is_accepted: bool = False
+    accepted_by: str | None = None  # the name of the acceptance's token, if it has one
+    is_imported: bool = False  # the store has its document, but not its job
+    recorded_at: float = 0.0  # Unix seconds
+
+
+class ModelDescription(Struct, frozen=True, kw_only=True):
+    name: str
+    dataset: str
+    version: int
+    model: ModelSpecification
+    options: FitOptions
+    design_from: str | None  # a job id
+    max_rate_change: float | None
+    max_delivery_ratio: float | None
+    keep_count: int
+    published: ModelResult | None  # of the latest delivery that has a published result
+    latest: ModelResult | None  # of the latest delivery, in any status
+
+
+class ResultImport(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """One night of an output directory."""
+
+    delivery: DeliveryName
+    night: DeliveryName
+    content: str | None = None  # the text of its result file
+    is_published: bool = False
+    # Without `content`, the snapshot or the idempotency key of its commit.
+    commit: Identifier | None = None
+
+    def __post_init__(self) -> None:
+        if self.content is None and (self.is_published or self.commit is None):
+            raise ValueError("An import needs `content`, or the `commit` of an unpublished night")
+
+
+class RunRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    dataset: DatasetName
+    commit: CommitRequest | None = None
+    snapshot: Identifier | None = None  # instead of `commit`
+    models: tuple[ModelName, ...] = ()  # empty stands for all models of the dataset
+    atomic: bool = False
+    new_fit: bool = False
+    accept_job: Identifier | None = None  # publish this held result of the delivery
+    # A name that orders resolved deliveries. A correction is another delivery of the same night.
+    night: DeliveryName | None = None
+    previous_night: DeliveryName | None = None
+    priority: Annotated[int, Meta(ge=-1000, le=1000)] = DEFAULT_RUN_PRIORITY
+    delay_timeout: Annotated[float, Meta(ge=0)] = 1800.0
+    request_id: RunId | None = None  # it becomes the run's id
+
+    def __post_init__(self) -> None:
+        if (self.commit is None) == (self.snapshot is None):
+            raise ValueError("A run needs either `commit` or `snapshot`")
+        if self.commit and self.commit.dry_run:
+            raise ValueError("A run publishes, so its `commit` has no `dry_run`")
+        if (self.night or self.previous_night) and (not self.commit or self.commit.deliveries):
+            raise ValueError("`night` and `previous_night` need a `commit` without `deliveries`")
+
+
+class RunStatus(Struct, frozen=True, kw_only=True):
+    run_id: str
+    dataset: str
+    status: Literal["running", "finished", "refused"]  # "refused": nothing was committed or fitted
+    delivery: str | None = None
+    snapshot: str | None = None
+    commit: CommitOutcome | None = None  # only in the response to the submission
+    results: tuple[ModelResult, ...] = ()
+    is_transient: bool = False  # every cause of an unpublished result may pass without a person
+
+
+class RunRecord(Struct, frozen=True, kw_only=True):
+    run_id: str
+    sequence: int  # among the dataset's runs
+    request: RunRequest  # with `snapshot` instead of `commit`, and with all of its `models`
+    target: RunTarget
+    submitter: str | None
+    results: tuple[ModelResult, ...] | None = None  # None until it has finished
