@@ -21,6 +21,7 @@ from fewround.producer.listing import (
 from fewround.protocol.deliveries import Delivery
 from fewround.protocol.delivery_files import create_header, encode_delivery
 from fewround.storage.delta_log import LOG_DIRECTORY
+from fewround.storage.path_encoding import decode_path
 
 
 def add_delivery_create_arguments(parser: ArgumentParser) -> None:
@@ -59,7 +60,7 @@ def run_delivery_create(arguments: Namespace) -> int:
     try:
         header = _create_header(arguments)
         check_delivery_path(directory, Path(arguments.output))
-        selection = [_resolve_argument(directory, path) for path in arguments.paths]
+        selection = [decode_path(_resolve_argument(directory, path)) for path in arguments.paths]
     except ValueError as error:
         raise UsageError(str(error)) from None
     check_output_path(arguments.output)

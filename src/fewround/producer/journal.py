@@ -12,6 +12,7 @@ from msgspec import Struct
 from fewround.files import stream_atomically, sync_directory, write_atomically
 from fewround.protocol.deliveries import RETAINED_DIRECTORY, Delivery
 from fewround.protocol.delivery_files import encode_delivery
+from fewround.storage.path_encoding import join_path
 
 JOURNAL_DIRECTORY = "_deliveries"
 _PENDING_NAME = "pending.json"
@@ -36,8 +37,8 @@ class Journal:
 
     def __init__(self, root: Path, name: str, part_index: int | str) -> None:
         self._root = root
-        self.retained_directory = root / RETAINED_DIRECTORY / name
-        self.directory = root / JOURNAL_DIRECTORY / name / str(part_index)
+        self.retained_directory = join_path(root / RETAINED_DIRECTORY, name)
+        self.directory = join_path(root / JOURNAL_DIRECTORY, name) / str(part_index)
         self._pending_path = self.directory / _PENDING_NAME
         self._finished_path = self.directory / "finished.json"
         self.staging_directory = self.directory / "staging"
@@ -62,10 +63,16 @@ class Journal:
 
     def _apply_plan(self, plan: Plan) -> None:
         """Make the renames that are left. A staged file may take the path of a removed one."""
-        removals = {self._root / p: self.retained_directory / p for p in plan.removed_files}
+        removals = {
+            join_path(self._root, path): join_path(self.retained_directory, path)
+            for path in plan.removed_files
+        }
         self._rename_files({old: new for old, new in removals.items() if not os.path.lexists(new)})
         self._rename_files(
-            {self.staging_directory / name: self._root / p for p, name in plan.staged_files.items()}
+            {
+                self.staging_directory / name: join_path(self._root, path)
+                for path, name in plan.staged_files.items()
+            }
         )
         labels = {block_id: path for path, block_id in plan.removed_files.items()}
         lines = encode_delivery(plan.delivery, labels)

@@ -14,6 +14,7 @@ from fewround.resources import count_usable_cores
 from fewround.storage.checksums import FileChangedError
 from fewround.storage.directories import describe_read_error, list_files
 from fewround.storage.partitions import parse_partitions
+from fewround.storage.path_encoding import decode_path, join_path
 from fewround.storage.records import inspect_file
 
 _LISTED_PROBLEM_COUNT = 20
@@ -38,11 +39,11 @@ def find_files(directory: Path, paths: Iterable[str] = ()) -> list[str]:
     found: set[str] = set()
     problems: dict[str, str] = {}
     for path in list(paths) or [""]:
-        if (directory / path).is_file():
+        if join_path(directory, path).is_file():
             found.add(path)
             continue
         prefix = f"{path}/" if path else ""
-        listing = list_files(directory / path, lambda: None, {})
+        listing = list_files(join_path(directory, path), lambda: None, {})
         found.update(prefix + name for name in listing.files)
         problems |= {prefix + problem.path: problem.message for problem in listing.problems}
         problems |= {prefix + name: _UNFINISHED for name in listing.temporary_paths}
@@ -116,7 +117,8 @@ def inspect_files(
 
 def hash_file_as(file: Path, path: str) -> HashedFile:
     """Return the identity that `file` has at `path`, whose directories have partition values."""
-    block = inspect_file(file.parent, file.name, get_partitions=lambda _: parse_partitions(path))
+    name = decode_path(file.name)
+    block = inspect_file(file.parent, name, get_partitions=lambda _: parse_partitions(path))
     return HashedFile(path, block.block_id, block.stop - block.start, block.piece is not None)
 
 
@@ -151,7 +153,7 @@ def raise_problems(directory: Path, problems: dict[str, str]) -> None:
 def _try_file(directory: Path, path: str) -> HashedFile | str:
     """Return the file's identity, or the message of its problem."""
     try:
-        return hash_file_as(directory / path, path)
+        return hash_file_as(join_path(directory, path), path)
     except FileChangedError:
         return "It is being written. Wait until the producer has finished."
     except OSError as error:

@@ -26,6 +26,7 @@ from fewround.producer.listing import (
     resolve_path,
 )
 from fewround.protocol.delivery_files import create_header
+from fewround.storage.path_encoding import join_path
 
 FILE_ID_KEY = "fewround.file_id"
 
@@ -218,15 +219,15 @@ class DeliveryWriter:
     def _create_plan(self) -> Plan:
         removed_paths = {path for path in self._matched_paths if not self._is_kept(path)}
         for path in self._staged_files.keys() - removed_paths:
-            if os.path.lexists(self._directory / path):
+            if os.path.lexists(join_path(self._directory, path)):
                 raise FileExistsError(
                     f"{path} exists in {self._directory}. To replace it, call `remove_files` too."
                 )
-            parents = (self._directory / path).parents
+            parents = join_path(self._directory, path).parents
             if not (parent := next(filter(os.path.lexists, parents))).is_dir():
                 raise NotADirectoryError(f"Cannot write {path}: {parent} is not a directory.")
         for path in removed_paths:
-            if os.path.lexists(retained := self._journal.retained_directory / path):
+            if os.path.lexists(retained := join_path(self._journal.retained_directory, path)):
                 raise FileExistsError(f"{retained} exists already. Give the delivery another name.")
         removed = hash_files(self._directory, sorted(removed_paths))
         additions = list_additions(self._directory, self._added_files.values())

@@ -16,6 +16,8 @@ import pyarrow.parquet as pq
 import xxhash
 from msgspec import Struct
 
+from fewround.storage.path_encoding import decode_path
+
 _CHECKSUM_COUNT = 2**16  # 45 days of a table with a version for each minute
 _CHECKPOINT_NAME = re.compile(r"(\d{20})\.checkpoint\..*")
 # Those of `deltalake`, whose counts of added files may include change data files.
@@ -151,7 +153,7 @@ def _read_checkpoint_actions(path: Path) -> list[_Action]:
     """Of a Parquet file, return only the paths of its `remove` and `sidecar` actions."""
     if path.suffix == ".json":
         return _decode_actions(path.read_bytes())
-    with pq.ParquetFile(path) as file:
+    with pq.ParquetFile(decode_path(path)) as file:
         rows = file.read(["remove.path", "sidecar.path"]).to_pylist()
     return msgspec.convert(rows, list[_Action])
 

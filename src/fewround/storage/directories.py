@@ -14,6 +14,7 @@ from fewround.storage.checksums import Signature, get_signature
 from fewround.storage.delta_log import LOG_DIRECTORY, DeltaLog
 from fewround.storage.job_markers import JobFiles, classify_job_files
 from fewround.storage.partitions import list_staged_columns
+from fewround.storage.path_encoding import decode_path, encode_path, join_path
 
 _TABLE_MARKERS = {
     LOG_DIRECTORY: "a Delta",
@@ -92,7 +93,7 @@ def list_files(
     while pending or (pending := _pop_partitions(staged, listing, signatures)):
         path, ancestors = pending.pop()
         on_progress()
-        full_path = f"{root_name}/{path}" if ancestors else root_name
+        full_path = f"{root_name}/{encode_path(path)}" if ancestors else root_name
         changed_at = 0.0
         try:
             status = os.lstat(full_path)  # pathlib would triple the cost of a rescan
@@ -134,9 +135,15 @@ def list_files(
                     pending.append((child, child_ancestors))
             listing.temporary_paths += [_escape_path(prefix + name) for name in jobs.unfinished]
             for name in jobs.unfinished:
-                _add_temporary_time(listing, _escape_path(prefix + name), Path(full_path, name))
+                _add_temporary_time(
+                    listing, _escape_path(prefix + name), Path(full_path, encode_path(name))
+                )
             names = (x for x in jobs.unfinished if not log and list_staged_columns(f"{x}/"))
-            staged += [(prefix + x, child_ancestors) for x in names if Path(full_path, x).is_dir()]
+            staged += [
+                (prefix + x, child_ancestors)
+                for x in names
+                if Path(full_path, encode_path(x)).is_dir()
+            ]
             listing.incomplete_jobs += jobs.incomplete_jobs
             listing.removed_paths.update(prefix + name for name in jobs.removed)
             if ancestors and not visible_names:
@@ -216,7 +223,7 @@ def _select_table_files(
     listing.temporary_paths.sort()
     for path in sorted(log.live_files.keys() - found.files.keys() - set(found.unchanged_paths)):
         try:
-            status = (root / path).stat()
+            status = join_path(root, path).stat()
         except FileNotFoundError:
             message = "The Delta log lists it, but it does not exist. Finish the table's copy."
             problems.append(FileProblem(path, message, log.changed_at))
@@ -238,7 +245,7 @@ def count_unlisted_files(paths: Iterable[str], log: DeltaLog) -> int:
 def _has_signature(root_name: str, path: str, signature: Signature) -> bool:
     """A symbolic link never has that of its target."""
     try:
-        return get_signature(os.lstat(f"{root_name}/{path}")) == signature
+        return get_signature(os.lstat(f"{root_name}/{encode_path(path)}")) == signature
     except OSError:
         return False
 
@@ -260,14 +267,14 @@ def _extend_ancestors(
 
 
 def _escape_path(path: str) -> str:
-    return os.fsencode(path).decode(errors="backslashreplace")
+    return path.encode(errors="surrogateescape").decode(errors="backslashreplace")
 
 
 def _list_directory(
     directory: str, prefix: str, is_table_root: bool
 ) -> tuple[list[str], set[str], JobFiles]:
     """Return the names that may have the dataset's rows, the others, and the writers' markers."""
-    names = os.listdir(directory)  # noqa: PTH208
+    names = list(map(decode_path, os.listdir(directory)))  # noqa: PTH208
     if not is_table_root and (table_format := _detect_table_format(directory, names.__contains__)):
         raise ValueError(_describe_table(table_format))
     hidden = {name for name in names if name.startswith(("_", "."))}
@@ -294,7 +301,9 @@ def _find_partitions(directory: Path, hidden: set[str], names: list[str]) -> set
         name
         for name in candidates
         if name[1:].partition("=")[0] not in columns
-        and not (directory / name).is_file()  # a broken link or a read error must be reported
+        and not join_path(
+            directory, name
+        ).is_file()  # a broken link or a read error must be reported
     }
 
 
@@ -306,7 +315,7 @@ def _check_link_target(path: str, table_formats: dict[str, str | None]) -> None:
                 directory, lambda name, parent=directory: os.path.lexists(f"{parent}/{name}")
             )
         if table_format := table_formats[directory]:
-            location = _escape_path(directory)
+            location = _escape_path(decode_path(directory))
             raise ValueError(_describe_table(table_format, f" in {location}"))
 
 

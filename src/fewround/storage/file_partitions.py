@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 
 from fewround.storage.delta_log import LOG_DIRECTORY, read_delta_log
 from fewround.storage.partitions import Partitions, parse_partitions
+from fewround.storage.path_encoding import decode_path
 from fewround.storage.pieces import decode_piece_label
 
 
@@ -37,12 +38,12 @@ def read_file_partitions(file: Path, dataset_directory: Path | None = None) -> P
     """
     file = make_absolute(file)
     root = dataset_directory or find_table_directory(file) or file.parents[-1]
-    log, path = read_delta_log(root), file.relative_to(root).as_posix()
+    log, path = read_delta_log(root), decode_path(file.relative_to(root).as_posix())
     if log and log.problem:
         raise ValueError(f"{root}: {log.problem}")
     partitions = log.get_partitions(path) if log else parse_partitions(path)
     with suppress(OSError, pa.ArrowException):  # whatever reads the file reports its footer
-        if file.is_file() and (label := decode_piece_label(pq.read_metadata(file))):
+        if file.is_file() and (label := decode_piece_label(pq.read_metadata(decode_path(file)))):
             label.check_partitions(partitions)
             return label.partitions
     return partitions

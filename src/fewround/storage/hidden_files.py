@@ -9,6 +9,7 @@ from pathlib import Path
 
 from fewround.storage.checksums import Signature, get_signature, open_regular_file
 from fewround.storage.directories import Listing
+from fewround.storage.path_encoding import decode_path, encode_path
 from fewround.storage.records import check_magic
 
 # Logs, markers, checksums, the staged files of `DeliveryWriter`, and a file system's snapshots.
@@ -34,11 +35,12 @@ def add_hidden_files(
         on_progress()
         with suppress(OSError, ValueError):
             path.encode()
-            status = os.stat(f"{root}/{path}")  # noqa: PTH116, pathlib is too slow for a rescan
+            full_path = f"{root}/{encode_path(path)}"
+            status = os.stat(full_path)  # noqa: PTH116, pathlib is too slow for a rescan
             if stat.S_ISDIR(status.st_mode):
                 inode = status.st_dev, status.st_ino
-                if inode not in ancestors and not _is_parent_link(root, path):
-                    names = os.listdir(f"{root}/{path}")  # noqa: PTH208
+                if inode not in ancestors and not _is_parent_link(Path(full_path)):
+                    names = map(decode_path, os.listdir(full_path))  # noqa: PTH208
                     pending += [(f"{path}/{name}", ancestors | {inode}) for name in names]
                 continue
             listed = listed or {*listing.files, *listing.unchanged_paths}
@@ -47,13 +49,12 @@ def add_hidden_files(
             if signatures.get(path) == get_signature(status):
                 listing.unchanged_paths.append(path)
             else:
-                with open_regular_file(root / path) as descriptor:
+                with open_regular_file(full_path) as descriptor:
                     check_magic(descriptor, status.st_size)
                 listing.files[path] = status
             listing.hidden_paths.add(path)
 
 
-def _is_parent_link(root: Path, path: str) -> bool:
-    """Return whether `path` is a link to a directory that contains it."""
-    link = root / path
+def _is_parent_link(link: Path) -> bool:
+    """Return whether `link` is a symbolic link to a directory that contains it."""
     return link.is_symlink() and link.parent.resolve().is_relative_to(link.resolve())

@@ -38,6 +38,7 @@ from fewround.storage.checksums import (
 from fewround.storage.int128_fields import retype_int128_fields
 from fewround.storage.null_columns import list_null_columns
 from fewround.storage.partitions import Partitions, parse_partitions
+from fewround.storage.path_encoding import join_path
 from fewround.storage.pieces import read_piece_label
 from fewround.storage.stored_times import restore_time_zones
 from fewround.storage.writer_metadata import ARROW_SCHEMA_KEY, PandasColumn, read_pandas_columns
@@ -108,7 +109,7 @@ def inspect_file(
     same file may be readable later.
     """
     partitions = get_partitions(path)
-    with open_regular_file(directory / path) as descriptor:
+    with open_regular_file(join_path(directory, path)) as descriptor:
         status = os.fstat(descriptor)
         check_magic(descriptor, status.st_size)
         block_id, checksums = hash_file(descriptor, status.st_size, partitions, on_progress)

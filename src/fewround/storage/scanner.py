@@ -48,6 +48,7 @@ from fewround.storage.directories import (
 )
 from fewround.storage.hidden_files import add_hidden_files
 from fewround.storage.partitions import Partitions, has_equal_values, parse_partitions
+from fewround.storage.path_encoding import join_path
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
 
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
@@ -418,7 +419,9 @@ def _create_record(
         signature, problem = None, describe_read_error(error)
     except ValueError as error:
         problem = describe_content_error(error)
-    modified_at = _read_modification_time(directory / path, status) if problem else status.st_mtime
+    modified_at = (
+        _read_modification_time(join_path(directory, path), status) if problem else status.st_mtime
+    )
     return _Record(
         signature,
         file,
@@ -426,7 +429,7 @@ def _create_record(
         status.st_ctime,
         modified_at,
         unconverted_file=unconverted,
-        created_at=_read_creation_time(directory / path, status),
+        created_at=_read_creation_time(join_path(directory, path), status),
     )
 
 

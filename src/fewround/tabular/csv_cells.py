@@ -16,6 +16,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 from msgspec import Struct
 
+from fewround.storage.path_encoding import decode_path
 from fewround.tabular.csv_quotes import QUOTED_PREFIX, mark_quoted_cells
 
 DELIMITERS = (",", ";", "\t", "|")
@@ -88,7 +89,7 @@ def read_cells(path: Path, csv_format: CsvFormat, keeps_blank_rows: bool) -> Csv
     """With `keeps_blank_rows`, only the rows of empty cells that end the file are left out."""
     body = io.BytesIO()
     try:
-        with io.TextIOWrapper(pa.input_stream(path), csv_format.encoding) as text:
+        with io.TextIOWrapper(pa.input_stream(decode_path(path)), csv_format.encoding) as text:
             names, delimiter, has_quoted_header = read_header(text, csv_format)
             shutil.copyfileobj(text, codecs.getwriter("utf-8")(body))
     except (UnicodeError, LookupError) as error:

@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fewround.errors import RefusalError, abbreviate_names, suggest_match
+from fewround.storage.path_encoding import decode_path
 from fewround.tabular.csv_cells import Cells, CsvFile, CsvFormat, has_only_matches, read_cells
 from fewround.tabular.csv_types import convert_columns
 from fewround.tabular.parquet_tables import iterate_parquet_tables
@@ -50,9 +51,9 @@ def refuse_unreadable_file(path: Path) -> Iterator[None]:
 
 def open_input(path: Path) -> pa.NativeFile:
     """Decompress by extension, such as .csv.gz, unless it names the codec inside a Parquet file."""
-    with pa.input_stream(path, compression=None) as stream:
+    with pa.input_stream(decode_path(path), compression=None) as stream:
         is_parquet = stream.read(4) == b"PAR1"
-    return pa.input_stream(path, compression=None if is_parquet else "detect")
+    return pa.input_stream(decode_path(path), compression=None if is_parquet else "detect")
 
 
 def is_parquet_file(path: Path) -> bool:

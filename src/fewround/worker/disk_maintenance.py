@@ -10,6 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from fewround.storage.disk_cache import DiskCache
+from fewround.storage.path_encoding import join_path
 from fewround.storage.scanner import Scanner
 from fewround.worker.idle import IdleQueue
 
@@ -73,7 +74,7 @@ class DiskMaintenance:
                 for dataset in datasets
                 for block_id in scanned_ids
                 for file in scanner.find_files(dataset, block_id)
-                if (scanner.data_directory / dataset / file.path).exists()
+                if join_path(scanner.data_directory / dataset, file.path).exists()
             }
             if scanner.generation == state[0]:  # otherwise a new block may already have entries
                 self._listed_state = state
