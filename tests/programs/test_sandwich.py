@@ -315,15 +315,15 @@ def test_reply_does_not_correlate_with_a_cluster_score_without_the_key(policy_co
     assert np.mean((reply / noise) ** 4) == pytest.approx(3, abs=0.5)  # no bucket stands out
 
 
-@pytest.mark.xfail(strict=True, reason="the reply of a task with one cluster locates its bucket")
-def test_reply_of_one_cluster_does_not_expose_its_score_on_another_worker():
+def test_reply_of_one_cluster_exposes_its_score_on_another_worker():
+    """This is the privacy limit that docs/covariance.md states."""
     exchanges = []
     fit_panel(split_panel(PANEL), exchanges=exchanges, **CLUSTERED)
     (request,) = (e.request for e in exchanges if isinstance(e.request, SketchRequest))
     small, large, own = (
         compute_buckets(request, x)[0] for x in (PANEL[:1], PANEL[1:60], PANEL[1:6])
     )
-    assert abs(small @ large) / np.linalg.norm(small) != pytest.approx(np.linalg.norm(own), 0.05)
+    assert abs(small @ large) / np.linalg.norm(small) == pytest.approx(np.linalg.norm(own), 0.05)
 
 
 def test_cluster_labels_match_across_types_and_a_filter_applies():
