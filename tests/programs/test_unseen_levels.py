@@ -39,7 +39,9 @@ def compute_average_predictions(fit, rows):
 def test_predict_and_evaluate_use_the_average(terms, caplog):
     fit = fewround.fit(TRAINING, f"claims ~ {terms}")
     predictions = fit.predict(ROWS)
-    np.testing.assert_allclose(predictions[IS_UNSEEN], compute_average_predictions(fit, ROWS[IS_UNSEEN]))
+    np.testing.assert_allclose(
+        predictions[IS_UNSEEN], compute_average_predictions(fit, ROWS[IS_UNSEEN])
+    )
     np.testing.assert_allclose(predictions[~IS_UNSEEN], fit.predict(TRAINING))
     assert "80 rows with an unseen level used the average level" in caplog.text
     evaluation = fewround.evaluate(fit, ROWS)
@@ -69,9 +71,13 @@ def test_pure_premium_uses_the_average_of_each_model():
     severity = fewround.fit(ROWS, "amount ~ C(zone, credibility=5)", **options)
     rows = ROWS.query(HOLDOUT)
     expected = frequency.predict(rows) @ severity.predict(rows.assign(claims=1))
-    assert fewround.evaluate(frequency, ROWS, severity=severity)["expected"] == pytest.approx(expected)
+    assert fewround.evaluate(frequency, ROWS, severity=severity)["expected"] == pytest.approx(
+        expected
+    )
     listed = f"amount ~ C(zone, credibility=5, levels={list(range(7))})"
-    severity = fewround.fit(ROWS, listed, **options | {"holdout": None, "where": f"claims > 0 and not ({HOLDOUT})"})
+    severity = fewround.fit(
+        ROWS, listed, **options | {"holdout": None, "where": f"claims > 0 and not ({HOLDOUT})"}
+    )
     with pytest.raises(RefusalError, match="has no level 99"):
         fewround.evaluate(frequency, ROWS, severity=severity)
 

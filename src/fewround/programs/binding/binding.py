@@ -1,13 +1,14 @@
 """The program that turns a model's text into a `Design` for the pooled rows."""
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.nodes import Expression, create_column, find_innermost_argument
+from fewround.model.design.average_levels import add_average_level
 from fewround.model.design.design import Design, Factor, Input, Roles, Term, Variable
 from fewround.model.design.periods import add_later_periods, map_later_periods
 from fewround.model.design.selection import create_selection_roles
@@ -218,13 +219,15 @@ def rebind_design(
     extra_factors: Sequence[str] = (),
     *,
     scores_rows: bool = True,
+    open_indices: Container[int] = (),
 ) -> Steps[BoundDesign]:
     """Validate the rows that `where` selects for a fitted design, whose parameters stay the same.
 
     `where` replaces the design's own. Each of `extra_factors`, a column's name or an expression,
     is appended to `design.factors` without a term; its null rows have the label "(null)".
     With `scores_rows`, a later period becomes a level with the parameters of the latest one. Such a
-    design can be scored, but not fitted.
+    design can be scored, but not fitted. The factors of `open_indices` score any other unknown
+    label at the average level.
     """
     extras = [parse_factor(text) for text in extra_factors]
     inputs = [Input(factor.name, factor.expression) for factor in design.factors]
@@ -257,6 +260,8 @@ def rebind_design(
                 " which the fit has no coefficient. Refit on these rows, and test that result."
             )
             raise RefusalError("invalid_value", message, [factor.name])
+        if index in open_indices and not set(observed.levels) <= set(design.factors[index].levels):
+            design = add_average_level(design, index)
         if design.factors[index].fallback_index is None:
             rows = replace(design, specification=specification, roles=statistics.roles)
             yield from check_known_labels(rows, observed, design.factors[index].levels)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column, list_columns, resolve_alternatives
+from fewround.model.design.average_levels import AVERAGE_LEVEL, find_open_factors
 from fewround.model.design.design import Design, Input, Variable
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.selection import create_selection_roles
@@ -43,6 +44,7 @@ from fewround.protocol.specification import join_conditions
 
 MAXIMUM_BY_COUNT = 100
 MAXIMUM_UNBANDED_RANGE = 30  # integers within a narrower range are tabulated by value
+_UNSEEN_LABEL = "(unseen)"  # of the rows that a factor with credibility scores at its average level
 
 
 @dataclass(frozen=True, slots=True)
@@ -80,9 +82,7 @@ def evaluate_fit(
     for saved in fitted:
         yield from check_saved_labels(saved)
     bandings, extra_factors = yield from choose_groupings(design, where, by)
-    result = yield from _evaluate_rows(
-        design, estimate, where, bandings, extra_factors, premium is not None
-    )
+    result = yield from _evaluate_rows(design, estimate, where, bandings, extra_factors, fitted)
     if premium_options and premium:
         result = replace(
             result,
@@ -101,7 +101,7 @@ def evaluate_holdout(design: Design, estimate: FloatArray) -> Steps[HoldoutFigur
     if model.holdout is None:
         return None
     where = join_conditions(model.where, model.holdout)
-    result = yield from _evaluate_rows(design, estimate, where, [], [])
+    result = yield from _evaluate_rows(design, estimate, where, [], [], [design])
     return HoldoutFigures(**{key: getattr(result, key) for key in HoldoutFigures.__struct_fields__})
 
 
@@ -122,9 +122,11 @@ def _evaluate_rows(
     where: str | None,
     bandings: Sequence[_Banding],
     extra_factors: Sequence[str],
-    is_product: bool = False,
+    sources: Sequence[Design],
 ) -> Steps[EvaluationResult]:
-    bound = yield from rebind_design(fitted, where, extra_factors)
+    """Return the figures of `fitted`, which is the only one of `sources` or their product."""
+    open_indices, is_product = find_open_factors(fitted, sources), len(sources) > 1
+    bound = yield from rebind_design(fitted, where, extra_factors, open_indices=open_indices)
     design = bound.design
     scored = replace(design, factors=design.factors[: len(fitted.factors)])
     ranges = yield from run_exchange("scores", ScoreRangeRequest(scored, estimate))
@@ -225,7 +227,8 @@ def _list_tables(
     model_columns = set(list_columns(*(item.expression for item in inputs)))
     tables, histograms = [], {}
     for index, factor in enumerate(design.factors):
-        pairs = zip(factor.levels, sums.tables[index], strict=True)
+        labels = (_UNSEEN_LABEL if level is AVERAGE_LEVEL else level for level in factor.levels)
+        pairs = zip(labels, sums.tables[index], strict=True)
         groups = [describe_group(label, totals) for label, totals in pairs if totals[0]]
         tables.append((factor.name, factor.expression, "levels", groups))
     for item, totals in zip(bandings, sums.tables[len(design.factors) :], strict=True):
