@@ -106,14 +106,17 @@ def test_snapshots_tombstones_and_pieces_are_unchanged(cluster, directory):
     dataset, expected = cluster.client.get_dataset("claims"), read_expected_dataset(directory)
     expected["snapshots"] = [{"submitter": None} | snapshot for snapshot in expected["snapshots"]]
     assert {key: dataset[key] for key in expected} == expected
-    assert cluster.client.commit_dataset("claims")["snapshot"] == expected["snapshot"]
+    outcome = cluster.client.commit_dataset("claims", expect_rows=expected["row_count"])
+    assert (outcome["status"], outcome["snapshot"]) == ("unchanged", expected["snapshot"])
+    with pytest.raises(CommitRefusedError, match="removed files may have been delivered again"):
+        cluster.client.commit_dataset("claims")
 
 
 def test_commit_without_changes_keeps_its_key(cluster, directory):
     """Earlier formats did not store such a key."""
     options = {"expect_rows": 1599, "idempotency_key": "unchanged"}
     has_key = directory in (FORMAT_3, FORMAT_4)
-    with pytest.raises(ClientError, match="key" if has_key else "1,599"):
+    with pytest.raises(ClientError, match="other options" if has_key else "1,599"):
         cluster.client.commit_dataset("claims", **options)
 
 
@@ -123,7 +126,8 @@ def test_first_commit_compares_rows_with_the_stored_snapshot(cluster):
     pq.write_table(table[:50], partition / "retry.parquet")
     try:
         with pytest.raises(CommitRefusedError, match=r"retry\.parquet \(rows of year=2031/b"):
-            cluster.client.commit_dataset("claims", dry_run=True)
+            row_count = cluster.client.get_dataset("claims")["row_count"] + 50
+            cluster.client.commit_dataset("claims", expect_rows=row_count, dry_run=True)
     finally:
         (partition / "retry.parquet").unlink()
 

@@ -7,8 +7,9 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 
 from fewround.coordinator import commits
-from fewround.coordinator.datasets import ReplicaCache, RowComparison
+from fewround.coordinator.datasets import RowComparison
 from fewround.coordinator.early_run import EarlyRun
+from fewround.coordinator.replica_cache import ReplicaCache
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.datasets import Snapshot
 from tests.support.commits import create_inventories

@@ -17,6 +17,7 @@ from fewround.errors import RefusalError
 from fewround.passes.inference.cluster_sketch import read_sketch_key
 from fewround.protocol.api import CommitRequest, DatasetCreation, RefitSubmission
 from fewround.protocol.datasets import Inventory
+from fewround.protocol.deliveries import Addition, Delivery
 from fewround.protocol.messages import Registration
 from fewround.store.interface import ConflictError, StoreFullError
 from fewround.store.repository import Repository
@@ -71,20 +72,35 @@ def connect_worker(leader, name):
     return connection
 
 
-def test_repeated_key_refuses_a_removal_unless_the_holder_is_silent(dataset):
-    dataset.create(2)
-    first = dataset.commit({"a": [X], "b": [Y]}, idempotency_key="k").snapshot
-    dataset.commit({"a": [X]}, "unchanged", idempotency_key="k", parent=first)
-    disks = {"a": [X], "b": []}
-    obstacle = dataset.expect_refusal("reused_key", disks, idempotency_key="k", parent=first)
-    assert obstacle.paths == ("y",)
+@pytest.mark.parametrize("key", [None, "monday"])
+@run_in_event_loop
+async def test_retransmission_of_an_unchanged_commit_ignores_later_files(tmp_path, key):
+    request = CommitRequest(idempotency_key=key, request_id=REQUEST_ID)
+    for paths in ("a", "ab"):
+        async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+            set_files(leader, worker=paths)
+            assert (await run_commit(leader, "claims", request, None)).status == "unchanged"
 
 
-def test_retransmission_of_an_unchanged_commit_ignores_later_files(dataset):
-    options = {"parent": dataset.create_and_commit({"a": [X]}).snapshot, "idempotency_key": "k"}
-    for files in ([X], [X, Y]):
-        dataset.commit({"a": files}, "unchanged", request_id=REQUEST_ID, **options)
-    dataset.expect_refusal("reused_key", {"a": [X, Y]}, request_id=OTHER_REQUEST_ID, **options)
+@run_in_event_loop
+async def test_delivery_waits_for_a_holder_and_lets_other_commits_pass(tmp_path):
+    def create_request(path, **options):
+        additions = (Addition(create_file(path).block_id, path),)
+        delivery = Delivery(dataset="claims", name=path, additions=additions)
+        return CommitRequest(deliveries=(delivery,), **options)
+
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader, worker="ac")
+        outcome = await run_commit(
+            leader, "claims", create_request("b", availability_timeout=0.3), None
+        )
+        assert [obstacle.code for obstacle in outcome.obstacles] == ["missing_blocks"]
+        request = create_request("b", availability_timeout=60, request_id=REQUEST_ID)
+        waiting = asyncio.create_task(run_commit(leader, "claims", request, None))
+        assert (await run_commit(leader, "claims", create_request("c"), None)).block_count == 2
+        assert not waiting.done()
+        set_files(leader, worker="abc")
+        assert (await waiting).block_count == 3
 
 
 def test_repeated_creation_keeps_the_members(dataset):
@@ -174,12 +190,18 @@ async def test_retransmitted_commit_reports_its_changes(tmp_path):
 @run_in_event_loop
 async def test_new_leader_reports_the_changes_of_a_retransmitted_commit(tmp_path, monkeypatch, key):
     request = CommitRequest(
-        remove=("c",), reinstate=("e",), idempotency_key=key, request_id=REQUEST_ID
+        remove=("b", "c"),
+        reinstate=("e",),
+        expect_rows=400,
+        idempotency_key=key,
+        request_id=REQUEST_ID,
     )
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         for paths in ("abce", "abc"):
             set_files(leader, worker=paths)
-            await run_commit(leader, "claims", CommitRequest(remove=("e",)), None)
+            await run_commit(
+                leader, "claims", CommitRequest(remove=("e",), expect_rows=100 * len(paths)), None
+            )
         files = create_file("b", "corrected"), *map(create_file, "de"), create_file("moved", "a")
         leader.driver.scan_dataset.return_value = {"worker": Inventory(files)}
         expected = await run_commit(leader, "claims", request, None)
@@ -288,24 +310,18 @@ async def test_cancelled_job_names_exactly_the_commit_that_it_made(tmp_path, is_
         assert status.snapshot == ("" if is_cancelled_first else latest)
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
 @run_in_event_loop
-async def test_refused_refit_is_repeated_only_after_a_change_of_files(tmp_path):
+async def test_key_of_a_refused_or_deleted_refit_keeps_its_snapshot(tmp_path, is_deleted):
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         set_files(leader, worker="ab")
         first = await run_job(leader)
         assert (first.reason.code, await run_job(leader)) == ("null_value", first)
-        set_files(leader, worker="ac")
-        assert "new --idempotency-key" in (await run_job(leader)).reason.message
-
-
-@run_in_event_loop
-async def test_key_of_a_deleted_job_does_not_hide_a_later_delivery(tmp_path):
-    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
-        set_files(leader, worker="ab")
-        await leader.jobs.delete_job((await run_job(leader)).job_id)
+        if is_deleted:
+            await leader.jobs.delete_job(first.job_id)
         await commit_files(leader.repository, *"abc")
         set_files(leader, worker="abcd")
-        assert "new --idempotency-key" in (await run_job(leader)).reason.message
+        assert (await run_job(leader)).snapshot == first.snapshot
 
 
 @pytest.mark.parametrize("paths", ["a", "ab"], ids=["unchanged", "committed"])
@@ -315,7 +331,7 @@ async def test_expiry_frees_the_key_of_the_commit(tmp_path, paths):
     async with run_leader(store) as (leader, _):
         set_files(leader, worker=paths)
         await retention._expire_job(leader, await run_job(leader))
-        assert (await Repository.read(store)).find_commit("claims", "monday") is None
+        assert (await Repository.read(store)).find_delivery("claims", "monday") is None
         set_files(leader, worker=paths + "c")
         snapshot = await leader.repository.load_snapshot("claims", (await run_job(leader)).snapshot)
         assert snapshot.block_count == len(paths) + 1

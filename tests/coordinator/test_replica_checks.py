@@ -7,7 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from fewround.coordinator import replica_checks
-from fewround.coordinator.datasets import ReplicaCache, commit_dataset
+from fewround.coordinator.datasets import commit_dataset
+from fewround.coordinator.replica_cache import ReplicaCache
 from fewround.protocol.api import CommitRequest
 from tests.support.commits import X, Y, Z, create_inventories
 

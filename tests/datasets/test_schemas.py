@@ -6,7 +6,6 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.hash_samples import HashSettings
 from fewround.protocol.schema import ColumnDefinition, ColumnType, format_definition
@@ -14,7 +13,7 @@ from fewround.storage.split import split_block
 from fewround.store.changelog import create_entry
 from fewround.store.records import DatasetRecord
 from tests.support.blocks import DATASET, DataDirectory
-from tests.support.commits import create_difference
+from tests.support.commits import create_difference, list_held_blocks
 
 
 class History:
@@ -46,9 +45,8 @@ def test_files_of_an_earlier_release_decide_the_types(history):
     for month, zone in ((11, "Europe/Paris"), (12, "UTC")):
         columns = {"start": pa.array([month], pa.timestamp("s", zone))}
         history.data.write_file(f"month={month}/a", columns)
-    history.blocks = ReplicaIndex(
-        history.dataset, {"w": history.data.scanner.scan_dataset(DATASET)}
-    ).blocks
+    inventories = {"w": history.data.scanner.scan_dataset(DATASET)}
+    history.blocks = list_held_blocks(history.dataset, inventories)
     history.commit(stores_schema=False)
     earlier = history.dataset.latest_snapshot
     history.data.write_file("month=01/a", {"start": pa.array([1], pa.timestamp("s"))})

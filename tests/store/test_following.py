@@ -19,7 +19,8 @@ async def commit_paths(repository, paths):
     if "claims" not in repository.datasets:
         await repository.create_dataset(DatasetCreation(name="claims", worker_count=1))
     inventories = {"worker": Inventory(tuple(map(create_file, sorted(paths))))}
-    outcome = await commit_dataset(repository, "claims", CommitRequest(remove=["*"]), inventories)
+    files = {file.path: file.block_id for file in inventories["worker"].files}
+    outcome = await commit_dataset(repository, "claims", CommitRequest(files=files), inventories)
     assert outcome.status == "committed", outcome
 
 
@@ -58,9 +59,9 @@ async def test_tables_of_any_earlier_state_give_those_of_the_store(tmp_path, see
 async def test_new_leader_replays_only_what_it_has_not_followed(tmp_path, monkeypatch):
     entry_counts, store, paths = [], SqliteStore(tmp_path), set(map(str, range(100)))
 
-    def count_entries(entries, blocks):
+    def count_entries(dataset, entries, blocks):
         entry_counts.append(len(entries))
-        return replay_entries(entries, blocks)
+        return replay_entries(dataset, entries, blocks)
 
     async with open_repository(store) as leader:
         await commit_paths(leader, paths)

@@ -3,9 +3,8 @@
 import gc
 from itertools import chain
 
-import pytest
-
-from fewround.coordinator.datasets import ReplicaCache, commit_dataset
+from fewround.coordinator.datasets import commit_dataset
+from fewround.coordinator.replica_cache import ReplicaCache
 from fewround.packed_map import PackedMap
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.store import repository as repository_module
@@ -25,18 +24,9 @@ def count_bucket_bytes(tables):
     return sum({id(x): len(x) for x in buckets if NAME.encode() in x}.values())
 
 
-@pytest.mark.parametrize(
-    "maximum_copy_count",
-    [
-        2,
-        pytest.param(
-            1.1, marks=pytest.mark.xfail(strict=True, reason="Only one table has former locations.")
-        ),
-    ],
-)
 @run_in_event_loop
-async def test_moves_leave_few_copies_of_the_block_table(tmp_path, monkeypatch, maximum_copy_count):
-    monkeypatch.setattr(repository_module, "_LARGE_CHANGE_COUNT", FILE_COUNT // 2, raising=False)
+async def test_moves_leave_one_copy_of_the_block_table(tmp_path, monkeypatch):
+    monkeypatch.setattr(repository_module, "_LARGE_CHANGE_COUNT", FILE_COUNT // 2)
     store, cache = SqliteStore(tmp_path), ReplicaCache()
     await store.acquire_leadership("test")
     repository = await Repository.open(store)
@@ -51,4 +41,4 @@ async def test_moves_leave_few_copies_of_the_block_table(tmp_path, monkeypatch, 
     byte_count = count_bucket_bytes(x for x in gc.get_objects() if type(x) is PackedMap)
     latest = repository.get_latest_blocks("claims")
     assert len(latest) == len(files)
-    assert 1 <= byte_count / count_bucket_bytes([latest.entries]) <= maximum_copy_count
+    assert 1 <= byte_count / count_bucket_bytes([latest.entries]) <= 1.1

@@ -1,5 +1,8 @@
 """Small files, and a dataset that commits them through the repository."""
 
+import asyncio
+
+import pytest
 from msgspec.structs import replace
 
 from fewround.coordinator.datasets import commit_dataset
@@ -10,6 +13,7 @@ from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import FileEntry, FileProblem, Inventory
 from fewround.store.changelog import NO_BLOCKS, pack_blocks
 from fewround.store.repository import Repository
+from fewround.store.sqlite import SqliteStore
 from tests.support.stores import create_file
 
 X, Y, Z = create_file("x", row_count=1), create_file("y", row_count=10), create_file("z")
@@ -72,7 +76,7 @@ class Dataset:
         assert outcome.status == status, outcome
         if status not in ("committed", "unchanged"):  # only the members may change
             assert replace(repository.datasets["claims"], members=record.members) == record
-        if "idempotency_key" not in options:
+        if not outcome.delivery:
             assert outcome.snapshot == repository.datasets["claims"].latest_snapshot
         assert (outcome.snapshot != outcome.previous_snapshot) == (status == "committed")
         return outcome
@@ -96,6 +100,14 @@ class Dataset:
 
     def retire(self, worker):
         self.run(self.open_repository().retire_worker("claims", worker))
+
+
+@pytest.fixture
+def dataset(tmp_path):
+    store = SqliteStore(tmp_path)
+    with asyncio.Runner() as runner:
+        yield Dataset(runner, store)
+        runner.run(store.close())
 
 
 def list_changes(outcome):

@@ -173,20 +173,33 @@ def run_dataset_retire(arguments: Namespace) -> int:
 def add_dataset_missing_arguments(parser: ArgumentParser) -> None:
     add_dataset_retire_arguments(parser)
     parser.add_argument("--holder", help="print only this holder's paths, each ended by a NUL byte")
+    parser.add_argument(
+        "--with-targets",
+        action="store_true",
+        help="with --holder, follow each path by the one to copy it to; worker-local paths need it",
+    )
 
 
 def run_dataset_missing(arguments: Namespace) -> int:
     document = create_client(arguments).find_missing_files(arguments.name, arguments.worker)
-    if arguments.holder is not None:
-        document["files"] = [x for x in document["files"] if x["holder"] == arguments.holder]
-    files = [file for file in document["files"] if file["holder"]]
+    for key in ("files", "renamed") if arguments.holder is not None else ():
+        document[key] = [file for file in document[key] if file["holder"] == arguments.holder]
+    files = [file for file in (*document["files"], *document["renamed"]) if file["holder"]]
     if arguments.json:
         print_json(document)
     elif arguments.holder is None or sys.stdout.isatty():
-        lines = (f"{file['holder']}\t{escape_text(file['path'])}\n" for file in files)
+        rows = ((file["holder"], file["path"], file["target_path"]) for file in files)
+        lines = ("\t".join(map(escape_text, filter(None, row))) + "\n" for row in rows)
         sys.stdout.buffer.write("".join(lines).encode())
+    elif document["renamed"] and not arguments.with_targets:
+        raise UsageError(
+            "This dataset has worker-local paths, so a copy at its holder's path could overwrite "
+            "another file. Pass --with-targets, and copy each path to the one that follows it."
+        )
     else:  # without "./", rsync skips a path that starts with "#" or ";"
-        sys.stdout.buffer.write("".join(f"./{file['path']}\0" for file in files).encode())
+        pairs = ((file["path"], file["target_path"] or file["path"]) for file in files)
+        paths = (path for pair in pairs for path in pair[: 1 + arguments.with_targets])
+        sys.stdout.buffer.write("".join(f"./{path}\0" for path in paths).encode())
     if omitted_count := document["omitted_count"]:
         print_notice(f"{omitted_count:,} more files are listed once these are restored.")
     if lost := [f"{x['path']}  {x['id']}" for x in document["files"] if not x["holder"]]:
@@ -198,14 +211,7 @@ def run_dataset_missing(arguments: Namespace) -> int:
             "damaged: move it away"
         )
         print_notice("\n".join(format_section(title, blocked)))
-    if mismatches := [f"{x['holder']}:{x['path']}" for x in document.get("path_mismatches", ())]:
-        title = (
-            f"Not listed, because {arguments.worker} held these as pieces or at other worker-local "
-            "paths. Copy each to the producer's current path for it on that worker, or else to the "
-            "same directory under a name that no delivery uses. Then commit with --expect-rows"
-        )
-        print_notice("\n".join(format_section(title, mismatches)))
-    return EXIT_FAILURE if lost or blocked or mismatches else 0
+    return EXIT_FAILURE if lost or blocked else 0
 
 
 def print_description(description: dict[str, Any], arguments: Namespace) -> int:

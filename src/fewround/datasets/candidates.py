@@ -109,7 +109,7 @@ def _check_paths(paths: PathIndex, changes: DiskChanges) -> list[Obstacle]:
         "invalid_change",
         "These paths would have several blocks",
         (
-            (blocks[0].path, (), f"{blocks[0].path} ({', '.join(sorted(b.id for b in blocks))})")
+            ([blocks[0].path], (), f"{blocks[0].path} ({', '.join(sorted(b.id for b in blocks))})")
             for blocks in shared
         ),
         "A correction must also remove the earlier version, as with `delivery create --remove`.",
@@ -123,7 +123,7 @@ def _check_availability(missing: Sequence[HeldBlock], changes: DiskChanges) -> l
         problems = {file.path: f"{file.worker}: {file.message}" for file in replicas.unreadable}
         for block in missing:
             detail = problems.get(block.path, block.id).rstrip(".")
-            yield block.path, replicas.silent_workers, f"{block.path} ({detail})"
+            yield [block.path], replicas.silent_workers, f"{block.path} ({detail})"
 
     silent = ", ".join(replicas.silent_workers[:10])
     return report_examples(

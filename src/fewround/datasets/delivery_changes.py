@@ -51,7 +51,7 @@ def apply_delivery(
             if delivery.is_full_list and parent:
                 listed.add_key(key)
             elif is_kept and known:
-                present.append((addition.path, (), f"{addition.path} (as {known.path})"))
+                present.append(([addition.path], (), f"{addition.path} (as {known.path})"))
                 continue
             if block.row_count and not known and needs_reinstatement(key, addition.path):
                 unstated.append(describe_path(addition.path))
@@ -78,7 +78,7 @@ def apply_delivery(
         *report_examples(
             "invalid_change",
             "The delivery removes blocks that the latest snapshot lacks",
-            (("", (), block_id) for block_id in unknown_ids),
+            (((), (), block_id) for block_id in unknown_ids),
             "Commit the deliveries that precede it first, or delete these entries.",
         ),
         *report_examples(
@@ -134,5 +134,5 @@ def _iterate_repeats(additions: Iterable[Addition], create_block: CreateBlock) -
             and (block := create_block(addition)).row_count
             and block.holders
         ):
-            yield addition.path, (), f"{addition.path} = {paths[addition.block_id]}"
+            yield [addition.path], (), f"{addition.path} = {paths[addition.block_id]}"
         paths.setdefault(addition.block_id, addition.path)

@@ -3,6 +3,7 @@
 An entry with a hash names its block. One without restricts the scan to its path.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from itertools import chain
@@ -30,6 +31,13 @@ from fewround.protocol.block_table import get_identity
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import Addition, Delivery
 from fewround.store.records import HeldBlock
+
+# Documents, checksums and markers, which are no interrupted copy of a data file.
+_SIDECAR_PATH = re.compile(
+    r"(\.(txt|md|rst|pdf|html|log|json|ya?ml|toml|xml|crc|md5|sha\d+|md5sum|sig|asc|ok|ready)"
+    r"|(^|[/.])(readme|licen[cs]e|manifest|(md5|sha\d+)sums|success|done))$",
+    re.IGNORECASE,
+)
 
 
 def has_all_hashes(request: CommitRequest) -> bool:
@@ -153,7 +161,7 @@ class _ListResolver:
         first = self._listed.setdefault(key, Addition(block_id, path))
         if first.path != path and not (is_split or replicas.has_local_paths):
             cause = "These listed files have the same bytes"
-            self._ambiguities[cause].append((path, (), f"{first.path} = {path}"))
+            self._ambiguities[cause].append(([path], (), f"{first.path} = {path}"))
         elif known and known.path == path:
             self._listed[key] = Addition(block_id, path)
 
@@ -198,7 +206,7 @@ class _ListResolver:
         return {
             **self._ambiguities,
             "These committed paths have new bytes, without a hash in --files or a --remove": (
-                describe_path(block.path) for block in self._contested.values()
+                describe_block(block, "last on") for block in self._contested.values()
             ),
             "These committed files are not in --files, may still exist, and no --remove matches": (
                 describe_path(block.path) for block in unlisted if block.row_count
@@ -206,7 +214,7 @@ class _ListResolver:
             "These committed files are on no worker, and --remove does not match them": (
                 describe_block(block, "last on") for block in kept_lost.values() if block.row_count
             ),
-            "Without --previous or --expect-rows, these unlisted files may be an earlier night": (
+            "Without --previous or --expect-rows, these unlisted files may have been skipped": (
                 self._iterate_unlisted_files() if self._may_skip_delivery() else ()
             ),
         }
@@ -217,12 +225,17 @@ class _ListResolver:
         return all(files[worker] for worker in block.holders if worker in files)
 
     def _iterate_unlisted_files(self) -> Iterator[Example]:
-        for key, block in self._changes.iterate_held("new"):
-            if block.row_count and key not in self._listed:
+        """Yield the signs of a change that an incremental list does not have."""
+        changes, files = self._changes, self._request.files or {}
+        moved = (item for item in changes.iterate_held("moved") if item[0] in self._overwritten)
+        for key, block in chain(
+            changes.iterate_held("new"), changes.iterate_held("removed"), moved
+        ):
+            if block.row_count and key not in self._listed and key not in self._removed:
                 yield describe_block(block)
-        files = self._request.files or {}
         for file in self._replicas.unreadable:
-            if files.keys().isdisjoint((file.path, f"{file.worker}:{file.path}")):
+            is_listed = file.path in files or f"{file.worker}:{file.path}" in files
+            if not (is_listed or _SIDECAR_PATH.search(file.path)):
                 yield describe_file(file.path, file.worker, file.message)
         for worker, inventory in self._replicas.inventories.items():
             yield from (describe_file(path, worker) for path in inventory.temporary_paths)

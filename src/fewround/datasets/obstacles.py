@@ -10,8 +10,8 @@ from fewround.store.records import HeldBlock
 
 _EXAMPLE_COUNT = 10
 
-# Its path, the workers concerned, and its text in a message.
-Example = tuple[str, Iterable[str], str]
+# Its paths or locations, the workers concerned, and its text in a message.
+Example = tuple[Iterable[str], Iterable[str], str]
 
 
 def report_examples(
@@ -26,7 +26,7 @@ def report_examples(
     texts[:_EXAMPLE_COUNT] = nsmallest(_EXAMPLE_COUNT, texts)
     suffix = " at least" if next(remaining, None) else ""
     message = f"{cause}: {abbreviate_names(texts, _EXAMPLE_COUNT)}{suffix}. {remedy}".rstrip()
-    paths = sorted({path for path, _, _ in listed if path})
+    paths = sorted({path for names, _, _ in listed for path in names})
     workers = sorted({worker for _, names, _ in listed for worker in names})
     return [Obstacle(code, message, tuple(paths), tuple(workers))]
 
@@ -35,12 +35,16 @@ def describe_block(block: HeldBlock, preposition: str = "on") -> Example:
     text = " = ".join(block.get_locations())
     if block.holders:
         text += f" ({preposition} {', '.join(block.holders)})"
-    return block.path, block.holders, text
+    return block.get_locations(), block.holders, text
 
 
 def describe_file(path: str, worker: str, problem: str = "") -> Example:
-    return path, [worker], f"{path} on {worker}" + (f" ({problem.rstrip('.')})" if problem else "")
+    return (
+        [path],
+        [worker],
+        f"{path} on {worker}" + (f" ({problem.rstrip('.')})" if problem else ""),
+    )
 
 
 def describe_path(path: str) -> Example:
-    return path, (), path
+    return [path], (), path

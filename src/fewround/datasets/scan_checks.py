@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from functools import cache
 from urllib.parse import unquote
 
-from fewround.datasets.copies import get_file_identity
+from fewround.datasets.copies import get_file_identity, is_active
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.globs import match_globs
 from fewround.datasets.obstacles import Example, describe_block, describe_file, report_examples
@@ -100,7 +100,7 @@ def check_silent_members(replicas: ReplicaIndex, remedy: str) -> list[Obstacle]:
         "silent_members",
         "These members did not answer, so their new files are unknown",
         (
-            ("", [name], f"{name} (its scan makes no progress)" if name in stalled else name)
+            ((), [name], f"{name} (its scan makes no progress)" if name in stalled else name)
             for name in workers
         ),
         remedy,
@@ -116,7 +116,11 @@ def check_workers(replicas: ReplicaIndex) -> list[Obstacle]:
         (describe_file(file.path, file.worker, file.message) for file in replicas.unreadable),
         "Deliver them again, or delete them.",
     )
-    empty = {worker for worker in replicas.workers if not replicas.files[worker]}
+    # A commit checks the files of every other member against its snapshot.
+    workers = replicas.workers & set(
+        dataset.new_members if dataset.latest_snapshot else replicas.workers
+    )
+    empty = {worker for worker in workers if not any(map(is_active, replicas.files[worker]))}
     found = len(replicas.workers - empty)
     if dataset.latest_snapshot is None and found < dataset.worker_count:
         message = (
@@ -127,7 +131,7 @@ def check_workers(replicas: ReplicaIndex) -> list[Obstacle]:
     return obstacles + report_examples(
         "unfinished_delivery",
         "These new members no longer have the files that they reported",
-        (("", [name], name) for name in empty.intersection(dataset.members, dataset.new_members)),
+        (((), [name], name) for name in empty.intersection(dataset.members, dataset.new_members)),
         "Mount their volumes, or remove them with `fewround dataset retire`.",
     )
 

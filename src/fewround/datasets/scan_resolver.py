@@ -199,7 +199,7 @@ class _ScanResolver:
         ambiguities: dict[str, Iterable[Example]] = {
             **self._ambiguities,
             "These committed paths have new bytes, and --remove does not match them": (
-                describe_path(block.path) for block in self._replaced.values()
+                describe_block(block, "last on") for block in self._replaced.values()
             ),
             "These committed files are on no worker, and --remove does not match them": (
                 describe_kept(lost.items(), "last on")
@@ -216,7 +216,16 @@ class _ScanResolver:
         added = {item.block_id for item in self._additions} if request.reinstate else set()
         removed = (item for item in changes.iterate_held("removed") if item[0] not in added)
         degraded = (item for item in changes.iterate_held("degraded") if item[0] not in lost)
+        active, inactive = self._replicas.active, self._replicas.inactive
+        withdrawn = (
+            key for key in active.pieces if key in inactive.whole and key not in active.whole
+        )
         return ambiguities | {
+            "These committed files have been removed or retained, and only their pieces remain": (
+                describe_kept(
+                    ((key, changes.blocks[key]) for key in withdrawn if key in changes.blocks), "on"
+                )
+            ),
             "--remove needs --expect-rows, and matches these files": (
                 describe_path(block.path) for block in self._removed.values() if block.row_count
             ),

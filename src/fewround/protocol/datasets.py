@@ -10,10 +10,10 @@ from msgspec.structs import force_setattr
 
 from fewround.protocol.block_table import Block as Block
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks, get_identity
+from fewround.protocol.deliveries import BlockId as BlockId
 from fewround.protocol.schema import RowCount, Schema
 from fewround.protocol.tables import TableLog
 
-BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 _DecimalText = Annotated[str, Meta(pattern=r"\A-?[0-9]{1,76}(\.[0-9]{1,76})?\Z")]
 RowRange = tuple[str, int, int]  # block id, start, stop
 # It begins the path of a Delta file's second entry, whose block has its directories' values.

@@ -4,9 +4,9 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from fewround.protocol.datasets import BlockId
 from fewround.protocol.schema import DatasetName, RowCount
 
+BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 # One path component, because a name is also part of `_retained/NAME/` and of `NAME.json`.
 DeliveryName = Annotated[str, Meta(pattern=r"\A[^./\x00-\x1f][^/\x00-\x1f]{0,199}\Z")]
 _SnapshotId = Annotated[str, Meta(min_length=1, max_length=200)]

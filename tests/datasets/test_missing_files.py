@@ -1,9 +1,10 @@
 """The files to restore on a worker, from inventories."""
 
+import pytest
 from msgspec.structs import replace
 
-from fewround.coordinator.datasets import ReplicaCache
 from fewround.coordinator.descriptions import find_missing_files
+from fewround.coordinator.replica_cache import ReplicaCache
 from tests.support.commits import RESTATED_X, X, Y, Z, create_inventories
 from tests.support.stores import create_file, create_piece
 
@@ -33,17 +34,9 @@ def test_tombstones_and_uncommitted_files_are_neither_counted_nor_listed(dataset
         ).under_replicated_count
         == 0
     )
-    assert dataset.commit(disks | {"c": [X]}, "unchanged").under_replicated_count == 0
+    outcome = dataset.commit(disks | {"c": [X]}, "unchanged", expect_rows=11)
+    assert outcome.under_replicated_count == 0
     assert list_missing(dataset, "b", disks | {"c": [X, Z]}) == []
-
-
-def test_a_worker_local_path_is_restored_only_on_its_last_holder(dataset):
-    other = create_file("x", "other")
-    disks = {"a": [X], "b": [X], "c": [other], "d": [other]}
-    dataset.create_and_commit(disks, replica_count=2, worker_local_paths=True)
-    assert list_missing(dataset, "b", disks | {"b": [], "d": []}) == [("a", X.path)]
-    dataset.commit(disks | {"d": []}, "unchanged")
-    assert list_missing(dataset, "b", disks | {"b": [], "d": []}) == [("a", X.path)]
 
 
 def test_no_listed_file_overwrites_a_committed_block(dataset):
@@ -54,7 +47,7 @@ def test_no_listed_file_overwrites_a_committed_block(dataset):
 
 def test_uncommitted_correction_is_reported_and_not_overwritten(dataset):
     dataset.create_and_commit({"a": [X], "b": [X]}, replica_count=2)
-    inventories = create_inventories({"a": [X], "b": [replace(RESTATED_X, modified_at=1e10)]})
+    inventories = create_inventories({"a": [X], "b": [RESTATED_X]})
     arguments = (dataset.open_repository(), "claims", "b", inventories, ReplicaCache())
     missing = dataset.run(find_missing_files(*arguments))
     assert (missing.files, [file.path for file in missing.blocked]) == ([], [X.path])
@@ -100,30 +93,58 @@ def test_lost_piece_is_listed_after_a_later_commit(dataset):
     assert list_missing(dataset, "d", disks) == [("c", SECOND_PIECE.path)]
 
 
-def test_holder_of_a_piece_gets_no_worker_local_path_of_another_worker(dataset):
-    other = create_file(Y.path, "other")
-    disks = {"a": [Y], "b": [FIRST_PIECE], "c": [SECOND_PIECE, other], "d": [other]}
+def test_retained_copy_is_a_source_and_counts_as_a_replica(dataset):
+    dataset.create_and_commit({"a": [X], "b": [X]}, replica_count=2)
+    retained = replace(X, path="_retained/tue/x", is_live=False)
+    assert list_missing(dataset, "b", {"a": [retained], "b": []}) == [("a", retained.path)]
+    assert list_missing(dataset, "b", {"a": [X], "b": [retained]}) == []
+
+
+def restore_local_files(dataset, worker, disks):
+    """Copy the listed files to `worker`, and return its files by path."""
+    arguments = (dataset.open_repository(), "claims", worker, create_inventories(disks))
+    missing = dataset.run(find_missing_files(*arguments, ReplicaCache()))
+    assert not (missing.files or missing.blocked)
+    files = {file.path: file for file in disks[worker]}
+    for item in missing.renamed:
+        assert item.target_path not in files
+        [source] = (file for file in disks[item.holder] if file.path == item.path)
+        files[item.target_path] = replace(source, path=item.target_path)
+    disks[worker] = list(files.values())
+    return files
+
+
+def test_worker_local_file_is_restored_under_its_id_by_its_last_holder(dataset):
+    first, second = (create_file("run-1/month=1/x/part", content) for content in "12")
+    disks = {"a": [first], "b": [first], "c": [second], "d": [second]}
     dataset.create_and_commit(disks, replica_count=2, worker_local_paths=True)
-    disks["c"] = []
-    assert list_missing(dataset, "c", disks) == [("d", Y.path)]
-    assert list_missing(dataset, "c", disks, "path_mismatches") == [("a", Y.path)]
-    disks["a"] = [FIRST_PIECE, SECOND_PIECE]
-    assert list_missing(dataset, "c", disks) == [("a", SECOND_PIECE.path), ("d", Y.path)]
+    disks |= {"b": [], "d": []}
+    dataset.commit(disks, "unchanged", expect_rows=200)
+    assert list(restore_local_files(dataset, "b", disks)) == [f"month=1/{first.block_id}.parquet"]
+    restore_local_files(dataset, "d", disks)
+    assert dataset.commit(disks, "unchanged").under_replicated_count == 0
 
 
-def test_source_has_the_worker_local_path_of_the_lost_copy(dataset):
-    copy = replace(X, path="replica/x")
-    disks = {"a": [X], "b": [copy], "c": [copy]}
-    dataset.create_and_commit({x: [Y] for x in disks}, replica_count=3, worker_local_paths=True)
-    dataset.commit(disks, files={f"a:{X.path}": X.block_id})
-    assert list_missing(dataset, "a", disks | {"a": []}) == []
-    assert list_missing(dataset, "b", disks | {"b": []}) == [("c", copy.path)]
-    assert list_missing(dataset, "c", disks | {"c": []}) == [("b", copy.path)]
+@pytest.mark.parametrize("is_split", [False, True], ids=["renamed file", "piece"])
+def test_worker_local_restore_keeps_two_files_that_their_holders_have_at_one_path(
+    dataset, is_split
+):
+    disks = {"a": [X, Y], "b": [X], "c": [Y]}
+    dataset.create_and_commit(disks, replica_count=2, worker_local_paths=True)
+    moved = (
+        [replace(FIRST_PIECE, path=X.path), SECOND_PIECE] if is_split else [replace(Y, path=X.path)]
+    )
+    disks |= {"a": [], "c": moved}
+    assert len(restore_local_files(dataset, "a", disks)) == 1 + len(moved)
+    assert dataset.describe(disks).under_replicated == []
+    assert dataset.commit(disks, "dry_run", dry_run=True).row_count == 11
 
 
-def test_worker_local_path_follows_a_missed_rename(dataset):
+def test_worker_local_restore_follows_a_missed_rotation(dataset):
     dataset.create_and_commit({"a": [X], "b": [X]}, replica_count=2, worker_local_paths=True)
-    disks = {"a": [replace(X, path="archive"), Y]}
-    assert list_missing(dataset, "b", disks) == [("a", "archive")]
-    dataset.commit(disks, files={f"a:{file.path}": file.block_id for file in disks["a"]})
-    assert list_missing(dataset, "b", disks) == [("a", "archive")]
+    disks = {"a": [replace(X, path="archive"), RESTATED_X]}
+    dataset.commit(disks, expect_rows=2)
+    disks["b"] = [X]
+    files = restore_local_files(dataset, "b", disks)
+    assert files.keys() == {X.path, f"{RESTATED_X.block_id}.parquet"}
+    assert dataset.commit(disks, "unchanged").under_replicated_count == 0
