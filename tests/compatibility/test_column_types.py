@@ -7,6 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fewround.client.errors import CommitRefusedError
+from fewround.errors import RefusalError
 from tests.support.cluster import run_cluster
 from tests.support.fixtures import FORMAT_2, read_result
 
@@ -39,9 +40,10 @@ def test_unused_column_that_does_not_convert_commits_once_it_is_declared_text(cl
         frame.to_parquet(str(path).format(night))
         if night == 1:
             with pytest.raises(CommitRefusedError, match="--column-type bonus_class=TYPE"):
-                cluster.client.commit_dataset("claims")
-            cluster.run_command("dataset", "commit", "claims", "--column-type", "bonus_class=text")
-        assert cluster.client.commit_dataset("claims")["row_count"] == 1600 + 400 * night
+                cluster.client.commit_dataset("claims", expect_rows=2000)
+            words = ("--expect-rows", "2000", "--column-type", "bonus_class=text")
+            cluster.run_command("dataset", "commit", "claims", *words)
+        cluster.client.commit_dataset("claims", expect_rows=1600 + 400 * night)
         assert refit_stored(cluster, "gaussian").nobs == 1600 + 400 * night
 
 
@@ -54,4 +56,5 @@ def test_refit_keeps_the_slope_of_a_column_that_is_now_categorical(cluster):
     outcome = cluster.client.commit_dataset("claims", expect_rows=400, remove="year=*")
     assert outcome["column_types"]["year"] == "categorical number"
     assert "year" in refit_stored(cluster, "gaussian").params
-    assert "year[T.2031]" in cluster.client.fit("claims", "claim_count ~ year").params
+    with pytest.raises(RefusalError, match="categorical of numbers"):
+        cluster.client.fit("claims", "claim_count ~ year")

@@ -12,10 +12,7 @@ import pyarrow as pa
 import pytest
 
 import fewround
-from fewround.columns.construction import convert_column
-from fewround.model.design.column_types import ConversionError, interpret_column
 from fewround.model.design.saved import load_model
-from tests.support.blocks import expand_column
 from tests.support.designs import bind_tables
 from tests.support.fixtures import convert_to_release
 
@@ -71,27 +68,21 @@ def test_saved_levels_match_composed_labels(name):
     assert bound.selected_row_count == 2 * fixture["fit"]["row_count"]
 
 
-def create_partition_design(formula, labels):
-    """Return the design that 0.4.0 saved for the directories `x=LABEL`."""
-    document = fewround.fit({"x": labels * 50, "y": [1, 3] * 50}, formula).document
+@pytest.mark.parametrize("term", ["C(x, fallback='2.5')", "I(x == '{}')", "I(x in ['{}'])"])
+@pytest.mark.parametrize(("value", "label"), [(True, "true"), (500, "500")])
+def test_value_stands_for_the_label_of_a_directory_once_it_is_declared(term, value, label):
+    """Release 0.4.0 saved the text of directories as declared."""
+    document = fewround.fit(
+        {"x": [label, "2.5"] * 50, "y": [1, 3] * 50}, f"y ~ {term.format(label)}"
+    ).document
     document = convert_to_release(document, "0.4.0")
-    roles = document["design"]["roles"]
-    dict(roles["column_types"])["x"]["is_declared"] = True
-    return load_model(document)[0]
-
-
-@pytest.mark.parametrize("term", ["C(x, fallback='unknown')", "I(x == '{}')", "I(x in ['{}'])"])
-@pytest.mark.parametrize(
-    ("value", "label", "canonical_label"), [(True, "True", "true"), (500, "500.0", "500")]
-)
-def test_value_converts_only_to_the_spelling_of_its_directory(term, value, label, canonical_label):
-    def interpret_value(text):
-        design = create_partition_design(f"y ~ {term.format(text)}", [text, "unknown"])
-        return expand_column(interpret_column("x", convert_column(pa.array([value])), design.roles))
-
-    assert interpret_value(canonical_label) == [canonical_label]
-    with pytest.raises(ConversionError):
-        interpret_value(label)
+    dict(document["design"]["roles"]["column_types"])["x"]["is_declared"] = True
+    fit = fewround.Fit(document)
+    with pytest.raises(fewround.RefusalError, match="x=text"):
+        fit.predict({"x": [value]})
+    assert fit.predict({"x": [value]}, column_types={"x": "text"}).equals(
+        fit.predict({"x": [label]})
+    )
 
 
 def test_new_condition_does_not_inherit_the_reading_of_a_saved_holdout():
@@ -151,15 +142,6 @@ def test_clusters_keep_the_digits_of_a_column_that_a_saved_holdout_hashes():
     actual, expected = (fewround.fit(table, cluster=x, **options) for x in ("policy", "index"))
     assert actual.result.row_count == saved.result.row_count
     assert list(actual.bse) == pytest.approx(list(expected.bse), rel=0.01)
-
-
-@pytest.mark.parametrize("term", ["C(x, fallback='2.5')", "I(fillna(x, '2.5') == '{}')"])
-@pytest.mark.parametrize(("value", "label"), [(1.0, "1.0"), (0.5, "0.50"), (True, "True")])
-def test_only_the_value_of_a_noncanonical_directory_is_refused(term, value, label):
-    roles = create_partition_design(f"y ~ {term.format(label)}", [label, "2.5"]).roles
-    assert expand_column(interpret_column("x", convert_column(pa.array([2.5])), roles)) == ["2.5"]
-    with pytest.raises(ConversionError):
-        interpret_column("x", convert_column(pa.array([value])), roles)
 
 
 def create_legacy_fit(table, formula, **options):

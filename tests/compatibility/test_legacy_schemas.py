@@ -10,6 +10,7 @@ from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange
 from fewround.protocol.schema import ColumnDefinition, ColumnType
 from fewround.protocol.specification import ModelSpecification
+from fewround.storage.records import inspect_file
 from fewround.tabular.table_files import read_table
 from tests.support.rows import compute_reply, create_source
 
@@ -19,6 +20,7 @@ def test_zoned_int96_is_readable_with_the_type_that_release_0_4_0_committed(tmp_
     starts = pd.date_range("2024-01-01", periods=2, freq="MS", tz=zone)
     pd.DataFrame({"start": starts, "y": 1}).to_parquet(tmp_path / "a.parquet", flavor="spark")
     source = create_source(read_table(tmp_path / "a.parquet"))
+    source.file_schema = inspect_file(tmp_path, "a.parquet").schema
     schema = {"start": ColumnDefinition(ColumnType("timestamp"))}
     snapshot = Snapshot("claims", "1", (), schema=schema)
     program = bind_design(ModelSpecification(formula="y ~ C(month(start))"))

@@ -1,5 +1,6 @@
 """A commit derives its schema from the new files, or once from all files of an earlier release."""
 
+import msgspec
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -8,7 +9,13 @@ from msgspec.structs import replace
 
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.hash_samples import HashSettings
-from fewround.protocol.schema import ColumnDefinition, ColumnType, format_definition
+from fewround.protocol.schema import (
+    ColumnDefinition,
+    ColumnType,
+    decode_schema,
+    format_definition,
+    parse_definition,
+)
 from fewround.storage.split import split_block
 from fewround.store.changelog import create_entry
 from fewround.store.records import DatasetRecord
@@ -125,7 +132,7 @@ def test_type_from_release_0_4_0_stays_only_if_a_file_has_a_value(history, last_
     values = pa.array([*[None] * 9000, last_value], pa.float64())
     history.data.write_file("a", {"x": values}, write_statistics=False)
     schema = history.commit().schema
-    schema["x"] = replace(schema["x"], has_only_nulls=False)
+    schema["x"] = replace(schema["x"], has_only_nulls=False, is_complete=False)
     history.data.write_file("b", {"x": ["01"]})
     assert history.commit().schema["x"].type.kind == expected
 
@@ -185,7 +192,7 @@ def test_int96_of_release_0_4_0_takes_the_zone_of_the_committed_files(history, z
     history.commit().schema["x"] = ColumnDefinition(ColumnType("timestamp"))
     history.data.write_file("b", {"x": second}, flavor="spark")
     definition = history.commit().schema["x"]
-    assert (definition.type, definition.may_lack_zone) == (ColumnType("timestamp", expected), False)
+    assert (definition.type, definition.is_complete) == (ColumnType("timestamp", expected), True)
 
 
 def test_legacy_utc_column_gets_the_type_of_a_new_dataset(tmp_path):
@@ -197,3 +204,40 @@ def test_legacy_utc_column_gets_the_type_of_a_new_dataset(tmp_path):
     schema["x"] = ColumnDefinition(ColumnType("timestamp"))  # as 0.4.0 saved it
     history.data.write_file("b", {"x": second}, flavor="spark")
     assert history.commit().schema["x"].type == expected
+
+
+def test_zoned_partition_of_an_earlier_release_takes_its_recorded_zone(history):
+    starts = pd.date_range("2024-01-01", periods=2, freq="MS", tz="Europe/Paris")
+    frame = pd.DataFrame({"x": starts, "y": [1, 2]})
+    frame[:1].to_parquet(history.data.directory, partition_cols=["x"])
+    history.commit().schema["x"] = ColumnDefinition(ColumnType("timestamp"), is_partition=True)
+    frame[1:].to_parquet(history.data.directory, partition_cols=["x"])
+    assert history.commit().list_changed_types() == {"x": "timestamp:Europe/Paris"}
+
+
+@pytest.mark.parametrize(("zone", "source"), [(None, ",source=Europe/Paris"), ("UTC", "")])
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+def test_declared_zone_is_the_source_of_times_without_one(
+    history, zone, source, is_earlier_release
+):
+    history.data.write_file("a", {"x": pa.array([1], pa.timestamp("s", zone))})
+    schema = history.commit(column_types={"x": "timestamp:Europe/Paris"}).schema
+    if is_earlier_release:
+        schema["x"] = parse_definition("timestamp:Europe/Paris")
+    history.data.write_file("b", {"x": pa.array([2], pa.timestamp("s", "UTC"))})
+    assert format_definition(history.commit().schema["x"]) == f"timestamp:Europe/Paris{source}"
+
+
+def test_schema_of_format_4_keeps_the_utc_of_its_table():
+    content = msgspec.msgpack.encode(
+        {"x": {"type": {"kind": "timestamp", "time_zone": "Asia/Tokyo", "stores_utc": True}}}
+    )
+    assert format_definition(decode_schema(content)["x"]) == "timestamp:Asia/Tokyo,source=UTC"
+
+
+def test_padded_directories_stay_text_after_the_replacement_of_every_file(history):
+    first = history.data.write_file("month=09/a", {"y": [1]})
+    history.commit()
+    first.unlink()
+    history.data.write_file("month=10/a", {"y": [2]})
+    assert history.commit().schema["month"].type.kind == "text"

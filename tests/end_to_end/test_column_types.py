@@ -1,7 +1,9 @@
 """The same rows give the same fit and the same verdict, whatever types and layout store them."""
 
+import re
 from datetime import date
 from decimal import Decimal
+from functools import partial
 
 import numpy as np
 import pandas as pd
@@ -81,7 +83,7 @@ class Dataset:
 
 @pytest.fixture
 def dataset(cluster, request):
-    return Dataset(cluster, request.node.name.replace("[", "-").replace("]", "")[-100:])
+    return Dataset(cluster, "d" + re.sub(r"\W", "-", request.node.name)[-100:])
 
 
 def create_policies(generator, first_id, row_count=400):
@@ -179,7 +181,7 @@ def create_times(zone):
         (
             create_times("Europe/Paris"),
             create_times(None),
-            "timestamp:Europe/Paris",
+            "timestamp:Europe/Paris,source=Europe/Paris",
             ["1970-01-01", "1970-01-01T01:00", "1970-01-01T02:00"],
         ),
         (create_ordered(["b", "a"]), create_ordered(["a", "b"]), "a<b", ["a", "b"]),
@@ -226,12 +228,12 @@ def test_replacing_every_file_changes_the_type_but_not_a_refit(dataset):
     dataset.commit()
     previous = dataset.client.fit(dataset.name, "claims ~ x")
     dataset.write_column("a", ["1", "2", "3"])
-    assert dataset.commit()["column_types"] == {"x": "text"}
+    assert dataset.commit(remove="a", expect_rows=600)["column_types"] == {"x": "text"}
     assert dataset.client.refit(previous).params.to_dict() == pytest.approx(
         previous.params.to_dict(), abs=1e-3
     )
     dataset.write_column("a", ["1", "2", "3+"])
-    dataset.commit()
+    dataset.commit(remove="a", expect_rows=600)
     with pytest.raises(fewround.RefusalError, match=r"'x' has the type number.*files: a "):
         dataset.client.refit(previous)
 
@@ -270,19 +272,6 @@ def test_later_directory_has_the_type_of_the_first(dataset, committed, delivered
     assert dataset.list_levels() == levels
 
 
-def test_number_stands_for_a_text_directory_only_if_none_is_padded(dataset):
-    for text in ("1", "other"):
-        dataset.write_column(f"x={text}/a", None)
-    dataset.commit()
-    fit = dataset.client.fit(dataset.name, "claims ~ C(x, fallback='other')")
-    assert fit.predict({"x": [1]}).equals(fit.predict({"x": ["1"]}))
-    dataset.write_column("x=02/a", None)
-    dataset.commit()
-    fit = dataset.client.fit(dataset.name, "claims ~ C(x, fallback='other')")
-    with pytest.raises(fewround.RefusalError, match="has the type text"):
-        fit.predict({"x": [2]})
-
-
 @pytest.mark.parametrize("key", [[], ["noise", "x"]], ids=["all", "key"])
 def test_float32_repeats_the_partition_value_that_is_its_label(dataset, key):
     dataset.client.create_dataset(dataset.name, 1, key=key)
@@ -292,7 +281,7 @@ def test_float32_repeats_the_partition_value_that_is_its_label(dataset, key):
     dataset.write_file("compacted", table)
     assert dataset.expect_refusal("repeated_rows")["paths"] == ["compacted", "x=0.1/a"]
     original.unlink()
-    assert dataset.commit(expect_rows=600)["row_count"] == 600
+    assert dataset.commit(expect_rows=600, remove="x=0.1/a")["row_count"] == 600
 
 
 def create_frame(seed, labels, is_ordered=False):
@@ -317,11 +306,16 @@ def test_categorical_in_a_file_gives_the_fit_of_the_frame(dataset, labels, is_or
         frame = pa.Table.from_pandas(frame).replace_schema_metadata()
         dataset.write_file("a", frame)
     dataset.commit()
-    fit, expected = (
-        dataset.client.fit(dataset.name, "claims ~ x"),
-        fewround.fit(frame, "claims ~ x"),
+    is_slope, formula = (
+        writer == "arrow" and not is_ordered and labels[0] != str(labels[0]),
+        "claims ~ x",
     )
-    is_slope = writer == "arrow" and not is_ordered and not isinstance(labels[0], str)
+    if not (is_slope or isinstance(labels[0], str)):
+        for fit_rows in (partial(dataset.client.fit, dataset.name), partial(fewround.fit, frame)):
+            with pytest.raises(fewround.RefusalError, match="categorical of numbers"):
+                fit_rows(formula)
+        formula = "claims ~ C(x)"
+    fit, expected = dataset.client.fit(dataset.name, formula), fewround.fit(frame, formula)
     assert len(fit.params) == (2 if is_slope else 3)
     assert list(fit.params.index) == list(expected.params.index)
     np.testing.assert_allclose(fit.params, expected.params, atol=2e-3)
@@ -355,13 +349,12 @@ def test_refit_keeps_its_term_when_a_column_becomes_or_ceases_to_be_categorical(
     frames = [create_frame(0, [1, 2, 3]).astype({"x": int}), create_frame(1, [1, 2, 3])]
     write_frame(dataset, "a", frames[was_factor])
     dataset.commit()
-    previous = dataset.client.fit(dataset.name, "claims ~ x")
+    previous = dataset.client.fit(dataset.name, "claims ~ C(x)" if was_factor else "claims ~ x")
     write_frame(dataset, "a", frames[not was_factor])
     expected_type = "number" if was_factor else "categorical number"
-    assert dataset.commit()["column_types"] == {"x": expected_type}
+    assert dataset.commit(remove="a", expect_rows=600)["column_types"] == {"x": expected_type}
     assert len(previous.params) == 2 + was_factor
     assert list(dataset.client.refit(previous).params.index) == list(previous.params.index)
-    assert len(dataset.client.fit(dataset.name, "claims ~ x").params) == 3 - was_factor
     dataset.commit(column_types={"x": "number"})
     assert len(dataset.client.fit(dataset.name, "claims ~ x").params) == 2
 
@@ -397,11 +390,6 @@ def test_distinct_keys_commit_and_their_copies_do_not(dataset, use_dictionary):
     assert dataset.expect_refusal("repeated_rows")["paths"] == ["a", "b"]
 
 
-CHANGED_KIND = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A result does not show that no value changed."
-)
-
-
 DATES = [date(2023, 7, 1), date(2024, 7, 1)]
 
 
@@ -411,10 +399,12 @@ DATES = [date(2023, 7, 1), date(2024, 7, 1)]
         (DATES, "year", "date"),
         (DATES, "year", "timestamp"),
         ([0, 1], "I", "boolean"),
-        pytest.param(DATES, "year", "text", marks=CHANGED_KIND),
+        (DATES, "year", "text"),
     ],
 )
-def test_lossless_type_change_keeps_the_deviance_test(dataset, values, term, declared):
+def test_deviance_test_needs_a_change_of_type_that_keeps_every_value(
+    dataset, values, term, declared
+):
     dataset.write_column("a", values)
     dataset.commit()
     formula = f"claims ~ C({term}(x))"
@@ -422,20 +412,25 @@ def test_lossless_type_change_keeps_the_deviance_test(dataset, values, term, dec
     expected = smaller.compare(dataset.client.fit(dataset.name, f"{formula} + noise"))
     dataset.commit(column_types={"x": declared})
     test = smaller.compare(dataset.client.fit(dataset.name, f"{formula} + noise"))["deviance_test"]
-    assert test is not None
+    if declared == "text":  # a result does not show that no value has changed
+        assert test is None
+        smaller = dataset.client.fit(dataset.name, formula)
+        test = smaller.compare(dataset.client.fit(dataset.name, f"{formula} + noise"))[
+            "deviance_test"
+        ]
     assert test["statistic"] == pytest.approx(expected["deviance_test"]["statistic"], abs=0.01)
 
 
-@pytest.mark.parametrize("value", [12345.67, 1048576.2])
+@pytest.mark.parametrize(("value", "scale"), [(12345.67, 2), (654321.1, 1)])
 @pytest.mark.parametrize("dtypes", [("float32", "float64"), ("float64", "float32")])
-def test_refit_gives_a_float32_and_its_decimal_one_rare_level(dataset, value, dtypes):
+def test_refit_gives_a_float32_and_its_decimal_one_rare_level(dataset, value, scale, dtypes):
     generator, tables = np.random.default_rng(0), []
     for dtype in (dtypes[0], *dtypes):
         values = np.repeat([1, 2, value], [5000, 5000, 8])
         columns = {"claims": generator.poisson(1 + (values > 2)), "noise": generator.random(10008)}
         tables.append(pa.table(columns | {"x": values}))
         dataset.write_file(str(len(tables)), columns | {"x": values.astype(dtype)})
-        dataset.commit()
+        dataset.commit(column_types={"x": f"number,scale={scale}"})
         if len(tables) == 1:
             fit = dataset.client.fit(dataset.name, "claims ~ C(x, fallback=1)")
         else:
@@ -445,30 +440,18 @@ def test_refit_gives_a_float32_and_its_decimal_one_rare_level(dataset, value, dt
     assert list(fit.bse) == pytest.approx(list(expected.bse), rel=0.02)
 
 
-@pytest.mark.parametrize("value", [12345.67, 654321.1, 20240101])
-def test_clusters_of_float32_and_float64_files_are_merged_or_refused(dataset, value):
-    def count_clusters(path, values):
-        dataset.write_column(path, values)
-        dataset.commit()
-        return dataset.client.fit(dataset.name, "claims ~ 1", cluster="x").result.cluster_count
-
-    values = np.array([0.5, 1, value])
-    assert count_clusters("a", values.astype(np.float32)) == 3
-    assert count_clusters("b", values.astype(np.float32).astype(np.float64)) == 3
-    if value == 12345.67:
-        assert count_clusters("c", values) == 3
-    else:
-        with pytest.raises(fewround.RefusalError, match="as float32"):
-            count_clusters("c", values)
-
-
-def test_float32_cluster_whose_shortest_decimal_differs_is_refused(dataset):
-    values = np.array([0.5, 1, 48.1234567])
+@pytest.mark.parametrize(("value", "scale"), [(12345.67, 2), (48.1234567, 4), (20240101, -2)])
+def test_clusters_of_float32_and_float64_files_need_a_scale(dataset, value, scale):
+    values = np.array([0, 100, value])
     dataset.write_column("a", values.astype(np.float32))
-    dataset.write_column("b", values)
+    dataset.write_column("b", values.astype(np.float32).astype(np.float64))
+    dataset.write_column("c", values)
     dataset.commit()
-    with pytest.raises(fewround.RefusalError, match="as float32"):
+    with pytest.raises(fewround.RefusalError, match="x=number,scale=N"):
         dataset.client.fit(dataset.name, "claims ~ 1", cluster="x")
+    dataset.commit(column_types={"x": f"number,scale={scale}"})
+    cluster_count = dataset.client.fit(dataset.name, "claims ~ 1", cluster="x").result.cluster_count
+    assert cluster_count == 3
 
 
 def commit_partitions(dataset, labels):
@@ -478,47 +461,45 @@ def commit_partitions(dataset, labels):
 
 
 @pytest.mark.parametrize("value", [202402, date(2024, 2, 1), True])
-def test_predict_refuses_a_type_that_no_partition_label_has(dataset, value):
+@pytest.mark.parametrize("term", ["I(x == '2024-02')", "C(x, fallback='2024-01')"])
+def test_predict_refuses_another_type_for_a_text_partition(dataset, value, term):
     commit_partitions(dataset, ["2024-01", "2024-02"])
-    fit = dataset.client.fit(dataset.name, "claims ~ I(x == '2024-02')")
-    with pytest.raises(fewround.RefusalError, match="none of the saved model's labels"):
+    fit = dataset.client.fit(dataset.name, f"claims ~ {term}")
+    with pytest.raises(fewround.RefusalError, match="text"):
         fit.predict({"x": [value]})
 
 
-def test_refit_refuses_a_type_that_no_partition_label_has(dataset):
-    paths = commit_partitions(dataset, ["2024-01", "2024-02"])
-    fit = dataset.client.fit(dataset.name, "claims ~ 1", where="x != '2024-02'")
-    for path in paths:
-        path.unlink()
-    commit_partitions(dataset, [202401, 202402])
-    with pytest.raises(fewround.RefusalError, match="none of the saved model's labels"):
-        dataset.client.refit(fit)
-    with pytest.raises(fewround.RefusalError, match="none of the saved model's labels"):
-        dataset.client.evaluate(fit, snapshot="latest")
-
-
-def test_numbers_match_a_text_partition_that_has_some(dataset):
+def test_saved_fit_reads_directories_of_another_type_once_they_are_declared(dataset):
     paths = commit_partitions(dataset, [1, "A"])
-    fit = dataset.client.fit(dataset.name, "claims ~ I(x == '1')")
-    assert list(fit.predict({"x": [1, 2]})) == list(fit.predict({"x": ["1", "A"]}))
+    fit = dataset.client.fit(dataset.name, "claims ~ 1", where="x != '1'")
     for path in paths:
         path.unlink()
     for label in (1, 2):
         dataset.write_column(f"x={label}/b.parquet", None)
-    dataset.commit(files=["x=1/b.parquet", "x=2/b.parquet"])
-    assert (dataset.get_type(), dataset.client.refit(fit).nobs) == ("number", 1200)
-
-
-@pytest.mark.xfail(strict=True, raises=fewround.RefusalError, reason="the model has no such label")
-def test_numbers_are_scored_beside_a_label_that_is_no_number(dataset):
-    commit_partitions(dataset, [1, "A"])
-    fit = dataset.client.fit(dataset.name, "claims ~ I(x == 'A')")
-    assert list(fit.predict({"x": [1]})) == list(fit.predict({"x": ["1"]}))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the label 12 admits numbers")
-def test_number_does_not_miss_a_padded_label_of_declared_text(dataset):
-    dataset.write_column("a.parquet", ["01", "12", "A"])
+    dataset.commit(files=["x=1/b.parquet", "x=2/b.parquet"], remove="*/a.parquet")
+    with pytest.raises(fewround.RefusalError, match="x=text"):
+        dataset.client.refit(fit)
+    with pytest.raises(fewround.RefusalError, match="x=text"):
+        dataset.client.evaluate(fit, snapshot="latest")
     dataset.commit(column_types={"x": "text"})
-    fit = dataset.client.fit(dataset.name, "claims ~ I(x in ['01', '12'])")
-    assert list(fit.predict({"x": [1]})) == list(fit.predict({"x": ["01"]}))
+    assert dataset.client.refit(fit).nobs == 600
+
+
+@pytest.mark.parametrize("term", ["I(x == 'A')", "I(x in ['01', '12'])", "C(x, fallback='A')"])
+@pytest.mark.parametrize("is_partition", [False, True])
+def test_number_is_a_label_only_where_that_is_declared(dataset, term, is_partition):
+    if is_partition:
+        commit_partitions(dataset, ["01", "12", "A"])
+    else:
+        dataset.write_column("a.parquet", ["01", "12", "A"])
+        dataset.write_column("b.parquet", [12])
+        dataset.commit(column_types={"x": "text"})
+    fit = dataset.client.fit(dataset.name, f"claims ~ {term}")
+    assert dataset.client.evaluate(fit)["deviance"] == pytest.approx(fit.result.deviance)
+    texts, numbers = ({"x": [value] * 2, "claims": [0, 1]} for value in ("12", 12))
+    for score in (fit.predict, partial(fewround.evaluate, fit)):
+        with pytest.raises(fewround.RefusalError, match="x=text"):
+            score(numbers)
+    assert fit.predict(numbers, column_types={"x": "text"}).equals(fit.predict(texts))
+    evaluation = fewround.evaluate(fit, numbers, column_types={"x": "text"})
+    assert evaluation["expected"] == pytest.approx(fit.predict(texts).sum())

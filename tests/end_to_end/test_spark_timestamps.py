@@ -8,22 +8,18 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from msgspec.structs import replace
 
 import fewround
 from fewround.client.errors import CommitRefusedError
-from fewround.model.design.design import Roles
-from fewround.model.design.saved import load_model
-from fewround.model.design.type_conflicts import find_conflicting_columns
-from fewround.passes.binding.column_types import ColumnTypesRequest
-from fewround.programs.binding.column_types import bind_column_types
-from fewround.protocol.schema import ColumnDefinition, ColumnType
 from fewround.storage.split import split_block
 from tests.support.cluster import run_cluster, run_command
 from tests.support.fixtures import convert_to_release
 
 ZONE, FORMULA = "Europe/Berlin", "claims ~ C(year(start))"
 COLUMN_TYPES = {"start": f"timestamp:{ZONE}"}
+LOCAL_TYPES = {"start": f"timestamp:{ZONE},source={ZONE}"}
+REPLACEMENT = {"remove": "*", "expect_rows": 4000}
+TABLE_ID = "0f8fad5b-d9cb-469f-a165-70867728950e"
 SPARK_FIELDS = [
     {"name": name, "type": type_name, "nullable": True, "metadata": {}}
     for name, type_name in [("id", "long"), ("start", "timestamp"), ("claims", "long")]
@@ -53,7 +49,7 @@ def write_spark_file(path, frame, uses_int96=True):
 def append_delta_version(directory, version, frame, uses_int96):
     path = directory / f"part-{version}.parquet"
     write_spark_file(path, frame, uses_int96)
-    metadata = {"id": "0f8fad5b-d9cb-469f-a165-70867728950e", "schemaString": SPARK_SCHEMA}
+    metadata = {"id": TABLE_ID, "schemaString": SPARK_SCHEMA}
     metadata |= {"format": {"provider": "parquet", "options": {}}}
     addition = {"path": path.name, "size": path.stat().st_size, "partitionValues": {}}
     actions = [
@@ -83,11 +79,13 @@ def compute_drift(fit, frame):
     return ((fit.params - expected.params).abs() / expected.bse).max()
 
 
-def check_file_predictions(fit, input_path, expected):
+def check_file_predictions(fit, input_path, expected, *options):
     """`expected` is None for a refusal."""
     fit_path, output_path = input_path.with_name("fit.json"), input_path.with_name("out.parquet")
     fit.save(fit_path)
-    process = run_command("predict", fit_path, input_path, "--output", output_path, exit_code=None)
+    process = run_command(
+        "predict", fit_path, input_path, "--output", output_path, *options, exit_code=None
+    )
     if expected is None:
         assert process.returncode == 3
         assert "time zone" in process.stderr
@@ -152,15 +150,11 @@ def test_partitioned_spark_file_keeps_its_instants(tmp_path):
         assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
 
 
-def convert_to_earlier_fit(fit, release="0.4.0"):
-    """Return `fit` with a declared zone, and without the fields that `release` did not save."""
+def convert_to_earlier_fit(fit):
+    """Return `fit` as release 0.4.0 saved it for a declared zone."""
     document = convert_to_release(fit.document, "0.4.0")
-    roles = document["design"]["roles"]
-    del roles["untyped_columns"]
-    if release != "0.4.0":
-        roles["legacy_columns"] = []
-    column_type = dict(roles["column_types"])["start"]
-    column_type.pop("int96_writers", None)
+    column_type = dict(document["design"]["roles"]["column_types"])["start"]
+    column_type.pop("source_zone", None)
     column_type["is_declared"] = True
     return fewround.Fit(document)
 
@@ -176,15 +170,13 @@ def write_pandas_file(path, frame, uses_int96=True):
     frame.to_parquet(path, use_deprecated_int96_timestamps=uses_int96, index=False)
 
 
-@pytest.mark.parametrize("release", ["0.4.0", "development"])
 @pytest.mark.parametrize("write_file", [write_spark_file, write_pandas_file])
-def test_legacy_fit_with_a_declared_zone_keeps_its_prices(tmp_path, release, write_file):
+def test_legacy_fit_with_a_declared_zone_keeps_its_prices(tmp_path, write_file):
     frame = create_policies()
     fit = fewround.fit(frame, FORMULA)
     write_file(tmp_path / "in.parquet", frame)
-    is_shifted = release == "0.4.0" or write_file is write_spark_file
-    expected = fit.predict({"start": frame["start"].dt.tz_convert(None if is_shifted else ZONE)})
-    check_file_predictions(convert_to_earlier_fit(fit, release), tmp_path / "in.parquet", expected)
+    expected = fit.predict({"start": frame["start"].dt.tz_convert(None)}, column_types=COLUMN_TYPES)
+    check_file_predictions(convert_to_earlier_fit(fit), tmp_path / "in.parquet", expected)
 
 
 @pytest.mark.parametrize("name", ["part-0.parquet", "part-1.parquet"])
@@ -197,12 +189,13 @@ def test_pandas_copy_of_spark_file_needs_a_zone(tmp_path, name):
         with pytest.raises(fewround.RefusalError, match="no time zone"):
             fit.predict(copy)
         copy.to_parquet(path.with_name(name))
-        with pytest.raises(CommitRefusedError, match=f"without a zone.*{name}"):
-            cluster.client.commit_dataset("claims")
+        options = REPLACEMENT if name == path.name else {}
+        with pytest.raises(CommitRefusedError, match=f"{name}.*source=ZONE"):
+            cluster.client.commit_dataset("claims", **options)
         copy["start"] = copy["start"].dt.tz_localize("UTC")
         np.testing.assert_allclose(fit.predict(copy), fit.predict(frame))
         copy.to_parquet(path.with_name(name))
-        cluster.client.commit_dataset("claims")
+        cluster.client.commit_dataset("claims", **options)
         assert compute_drift(cluster.client.refit(fit), frame) < 0.02
 
 
@@ -212,7 +205,7 @@ def test_local_times_of_spark_and_pandas_need_a_plain_timestamp(tmp_path):
     write_spark_file(directory / "0.parquet", frame[:2000])
     write_pandas_file(directory / "1.parquet", frame[2000:], uses_int96=False)
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        with pytest.raises(CommitRefusedError, match="start=timestamp"):
+        with pytest.raises(CommitRefusedError, match="start=TYPE"):
             fit_with_declared_zone(cluster)
         cluster.client.commit_dataset("claims", column_types={"start": "timestamp"})
         assert compute_drift(cluster.client.fit("claims", FORMULA), frame) < 0.02
@@ -226,8 +219,6 @@ def test_legacy_fit_scores_int96_but_is_not_refitted(tmp_path, starts_with_int96
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         fit = fit_with_declared_zone(cluster)
         legacy = convert_to_earlier_fit(fit)
-        roles = (load_model(x.document)[0].roles for x in (fit, legacy))
-        assert find_conflicting_columns(*roles) == ({"start"} if starts_with_int96 else set())
         write_file(directory / "1.parquet", frame[2000:])
         cluster.client.commit_dataset("claims")
         if starts_with_int96:
@@ -253,7 +244,7 @@ def test_fit_of_local_times_is_not_refitted_with_utc_files(tmp_path):
 
 
 @pytest.mark.parametrize("holdout", [None, "hash(start) % 2 == 0"])
-def test_untyped_fit_of_dates_takes_a_declared_zone_unless_hashed(tmp_path, holdout):
+def test_untyped_fit_of_dates_is_not_refitted_with_utc_files(tmp_path, holdout):
     frame, directory = create_policies(), tmp_path / "data/worker/claims"
     write_pandas_file(directory / "0.parquet", frame.assign(start=frame["start"].dt.date)[:2000])
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
@@ -261,11 +252,8 @@ def test_untyped_fit_of_dates_takes_a_declared_zone_unless_hashed(tmp_path, hold
         instants = frame.assign(start=frame["start"].dt.tz_convert("UTC"))
         instants[2000:].to_parquet(directory / "1.parquet")
         fit_with_declared_zone(cluster)
-        if holdout:
-            with pytest.raises(fewround.RefusalError, match="as UTC in others"):
-                cluster.client.refit(fit)
-        else:
-            assert compute_drift(cluster.client.refit(fit), frame) < 0.02
+        with pytest.raises(fewround.RefusalError, match="as UTC in others"):
+            cluster.client.refit(fit)
 
 
 def test_legacy_refit_is_refused_if_spark_replaces_every_file(tmp_path):
@@ -275,7 +263,7 @@ def test_legacy_refit_is_refused_if_spark_replaces_every_file(tmp_path):
         fit = convert_to_earlier_fit(fit_with_declared_zone(cluster))
         assert compute_drift(cluster.client.refit(fit), frame) < 0.02
         write_spark_file(path, frame)
-        cluster.client.commit_dataset("claims")
+        cluster.client.commit_dataset("claims", **REPLACEMENT)
         with pytest.raises(fewround.RefusalError, match="'start' in UTC"):
             cluster.client.refit(fit)
 
@@ -303,7 +291,7 @@ def test_fit_without_a_zone_is_not_refitted_after_a_spark_rewrite(tmp_path):
         cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
         assert compute_drift(cluster.client.refit(fit), frame) < 0.02
         write_spark_file(path, frame)
-        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
+        cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES, **REPLACEMENT)
         with pytest.raises(fewround.RefusalError, match="'start' in UTC"):
             cluster.client.refit(fit)
         with pytest.raises(fewround.RefusalError, match="'start' in UTC"):
@@ -322,8 +310,7 @@ def test_refit_in_utc_does_not_mix_clocks(tmp_path):
             tmp_path / "data/worker/claims/1.parquet", remove_zone(frame[2000:]), uses_int96=False
         )
         cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
-        with pytest.raises(fewround.RefusalError, match="as UTC in others"):
-            cluster.client.refit(fit)
+        assert compute_drift(cluster.client.refit(fit), utc_frame) < 0.02
 
 
 @pytest.mark.parametrize("is_delta", [False, True])
@@ -335,31 +322,12 @@ def test_refit_follows_redeclared_zone(tmp_path, is_delta):
         fit = cluster.client.refit(fit_with_declared_zone(cluster))
         shutil.rmtree(path.with_name("_delta_log"), ignore_errors=True)
         write_pandas_file(path, remove_zone(frame), uses_int96=False)
-        cluster.client.commit_dataset(
-            "claims", column_types=COLUMN_TYPES, expect_rows=len(frame), reinstate=["*"]
-        )
+        tables = {"remove_tables": [TABLE_ID]} if is_delta else {}
+        cluster.client.commit_dataset("claims", column_types=LOCAL_TYPES, **REPLACEMENT, **tables)
         refit = cluster.client.refit(fit, max_rate_change=0.001)
     assert compute_drift(refit, frame) < 0.02
     assert not refit.result.changes.exceeds_max_rate_change
     np.testing.assert_allclose(refit.predict(remove_zone(frame)), refit.predict(frame))
-
-
-def test_zone_of_an_earlier_release_does_not_make_a_pandas_copy_local(monkeypatch):
-    """Its schema does not show that Spark wrote the files that the copy has replaced."""
-    declared = ColumnType("timestamp", ZONE, is_declared=True)
-    roles = Roles(column_types=(("start", replace(declared, int96_writers=("spark",))),))
-
-    def answer_exchange(_, request):
-        yield from ()
-        found = declared if isinstance(request, ColumnTypesRequest) else ColumnType("timestamp")
-        return ColumnTypesRequest(("start",)).create_stored_result(
-            {"start": ColumnDefinition(found)}
-        )
-
-    monkeypatch.setattr("fewround.programs.binding.column_types.run_exchange", answer_exchange)
-    with pytest.raises(StopIteration) as stop:
-        next(bind_column_types(roles, ["start"]))
-    assert stop.value.value[0] == roles
 
 
 @pytest.mark.parametrize("name", ["0.parquet", "1.parquet"])
@@ -368,9 +336,9 @@ def test_spark_extract_in_inferred_zone_needs_a_zone(tmp_path, name):
     write_pandas_file(path.with_name("0.parquet"), frame[:2000], uses_int96=False)
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         first = cluster.client.fit("claims", FORMULA)
-        np.testing.assert_allclose(first.predict(remove_zone(frame)), first.predict(frame))
         write_spark_file(path, frame[2000:])
-        cluster.client.commit_dataset("claims")
+        options = {"remove": name, "expect_rows": 2000} if name == "0.parquet" else {}
+        cluster.client.commit_dataset("claims", **options)
         fits = [cluster.client.refit(first)]
         if name == "1.parquet":  # otherwise no file names a zone
             fits.append(cluster.client.fit("claims", FORMULA))
@@ -399,39 +367,61 @@ def test_text_copy_of_spark_file_needs_an_offset(tmp_path, is_delta):
         check_file_predictions(fit, tmp_path / "in.csv", fit.predict(frame))
 
 
-@pytest.mark.parametrize("starts_with_text", [False, True])
-def test_committed_text_beside_spark_file_needs_an_offset(tmp_path, starts_with_text):
+@pytest.mark.parametrize("is_text", [False, True])
+def test_committed_copy_of_a_spark_file_needs_a_source_zone(tmp_path, is_text):
     frame, directory = create_policies(), tmp_path / "data/worker/claims"
+    copy = frame.assign(start=frame.start.dt.tz_convert(None).astype(str if is_text else "M8[us]"))
+    write_spark_file(directory / "spark.parquet", frame[:2000])
+    write_pandas_file(directory / "copy.parquet", copy[2000:], uses_int96=False)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        with pytest.raises(CommitRefusedError, match=rf"copy\.parquet.*{ZONE},source=ZONE"):
+            fit_with_declared_zone(cluster)
+        cluster.client.commit_dataset(
+            "claims", column_types={"start": f"timestamp:{ZONE},source=UTC"}
+        )
+        fit = cluster.client.refit(cluster.client.fit("claims", FORMULA))
+    assert compute_drift(fit, frame) < 0.02
 
-    def write_texts(time_zone):
-        copy = frame.assign(start=frame.start.dt.tz_convert(time_zone).astype(str))
-        write_pandas_file(directory / "text.parquet", copy[2000:])
 
-    writers = [lambda: write_spark_file(directory / "spark.parquet", frame[:2000])]
-    writers.insert(0 if starts_with_text else 1, lambda: write_texts(None))
-    writers[0]()
+def test_copy_of_int96_that_the_fit_never_saw_needs_its_zone(tmp_path):
+    frame = create_policies()
+    write_spark_file(tmp_path / "data/worker/claims/0.parquet", frame, uses_int96=False)
+    write_spark_file(tmp_path / "extract.parquet", frame)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit = fit_with_declared_zone(cluster)
+    pd.read_parquet(tmp_path / "extract.parquet").to_parquet(tmp_path / "copy.parquet")
+    check_file_predictions(fit, tmp_path / "copy.parquet", None)
+    options = ("--column-type", "start=timestamp:UTC")
+    check_file_predictions(fit, tmp_path / "copy.parquet", fit.predict(frame), *options)
+
+
+@pytest.mark.parametrize("where", ["id >= 5", "start >= '1900-01-01'"])
+def test_early_spark_time_needs_a_source_zone_unless_where_excludes_it(tmp_path, where):
+    frame, directory = create_policies(), tmp_path / "data/worker/claims"
+    frame["start"] = frame.start.dt.tz_convert("UTC")
+    frame.loc[:4, "start"] = pd.Timestamp("1753-01-01", tz="UTC")
+    directory.mkdir(parents=True)
+    table = pa.table(frame).replace_schema_metadata({"org.apache.spark.version": "2.4.8"})
+    pq.write_table(table, directory / "0.parquet")
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         cluster.client.commit_dataset("claims", column_types=COLUMN_TYPES)
-        writers[1]()
-        with pytest.raises(CommitRefusedError, match=r"text\.parquet.*needs an offset"):
-            cluster.client.commit_dataset("claims")
-        write_texts("UTC")
-        assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
+        assert cluster.client.fit("claims", FORMULA, where=where).nobs == len(frame) - 5
+        with pytest.raises(fewround.RefusalError, match="source=ZONE"):
+            cluster.client.fit("claims", "claims ~ 1", where="start < '2030-01-01'")
+        cluster.client.commit_dataset("claims", column_types=LOCAL_TYPES)
+        assert cluster.client.fit("claims", "claims ~ 1", where="start < '2030-01-01'").nobs == len(
+            frame
+        )
 
 
-EQUAL_RULES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A result does not show that no time changed."
-)
-
-
-@pytest.mark.parametrize("zone", [ZONE, "UTC", pytest.param("Europe/Paris", marks=EQUAL_RULES)])
-def test_deviance_test_needs_equal_local_times(tmp_path, zone):
+@pytest.mark.parametrize("zone", [ZONE, "UTC", "Europe/Paris"])
+def test_deviance_test_needs_one_zone(tmp_path, zone):
     write_spark_file(tmp_path / "data/worker/claims/0.parquet", create_policies())
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         smaller = fit_with_declared_zone(cluster)
         cluster.client.commit_dataset("claims", column_types={"start": f"timestamp:{zone}"})
         larger = cluster.client.fit("claims", f"{FORMULA} + id")
-    assert (smaller.compare(larger)["deviance_test"] is None) == (zone == "UTC")
+    assert (smaller.compare(larger)["deviance_test"] is None) == (zone != ZONE)
 
 
 @pytest.mark.parametrize("uses_arrow_type", [False, True])
@@ -475,6 +465,7 @@ def test_piece_of_an_earlier_release_is_not_read_in_a_local_zone(tmp_path, monke
         if is_legacy:
             with pytest.raises(fewround.RefusalError, match="block split"):
                 fit_with_declared_zone(cluster)
-        else:
-            assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
-        assert cluster.client.fit("claims", "claims ~ id").nobs == len(frame)
+            assert cluster.client.fit("claims", "claims ~ id").nobs == len(frame)
+            monkeypatch.undo()
+            split_block(path, 2, tmp_path / "data/worker/claims")
+        assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02

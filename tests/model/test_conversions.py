@@ -14,7 +14,7 @@ from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
 from fewround.model.design.column_types import ConversionError, convert_to_type
 from fewround.model.design.saved import load_model
-from fewround.protocol.schema import ColumnDefinition, ColumnType, parse_definition
+from fewround.protocol.schema import ColumnDefinition, ColumnType, format_type, parse_definition
 from tests.support.blocks import expand_column
 from tests.support.fits import create_policies, fit_locally
 from tests.support.fixtures import convert_to_release
@@ -49,7 +49,8 @@ def convert_values(values, column_type):
         ([date(2030, 1, 2)], TIMESTAMP, [MIDNIGHT]),
         ([NOON.replace(tzinfo=UTC)], TIMESTAMP, [NOON]),
         ([datetime(2030, 1, 2, 11, tzinfo=UTC)], PARIS, PARIS_NOON),
-        ([NOON], declare_type("timestamp:Europe/Paris"), PARIS_NOON),
+        ([NOON], declare_type("timestamp:Europe/Paris,source=Europe/Paris"), PARIS_NOON),
+        (["2030-01-02 11:00"], declare_type("timestamp:Europe/Paris,source=UTC"), PARIS_NOON),
         (PARIS_NOON, declare_type("timestamp"), [NOON]),
         ([1.0, 0.5, np.nan], declare_type("text"), ["1", "0.5", None]),
         ([True], declare_type("text"), ["true"]),
@@ -75,6 +76,7 @@ def test_converted_values_equal_stored_ones(values, column_type, expected):
         (["02/01/2030"], DATE),
         ([20300102], DATE),
         ([NOON], PARIS),
+        (["2030-01-02 12:00"], declare_type("timestamp:Europe/Paris")),
         (PARIS_NOON, TIMESTAMP),
         ([1], TEXT),
         ([date(2030, 1, 2)], TEXT),
@@ -157,4 +159,33 @@ def test_fit_of_release_0_3_keeps_its_text_columns_and_time_zones():
     roles = document["design"]["roles"]
     roles |= {"text_columns": ["month"], "time_zones": [["start", "Europe/Paris"]]}
     column_types = dict(load_model(document)[0].roles.column_types)
-    assert column_types == {"month": declare_type("text"), "start": PARIS}
+    assert format_type(column_types["month"]) == "text,raw"
+    assert format_type(column_types["start"]) == "timestamp:Europe/Paris,source=Europe/Paris"
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["number,scale=2", "number,scale=-3,raw", "char", "text,raw", "timestamp:+01:00,source=UTC"],
+)
+def test_type_is_printed_as_it_is_declared(text):
+    assert format_type(declare_type(text)) == text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "",
+        "stored",
+        "number:UTC",
+        "text,scale=2",
+        "number,scale=16",
+        "char,raw",
+        "number,source=UTC",
+        "timestamp,source=Mars",
+        "timestamp:UTC,",
+        "a<a",
+    ],
+)
+def test_invalid_declaration_lists_the_types(text):
+    with pytest.raises(ValueError, match="is not a column type"):
+        parse_definition(text)

@@ -1,6 +1,8 @@
 """A number is read by its value, whatever its stored type and the other rows."""
 
 from decimal import Decimal
+from itertools import product
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
@@ -8,6 +10,7 @@ import pytest
 
 import fewround
 from fewround.columns.construction import concatenate_columns, convert_column
+from fewround.columns.row_loops import restore_decimals
 from fewround.errors import RefusalError
 from fewround.expressions.operands import EvaluationError
 from fewround.model.design.column_types import ConversionError, convert_to_type
@@ -15,6 +18,7 @@ from fewround.protocol.schema import ColumnType
 from tests.support.blocks import expand_column
 from tests.support.designs import bind_tables
 from tests.support.expressions import evaluate_text
+from tests.support.fixtures import convert_to_release
 
 IDENTIFIERS = [202_400_000_000_000_000 + index for index in range(40)]
 
@@ -95,9 +99,56 @@ def test_float32_of_seven_digits_is_the_level_of_its_decimal():
     assert list(fit.predict({"x": np.float32([12345.67])})) == pytest.approx([3], rel=0.01)
 
 
-def test_decimal_has_the_level_of_its_float32():
+def declare_scale(scale):
+    return {"column_types": {"x": f"number,scale={scale}"}}
+
+
+@pytest.mark.parametrize(
+    ("value", "scale", "dtype"),
+    [
+        (12345.67, 2, np.float32),
+        (12345.67, 2, np.float64),
+        (1 / 12, 4, np.float32),
+        (1 / 12, 4, np.float64),
+        (1048576.2, 1, np.float64),
+        (20240101, -2, np.float32),
+    ],
+)
+def test_float32_of_many_digits_is_a_level_or_a_cluster_only_with_a_scale(value, scale, dtype):
+    exact = {"x": [0, value] * 50, "y": [1, 3, 1, 3] * 25}
+    stored = exact | {"x": np.float32(exact["x"]).astype(dtype)}
+    formulas = ["y ~ C(x, fallback=0)", "y ~ C(group(x, {0: [0, 5]}), fallback=0)"]
+    for formula in formulas:
+        with pytest.raises(RefusalError, match="x=number,scale=N"):
+            fewround.fit(stored, formula)
+        fit = fewround.fit(stored, formula, **declare_scale(scale))
+        for rows in (exact, stored):
+            assert list(fit.predict(rows)) == pytest.approx(exact["y"], rel=0.01)
+    with pytest.raises(RefusalError, match="x=number,scale=N"):
+        fewround.fit(stored, "y ~ 1", cluster="x")
+    both = {"x": [*exact["x"], *map(float, stored["x"])], "y": exact["y"] * 2}
+    assert (
+        fewround.fit(both, "y ~ 1", cluster="x", **declare_scale(scale)).result.cluster_count == 2
+    )
+
+
+def test_float32_must_hold_the_declared_scale():
+    columns = {"x": np.float32([1, 200_000.01] * 9), "y": [1, 3] * 9}
+    with pytest.raises(RefusalError, match="does not keep 2 decimal places beyond 131,072"):
+        fewround.fit(columns, "y ~ C(x)", **declare_scale(2))
+    assert "C(x)[T.200000.0]" in fewround.fit(columns, "y ~ C(x)", **declare_scale(1)).params
+
+
+def fit_earlier_release(columns):
+    """Return the fit of release 0.5.0, which took a float32 of any length as a level."""
+    with mock.patch("fewround.programs.binding.levels.check_exact_levels"):
+        document = fewround.fit(columns, "y ~ C(x, fallback=1)").document
+    return fewround.Fit(convert_to_release(document, "0.5.0"))
+
+
+def test_decimal_has_the_saved_level_of_its_float32():
     columns = {"x": [1.0, 12345.67] * 50, "y": [1, 3] * 50}
-    fit = fewround.fit({**columns, "x": np.float32(columns["x"])}, "y ~ C(x, fallback=1)")
+    fit = fit_earlier_release({**columns, "x": np.float32(columns["x"])})
     prices = fit.predict({"x": [12345.67, float(np.float32(12345.67)), 12345.671]})
     assert list(prices) == pytest.approx([3, 3, 1], rel=0.01)
     with pytest.raises(RefusalError, match="keeps only seven digits"):
@@ -107,18 +158,28 @@ def test_decimal_has_the_level_of_its_float32():
 
 
 @pytest.mark.parametrize(
-    "term", ["C(x)", "C(x, levels=[1, 12345.67])", "C(x, Treatment(12345.67), fallback=1)"]
+    ("term", "dtypes"),
+    [
+        ("C(x)", ["float32", "float64"]),
+        *product(
+            ["C(x, levels=[1, 12345.67])", "C(x, Treatment(12345.67), fallback=1)"],
+            [["float32"], ["float32", "float64"]],
+        ),
+    ],
 )
-@pytest.mark.parametrize("dtypes", [["float32"], ["float32", "float64"]])
 def test_files_of_float32_and_float64_share_a_level(term, dtypes):
     tables = [pa.table({"x": np.array([1, 12345.67], dtype), "y": [1, 3]}) for dtype in dtypes]
     bound = bind_tables(f"y ~ {term}", *tables)
     assert (len(bound.design.parameter_names), bound.merged_levels) == (2, [])
 
 
-def test_short_decimal_that_equals_a_float32_is_a_level_of_its_own():
+def test_value_that_may_be_a_widened_float32_of_a_level_needs_a_scale():
     fit = fewround.fit({"x": [1, 1048576.2] * 50, "y": [1, 3] * 50}, "y ~ C(x, fallback=1)")
-    assert list(fit.predict({"x": [1048576.25]})) == pytest.approx([1], rel=0.01)
+    with pytest.raises(RefusalError, match="x=number,scale=N"):
+        fit.predict({"x": [1048576.25]})
+    for scale, price in ((1, 3), (2, 1)):
+        prices = fit.predict({"x": [1048576.25]}, **declare_scale(scale))
+        assert list(prices) == pytest.approx([price], rel=0.01)
     assert list(fit.predict({"x": np.float32([1048576.2])})) == pytest.approx([3], rel=0.01)
 
 
@@ -160,7 +221,7 @@ def test_bands_of_a_long_decimal_are_labels():
 
 def test_decimal_has_the_level_of_a_float32_whose_exact_value_is_short():
     columns = {"x": np.float32([1, 1048576.2] * 50), "y": [1, 3] * 50}
-    fit = fewround.fit(columns, "y ~ C(x, fallback=1)")
+    fit = fit_earlier_release(columns)
     assert list(fit.predict({"x": [1048576.2]})) == pytest.approx([3], rel=0.01)
 
 
@@ -172,16 +233,15 @@ def test_float32_and_its_decimal_of_seven_digits_share_a_level_in_fits_and_table
     assert len(fewround.fit(columns, "y ~ C(x)").params) == 2
 
 
-@pytest.mark.parametrize("value", [1234.56, 12345.67])
-def test_float32_and_its_decimal_are_one_cluster(value):
-    columns = {"x": [0.5, 1, value, float(np.float32(value))] * 9, "y": [1, 2, 3, 3] * 9}
+def test_float32_and_its_decimal_of_six_digits_are_one_cluster():
+    columns = {"x": [0.5, 1, 1234.56, float(np.float32(1234.56))] * 9, "y": [1, 2, 3, 3] * 9}
     assert fewround.fit(columns, "y ~ 1", cluster="x").result.cluster_count == 3
 
 
 @pytest.mark.parametrize("value", [1234.56, 12345.67, 1048576.2, 1e11])
 def test_float32_and_its_decimal_are_one_level_in_a_comparison(value):
     first, second = (
-        fewround.fit({"x": np.array([0.5, 0.5, value] * 9, dtype), "y": [1, 2, 3] * 9}, "y ~ C(x)")
+        fit_earlier_release({"x": np.array([1, 1, value] * 9, dtype), "y": [1, 2, 3] * 9})
         for dtype in (np.float32, np.float64)
     )
     assert len(first.compare(second)["coefficients"]) == 2
@@ -191,7 +251,7 @@ def test_float32_and_its_decimal_are_one_level_in_a_comparison(value):
 @pytest.mark.parametrize("dtypes", [("float32", "float64"), ("float64", "float32")])
 def test_long_float32_has_the_saved_level_of_its_shortest_decimal(value, dtypes):
     first, second = ({"x": np.array([1, value] * 50, x), "y": [1, 3] * 50} for x in dtypes)
-    fit = fewround.fit(first, "y ~ C(x, fallback=1)")
+    fit = fit_earlier_release(first)
     assert list(fit.predict(second)) == pytest.approx(second["y"], rel=0.01)
     assert fewround.evaluate(fit, second)["deviance"] == pytest.approx(0, abs=0.01)
     later = fewround.fit(second, "y ~ C(x, fallback=1)", design_from=fit)
@@ -204,7 +264,7 @@ def test_long_float32_has_the_saved_level_of_its_shortest_decimal(value, dtypes)
 @pytest.mark.parametrize("dtypes", [("float32", "float64"), ("float64", "float32")])
 def test_value_that_float32_rounds_does_not_get_the_fallback(value, dtypes):
     first, second = ({"x": np.array([1, value] * 50, x), "y": [1, 3] * 50} for x in dtypes)
-    fit = fewround.fit(first, "y ~ C(x, fallback=1)")
+    fit = fit_earlier_release(first)
     assert list(fit.predict(first)) == pytest.approx(first["y"], rel=0.01)
     with pytest.raises(RefusalError, match="keeps only seven digits"):
         fit.predict(second)
@@ -219,18 +279,16 @@ def test_files_do_not_split_a_value_that_float32_rounds(value):
     narrow, wide = (pa.table({"x": np.array([1, value], x), "y": [1, 3]}) for x in ("f4", "f8"))
     with pytest.raises(RefusalError, match="keeps only seven digits"):
         bind_tables("y ~ C(x)", narrow, wide)
-    assert (
-        len(bind_tables("y ~ C(x)", narrow, narrow.cast(wide.schema)).design.parameter_names) == 2
-    )
 
 
 def test_float64_clusters_with_equal_float32_values_stay_distinct():
     columns = {"x": [654321.125, 654321.1, 20240100, 20240101] * 9, "y": [1, 2, 3, 3] * 9}
-    assert fewround.fit(columns, "y ~ 1", cluster="x").result.cluster_count == 4
+    assert fewround.fit(columns, "y ~ 1", cluster="x", **declare_scale(3)).result.cluster_count == 4
 
 
 @pytest.mark.parametrize(
-    ("term", "value"), [("round(100 * x)", 1 / 12), ("group(x, {0: [0, 5]})", 1048576.2)]
+    ("term", "value"),
+    [("round(100 * x)", 1 / 12), ("group(x, {0: [0, 5]})", 1048.57), ("x * 100", 0.1)],
 )
 @pytest.mark.parametrize("dtypes", [("float32", "float64"), ("float64", "float32")])
 def test_computed_label_is_the_same_for_float32_and_float64(term, value, dtypes):
@@ -239,15 +297,44 @@ def test_computed_label_is_the_same_for_float32_and_float64(term, value, dtypes)
     assert list(fit.predict(second)) == pytest.approx(second["y"], rel=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1048576.25 may be a float64 value")
-def test_decimal_has_the_level_of_a_widened_float32_whose_exact_value_is_short():
+def test_decimal_does_not_miss_the_saved_level_of_a_widened_float32():
     columns = {"x": np.float32([1, 1048576.2] * 50).astype(np.float64), "y": [1, 3] * 50}
-    fit = fewround.fit(columns, "y ~ C(x, fallback=1)")
-    assert list(fit.predict({"x": [1048576.2]})) == pytest.approx([3], rel=0.01)
+    fit = fit_earlier_release(columns)
+    assert list(fit.predict(columns)) == pytest.approx(columns["y"], rel=0.01)
+    with pytest.raises(RefusalError, match="keeps only seven digits"):
+        fit.predict({"x": [1048576.2]})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="arithmetic takes the stored value")
-def test_multiple_of_a_float32_has_the_band_of_its_decimal():
-    columns = {"x": [0.1, 0.7] * 50, "y": [1, 3] * 50}
-    fit = fewround.fit(columns, "y ~ cut(x * 100, [0, 10, 100])")
-    assert list(fit.predict({"x": np.float32([0.1])})) == pytest.approx([1], rel=0.01)
+@pytest.mark.parametrize(
+    "term",
+    [
+        "cut(x * 100, [0, 10, 100])",
+        "I(x * 100 > 10)",
+        "I(x > z)",
+        "C(ceil(10 * x))",
+        "I(x // 0.10000001)",
+    ],
+)
+@pytest.mark.parametrize("options", [{}, declare_scale(2)], ids=["default", "scale"])
+def test_float32_has_the_step_of_its_decimal(term, options):
+    columns = {"x": np.array([0.1, 0.7] * 50), "z": [0.1] * 100, "y": [1, 3] * 50}
+    narrow = columns["x"].astype(np.float32)
+    variants = [columns | {"x": values} for values in (columns["x"], narrow, narrow.astype(float))]
+    for fitted, scored in product(variants, variants):
+        prices = fewround.fit(fitted, f"y ~ {term}", **options).predict(scored)
+        assert list(prices) == pytest.approx(columns["y"], rel=0.01)
+
+
+def test_step_of_an_earlier_release_keeps_the_stored_float32():
+    fit = fewround.fit({"x": [0.1, 0.7] * 50, "y": [1, 3] * 50}, "y ~ cut(x * 100, [0, 10, 100])")
+    document = convert_to_release(fit.document, "0.5.0")
+    del dict(document["design"]["roles"]["column_types"])["x"]["scale"]
+    fit, rows = fewround.Fit(document), {"x": np.float32([0.1])}
+    assert list(fit.predict(rows)) == pytest.approx([3], rel=0.01)
+    assert list(fit.predict(rows, **declare_scale(2))) == pytest.approx([1], rel=0.01)
+
+
+@pytest.mark.parametrize("magnitude", [1e-6, 1, 1e4, 8e6])
+def test_restored_decimal_is_the_shortest_one(magnitude):
+    values = np.float32(magnitude * np.random.default_rng(0).uniform(-1, 1, 5000))
+    assert restore_decimals(values, 9).tolist() == [float(str(value)) for value in values]

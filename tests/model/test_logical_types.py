@@ -103,20 +103,38 @@ def test_unknown_time_zone_is_refused():
     [
         STARTS,
         STARTS.tz_convert("UTC"),
-        STARTS.tz_localize(None),
         STARTS.date,
         STARTS.tz_convert("UTC").astype(str),
     ],
-    ids=["same zone", "other zone", "local", "date", "text"],
+    ids=["same zone", "other zone", "date", "text"],
 )
 def test_prediction_uses_the_time_zone_of_the_fit(policies, monthly_fit, starts):
     expected = policies.groupby(policies.start.dt.month).claims.mean()
     np.testing.assert_allclose(Fit(monthly_fit).predict({"start": starts}), expected, rtol=1e-4)
 
 
+@pytest.mark.parametrize("is_text", [False, True])
+@pytest.mark.parametrize("zone", ["Europe/Paris", "UTC", "America/New_York"])
+def test_time_without_a_zone_is_read_in_its_declared_zone(monthly_fit, zone, is_text):
+    fit, starts = Fit(monthly_fit), STARTS.tz_convert(zone).tz_localize(None) + pd.Timedelta("1s")
+    rows = {"start": starts.astype(str) if is_text else starts}
+    with pytest.raises(RefusalError, match="start=timestamp:Europe/Paris,source=ZONE"):
+        fit.predict(rows)
+    for declared in (f"timestamp:Europe/Paris,source={zone}", f"timestamp:{zone}"):
+        prices = fit.predict(rows, column_types={"start": declared})
+        np.testing.assert_array_equal(prices, fit.predict({"start": STARTS}))
+
+
+def test_fit_of_release_0_5_reads_times_without_a_zone_as_local(monthly_fit):
+    prices = Fit(convert_to_release(monthly_fit, "0.5.0")).predict(
+        {"start": STARTS.tz_localize(None)}
+    )
+    np.testing.assert_array_equal(prices, Fit(monthly_fit).predict({"start": STARTS}))
+
+
 def test_fit_of_release_0_2_keeps_utc(monthly_fit):
     document = remove_logical_types(monthly_fit)
-    expected = Fit(monthly_fit).predict({"start": STARTS.tz_convert(None)})
+    expected = Fit(monthly_fit).predict({"start": STARTS.tz_convert(None).tz_localize(STARTS.tz)})
     for starts in (STARTS, STARTS.astype(str)):
         np.testing.assert_array_equal(Fit(document).predict({"start": starts}), expected)
     design, _ = load_model(document)
@@ -124,7 +142,7 @@ def test_fit_of_release_0_2_keeps_utc(monthly_fit):
     bound = run_program(rebind_design(design, "year(start) == 2024"), sources)
     assert bound.selected_row_count == 11
     saved_again = document | {"design": json.loads(msgspec.json.encode(bound.design))}
-    assert load_model(saved_again)[0].roles.ignores_logical_types
+    assert dict(load_model(saved_again)[0].roles.column_types)["start"].time_zone == "UTC"
 
 
 def test_extension_type_is_refused_unless_release_0_2_read_its_storage(policies):
@@ -249,17 +267,7 @@ def test_value_that_does_not_convert_is_not_scored(fitted, scored, message):
         fit.predict({"x": scored})
 
 
-@pytest.mark.parametrize(
-    ("text", "is_converted"),
-    [
-        ("true", True),
-        ("0.5", True),
-        ("2024-01-01", True),
-        ("True", False),
-        ("500.0", False),
-        ("2024-01-01 00:00", False),
-    ],
-)
-def test_stored_value_stands_for_a_directory_only_in_its_own_spelling(text, is_converted):
+@pytest.mark.parametrize("text", ["true", "0.5", "2024-01-01", "True", "500.0", "2024-01-01 00:00"])
+def test_no_spelling_of_a_directory_declares_its_type(text):
     roles = bind_partitions("y ~ key", [text, "unknown"]).design.roles
-    assert dict(roles.column_types)["key"].is_declared == is_converted
+    assert not dict(roles.column_types)["key"].is_declared

@@ -43,35 +43,34 @@ def test_order_comes_from_every_chunk():
         fit_chunks(["low", "high"], ["high", "low"])
 
 
-@pytest.mark.parametrize(("term", "parameter_count"), [("year", 2), ("tariff", 3)])
+@pytest.mark.parametrize(("term", "parameter_count"), [("year", 2), ("C(tariff)", 3)])
 def test_arrow_extract_has_the_types_of_its_dataset(tmp_path, term, parameter_count):
     YEARS.to_parquet(tmp_path, partition_cols=["year"])
     table = pyarrow.dataset.dataset(tmp_path, partitioning="hive").to_table()
     assert len(fewround.fit(table, f"y ~ {term}").params) == parameter_count
 
 
-@pytest.mark.xfail(strict=True, reason="the frame equals one with a deliberate categorical")
-def test_pandas_extract_has_the_types_of_its_dataset(tmp_path):
+@pytest.mark.parametrize("name", ["year", "tariff"])
+def test_categorical_of_numbers_needs_a_term_or_a_declaration(tmp_path, name):
+    """pandas reads the partition column `year` with the type of the deliberate `tariff`."""
     YEARS.to_parquet(tmp_path, partition_cols=["year"])
-    assert len(fewround.fit(pd.read_parquet(tmp_path), "y ~ year").params) == 2
+    frame = pd.read_parquet(tmp_path).assign(tariff=YEARS.tariff)
+    with pytest.raises(fewround.RefusalError, match=rf"write it in C\(\).*'{name}=number'"):
+        fewround.fit(frame, f"y ~ {name}")
+    assert len(fewround.fit(frame, f"y ~ C({name})").params) == 3
+    slope = fewround.fit(frame, f"y ~ {name}", column_types={name: "number"})
+    assert len(slope.params) == 2
+    assert fewround.evaluate(slope, frame)["deviance"] == pytest.approx(slope.result.deviance)
+    assert len(fewround.describe(frame, name)["tables"][0]["cells"]) == 3
 
 
-def test_pandas_extract_warns_of_its_factor_with_remedies_that_work(tmp_path, caplog):
-    YEARS.to_parquet(tmp_path, partition_cols=["year"])
-    frame = pd.read_parquet(tmp_path)
-    assert len(fewround.fit(frame, "y ~ C(year)").params) == 3
-    assert len(fewround.fit(frame.astype({"year": "Int64"}), "y ~ year").params) == 2
-    assert len(fewround.fit(YEARS, "y ~ tariff").params) == 3
-    assert not caplog.text
-    fewround.fit(frame, "y ~ year")
-    assert "'year' is a categorical of integers" in caplog.text
-
-
-def test_pandas_extract_equals_a_deliberate_categorical(tmp_path):
-    YEARS.to_parquet(tmp_path, partition_cols=["year"])
-    frame = YEARS.assign(year=pd.to_datetime(YEARS.year.astype(str)).dt.year.astype("category"))
-    pd.testing.assert_series_equal(pd.read_parquet(tmp_path).year, frame.year)
-    assert len(fewround.fit(frame, "y ~ year").params) == 3
+@pytest.mark.parametrize(
+    ("column_types", "problem"),
+    [({"yaer": "text"}, "Did you mean 'year'"), ({"y": "int"}, "Write")],
+)
+def test_invalid_declaration_of_a_frame_is_refused(column_types, problem):
+    with pytest.raises(fewround.RefusalError, match=problem):
+        fewround.fit(YEARS, "y ~ year", column_types=column_types)
 
 
 def test_prediction_keeps_the_index_of_a_dictionary_of_series():
@@ -100,7 +99,7 @@ def test_arrow_column_of_a_dictionary_keeps_its_time_zone(other, is_chunked):
 
 def test_dictionary_of_series_keeps_its_categoricals():
     risk = pd.Categorical(["low", "high", "low"], ["low", "high"])
-    for name, frame in [("tariff", YEARS), ("risk", YEARS.assign(risk=risk))]:
+    for name, frame in [("C(tariff)", YEARS), ("risk", YEARS.assign(risk=risk))]:
         expected = fewround.fit(frame, f"y ~ {name}").params.to_dict()
         assert fewround.fit({**frame}, f"y ~ {name}").params.to_dict() == pytest.approx(expected)
 
@@ -140,11 +139,14 @@ def test_single_row_with_an_interval_or_a_period_is_scored(labels):
     assert [fit.predict(row)[0] for _, row in frame.iterrows()] == list(fit.predict(frame))
 
 
-@pytest.mark.xfail(strict=True, raises=fewround.RefusalError, reason="an extract has this schema")
-def test_ordered_column_that_arrow_has_cast_compares_as_text():
+def test_declared_order_overrides_the_metadata_of_a_cast_column():
     table = pa.table(YEARS.assign(zone=pd.Categorical(list("ABC"), ordered=True)))
     table = table.drop_columns("zone").append_column("zone", table["zone"].cast(pa.string()))
-    assert fewround.fit(table, "y ~ 1", where="zone >= 'B'").nobs == 2
+    with pytest.raises(fewround.RefusalError, match="order"):
+        fewround.fit(table, "y ~ 1", where="zone >= 'B'")
+    for order, row_count in (("A<B<C", 2), ("B<A<C", 3)):
+        fit = fewround.fit(table, "y ~ 1", where="zone >= 'B'", column_types={"zone": order})
+        assert fit.nobs == row_count
 
 
 def test_categorical_of_times_keeps_its_zone():

@@ -8,7 +8,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+import fewround
+from fewround.cli.main import main
 from fewround.protocol.schema import decode_schema
+from fewround.results.csv_output import format_csv
 from fewround.storage import checked_reader
 from fewround.storage.reader import BlockUnavailableError
 from fewround.storage.records import inspect_file
@@ -154,7 +157,7 @@ def test_nested_int32_with_deltas_as_duckdb_writes_them(data, minimum):
 
 def write_int128_file(path):
     schema = pa.schema({"x": "int32", "time": pa.timestamp("us", "Europe/Paris")})
-    columns = {"x": [1], "time": [0], "id": [bytes(16)]}
+    columns = {"x": [1], "time": [0], "id": [(-(2**100)).to_bytes(16, "little", signed=True)]}
     table = pa.table(columns, schema.append(pa.field("id", pa.binary(16))))
     content = schema.append(pa.field("id", "int64")).serialize().to_pybytes()
     start, _, end = content.rpartition(b"\x01" + np.int32(64).tobytes())  # is_signed, bitWidth
@@ -172,7 +175,23 @@ def test_block_with_an_int128_column_keeps_its_other_types(data):
     assert data.read_values(data.scan_files()["a"], "x") == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=pa.ArrowNotImplementedError, reason="Arrow has no Int128.")
-def test_unused_int128_column_is_ignored(tmp_path):
-    write_int128_file(tmp_path / "a")
-    assert next(iterate_parquet_tables(tmp_path / "a", 1))["x"].to_pylist() == [1]
+@pytest.mark.parametrize("command", ["predict", "partition", "split"])
+def test_unused_int128_column_is_copied_with_its_type(tmp_path, command):
+    source, output = tmp_path / "in.parquet", tmp_path / "out"
+    write_int128_file(source)
+    output.mkdir()
+    fewround.fit({"x": [0, 1, 2], "y": [1, 2, 2]}, "y ~ x").save(tmp_path / "fit.json")
+    words = {
+        "predict": ["predict", tmp_path / "fit.json", source, "--output", output / "a.parquet"],
+        "partition": ["partition", source, output, "--workers", 1],
+        "split": ["block", "split", source, "--pieces", 1, "--output-dir", output],
+    }
+    assert main(list(map(str, words[command]))) == 0
+    (copy,) = output.rglob("*.parquet")
+    with pytest.raises(pa.ArrowNotImplementedError):  # Arrow finds the 128 bits in the footer
+        pq.read_schema(copy)
+    original, table = (next(iterate_parquet_tables(path, 1)) for path in (source, copy))
+    assert table.select(original.column_names).equals(original)
+    assert f'"{-(2**100)}"'.encode() in format_csv(table)
+    with pytest.raises(fewround.RefusalError, match="'Int128'"):
+        fewround.fit(table, "x ~ id")

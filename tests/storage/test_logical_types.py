@@ -40,5 +40,5 @@ def test_extension_type_is_named_without_its_library(data):
     field = pa.field("x", pa.int64(), metadata={"ARROW:extension:name": "vendor.money"})
     for index in range(2):
         data.write_file(f"{index}.parquet", pa.table([[index]], schema=pa.schema([field])))
-    names = [column.extension_name for column in read_merged_columns(data, "x")]
-    assert names == ["vendor.money"] * 2
+    names = [column.stored_type for column in read_merged_columns(data, "x")]
+    assert names == ["vendor.money"]

@@ -14,14 +14,16 @@ from msgspec.structs import replace
 from fewround.cli.main import main
 from fewround.columns.construction import convert_column
 from fewround.errors import RefusalError
-from fewround.model.design.column_types import interpret_column
+from fewround.model.design.column_types import ConversionError, interpret_column
+from fewround.model.design.design import Roles
 from fewround.model.design.saved import load_model
 from fewround.model.design.selection import ColumnPlan
 from fewround.notebook.functions import fit
-from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema
+from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema, parse_definition
 from fewround.storage.reader import BlockUnavailableError
 from fewround.storage.records import inspect_file
 from fewround.tabular.table_files import read_table
+from tests.support.blocks import expand_column
 from tests.support.fixtures import convert_to_release
 from tests.support.parquet_writers import SPARK_LEGACY_METADATA, write_fastparquet_file
 
@@ -83,8 +85,10 @@ def test_categoricals_and_zones_are_kept(tmp_path, derive_file, flavor):
     frame.attrs["score"] = np.nan if flavor else 1.0
     frame.to_parquet(path := tmp_path / "a.parquet", flavor=flavor)
     definitions = read_definitions(derive_file(path), SCHEMA)
-    assert {name: replace(x, int96_writer=None) for name, x in definitions.items()} == SCHEMA
-    assert read_definitions(path, ["start"])["start"].int96_writer == ("arrow" if flavor else None)
+    assert {name: replace(x, stored_type="") for name, x in definitions.items()} == SCHEMA
+    assert read_definitions(path, ["start"])["start"].stored_type == (
+        "Arrow INT96" if flavor else ""
+    )
 
 
 def test_ordered_numbers_are_a_factor_without_pandas_metadata(tmp_path, derive_file):
@@ -276,59 +280,66 @@ def test_ordered_partitions_of_calendar_and_fiscal_months_are_equal(tmp_path):
     assert write_partitions(["01", "02", "12"]) == write_partitions(["12", "01", "02"]) != {}
 
 
-@pytest.mark.xfail(strict=True, reason="the file equals one that a session in UTC writes for 08:00")
-def test_legacy_timestamp_of_spark_without_a_session_zone_has_local_mean_time(data):
-    """A session in America/Los_Angeles wrote midnight, but did not record its zone."""
-    table = pa.table(
-        {"time": [datetime(1850, 1, 1, 8, tzinfo=UTC)]}, metadata=SPARK_LEGACY_METADATA
-    )
-    pq.write_table(table, data.directory / "a")
-    expected = pa.scalar(datetime(1850, 1, 1, 7, 52, 58, tzinfo=UTC)).value
-    assert data.read_values(data.scan_files()["a"], "time") == [expected]
-
-
-@pytest.mark.parametrize(
-    ("year", "zone", "warning_count"),
-    [
-        (1850, "", 1),
-        (1900, "", 0),
-        (None, "", 0),
-        (1850, "UTC", 0),
-        (1850, "GMT+08:00", 0),
-        (1850, "PST", 1),
-    ],
-)
-def test_assumed_session_zone_is_logged_if_it_matters(data, caplog, year, zone, warning_count):
-    name, time = f"time {year} {zone}", year and datetime(year, 1, 1, tzinfo=UTC)
-    metadata = SPARK_LEGACY_METADATA | ({"org.apache.spark.timeZone": zone} if zone else {})
-    table = pa.table({name: pa.array([None, time], pa.timestamp("us", "UTC"))}, metadata=metadata)
-    pq.write_table(table, data.directory / "a")
-    data.read_values(data.scan_files()["a"], name)
-    assert read_table(data.directory / "a")[name].to_pylist() == [None, time]
-    assert caplog.text.count("does not record a known session zone") == warning_count
-
-
-@pytest.mark.parametrize(
-    ("year", "session_zone", "model_zone", "is_refused"),
-    [
-        (1850, "", "Europe/Berlin", True),
-        (1850, "Europe/Berlin", "Europe/Berlin", False),
-        (1850, "", "+01:00", False),
-        (1900, "", "Europe/Berlin", False),  # 1899 in UTC, but Berlin had its standard offset
-    ],
-)
-def test_mean_time_needs_the_session_zone(tmp_path, year, session_zone, model_zone, is_refused):
-    """A session in Berlin wrote midnight. As UTC, that instant is 23:53 of the previous year."""
-    times = pd.to_datetime([f"{year}-06-01", "2020-06-01"]).tz_localize(model_zone)
-    model = fit({"time": times, "y": [1, 3]}, "y ~ C(year(time), fallback=2020)")
-    stored = [datetime(year - 1, 12, 31, 23, tzinfo=UTC), datetime(2020, 6, 1, tzinfo=UTC)]
+def read_legacy_times(path, times, declared, session_zone=""):
+    """Return the instants that a model reads, after a copy such as `partition` makes."""
     metadata = SPARK_LEGACY_METADATA | {"org.apache.spark.timeZone": session_zone}
-    pq.write_table(pa.table({"time": stored}, metadata=metadata), tmp_path / "a")
-    pq.write_table(read_table(tmp_path / "a"), tmp_path / "copy")  # as `partition` does
-    for table in map(read_table, (tmp_path / "a", tmp_path / "copy")):
-        if is_refused:
-            with pytest.raises(RefusalError, match="session zone"):
-                model.predict(table)
-        else:
-            assert list(model.predict(table)) == pytest.approx([1, 3], rel=0.02)
-        assert list(model.predict(table[1:])) == pytest.approx([3], rel=0.02)
+    table = pa.table({"time": pa.array(times, pa.timestamp("us", "UTC"))}, metadata=metadata)
+    pq.write_table(table, path)
+    pq.write_table(read_table(path), path)
+    table, roles = (
+        read_table(path),
+        Roles(column_types=(("time", parse_definition(declared).type),)),
+    )
+    column = convert_column(table["time"], table.field("time"))
+    return expand_column(interpret_column("time", column, roles))
+
+
+@pytest.mark.parametrize("zone", ["America/Los_Angeles", "Europe/Berlin", "+08:00"])
+def test_declared_source_zone_is_the_session_zone_of_spark(tmp_path, zone):
+    days = [*range(-141_430, -141_424), *range(-171_600, -171_597), -719_164, -43_829, -25_567, 0]
+    times = [(24 * day + hour) * 3600 * 10**6 for day in days for hour in (0, 8, 23)]
+    expected = read_legacy_times(tmp_path / "a", times, "timestamp:UTC", zone)
+    assert read_legacy_times(tmp_path / "a", times, f"timestamp:UTC,source={zone}") == expected
+
+
+def test_legacy_timestamp_of_spark_has_the_mean_time_of_its_source_zone(tmp_path):
+    """A session in America/Los_Angeles wrote midnight, but did not record its zone."""
+    times, declared = [datetime(1850, 1, 1, 8, tzinfo=UTC)], "timestamp,source=America/Los_Angeles"
+    expected = pa.scalar(datetime(1850, 1, 1, 7, 52, 58, tzinfo=UTC)).value
+    assert read_legacy_times(tmp_path / "a", times, declared) == [expected]
+
+
+@pytest.mark.parametrize("declared", ["timestamp", "timestamp:UTC", "timestamp:Europe/Berlin"])
+@pytest.mark.parametrize(
+    ("year", "session_zone", "is_refused"),
+    [
+        (1850, "", True),
+        (1850, "PST", True),
+        (1900, "", False),
+        (None, "", False),
+        (1850, "UTC", False),
+        (1850, "GMT+08:00", False),
+    ],
+)
+def test_time_before_1900_needs_a_session_zone(tmp_path, declared, year, session_zone, is_refused):
+    times = [None, year and datetime(year, 1, 1, tzinfo=UTC)]
+    if is_refused:
+        with pytest.raises(ConversionError, match=f"time={declared},source=ZONE"):
+            read_legacy_times(tmp_path / "a", times, declared, session_zone)
+    else:
+        expected = pa.array(times, pa.timestamp("us", "UTC")).cast(pa.int64()).to_pylist()
+        assert read_legacy_times(tmp_path / "a", times, declared, session_zone) == expected
+
+
+def test_prediction_takes_the_declared_session_zone(tmp_path):
+    """A session in Berlin wrote midnight. As UTC, that instant is 23:53 of the previous year."""
+    times = pd.to_datetime(["1850-06-01", "2020-06-01"]).tz_localize("Europe/Berlin")
+    model = fit({"time": times, "y": [1, 3]}, "y ~ C(year(time), fallback=2020)")
+    stored = [datetime(1849, 12, 31, 23, tzinfo=UTC), datetime(2020, 6, 1, tzinfo=UTC)]
+    pq.write_table(pa.table({"time": stored}, metadata=SPARK_LEGACY_METADATA), tmp_path / "a")
+    table = read_table(tmp_path / "a")
+    with pytest.raises(RefusalError, match="session zone"):
+        model.predict(table)
+    assert list(model.predict(table[1:])) == pytest.approx([3], rel=0.02)
+    prices = model.predict(table, column_types={"time": "timestamp:Europe/Berlin"})
+    assert list(prices) == pytest.approx([1, 3], rel=0.02)

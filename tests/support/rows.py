@@ -31,6 +31,8 @@ _decode_aggregate = create_decoder(Aggregate).decode
 class TableSource:
     """A `RowSource` over one block."""
 
+    file_schema = b""
+
     def __init__(self, table, block_id, batch_row_count):
         self.row_count = table.num_rows
         self.cache = RowCache()
@@ -49,7 +51,9 @@ class TableSource:
             row_count = min(self._batch_row_count, stop - start)
             names = [name for name in column_names if name in available]
             columns = {name: self.get_column(name, start, row_count) for name in names}
-            yield Batch(self.block_id, start, row_count, columns, available)
+            yield Batch(
+                self.block_id, start, row_count, columns, available, file_schema=self.file_schema
+            )
 
     def get_column(self, name, start, row_count):
         if (name, start) not in self._columns:

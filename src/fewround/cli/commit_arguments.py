@@ -99,13 +99,17 @@ def add_content_options(parser: _ActionsContainer) -> None:
         metavar="GLOB",
         help="confirm that these new files' rows are distinct records",
     )
+    add_column_type_option(parser)
+
+
+def add_column_type_option(parser: _ActionsContainer) -> None:
     parser.add_argument(
         "--column-type",
         action="append",
         default=[],
         type=_parse_column_type,
         metavar="NAME=TYPE",
-        help="change a column to number, boolean, text, date, timestamp[:ZONE] or 'low<high'",
+        help="declare a column's type, such as text, number,scale=2, timestamp:ZONE or 'low<high'",
     )
 
 

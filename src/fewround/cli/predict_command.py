@@ -7,9 +7,9 @@ from pathlib import Path
 from typing import BinaryIO
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 
 from fewround.cli.arguments import UsageError
+from fewround.cli.commit_arguments import add_column_type_option, collect_assignments
 from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format, describe_blank_rows
 from fewround.cli.output import check_output_path, print_document
 from fewround.cli.result_arguments import add_result_arguments, load_verified_fit
@@ -18,6 +18,7 @@ from fewround.files import stream_atomically
 from fewround.results.csv_output import format_csv
 from fewround.results.scoring import Scorer
 from fewround.storage.file_partitions import read_file_partitions
+from fewround.storage.int128_fields import open_parquet_writer
 from fewround.storage.partitions import Partitions
 from fewround.tabular.csv_scoring import ScoredCsv
 from fewround.tabular.parquet_tables import add_range_indexes, iterate_parquet_tables
@@ -43,12 +44,14 @@ def add_predict_arguments(parser: ArgumentParser) -> None:
     parser.add_argument(
         "--column", default="prediction", help="the new column's name (default: prediction)"
     )
+    add_column_type_option(parser)
     add_csv_arguments(parser)
 
 
 def run_predict(arguments: Namespace) -> int:
     check_output_path(arguments.output)
-    scorer = Scorer(load_verified_fit(arguments.fit, arguments))
+    column_types = collect_assignments("--column-type", arguments.column_type)
+    scorer = Scorer(load_verified_fit(arguments.fit, arguments), column_types)
     path = Path(arguments.input)
     if not path.is_file():
         raise UsageError(f"{path} is not a file. Pass one Parquet or CSV file.")
@@ -132,6 +135,6 @@ def write_csv(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
 
 def write_parquet(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
     first = next(tables)
-    with pq.ParquetWriter(file, first.schema, compression="zstd") as writer:
+    with open_parquet_writer(file, first.schema) as writer:
         for table in itertools.chain([first], tables):
             writer.write_table(table)

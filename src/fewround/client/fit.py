@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+from collections.abc import Mapping
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
@@ -130,13 +131,16 @@ class Fit:
         """Return the text that `fewround fit` prints."""
         return Summary(format_fit(self.result))
 
-    def predict(self, frame: Any) -> pd.Series[float]:
+    def predict(
+        self, frame: Any, *, column_types: Mapping[str, str] | None = None
+    ) -> pd.Series[float]:
         """Return the mean response of each row, with the model's exposure and offset columns.
 
         `frame` is a pandas frame, whose index the result keeps, a Polars frame, an Arrow table,
         a dictionary of columns, or one row. A later period counts as the latest, and any other
         unknown level without a fallback raises `RefusalError`. The logger `fewround` warns of rows
-        outside the fitted range, and of rows that count as another level.
+        outside the fitted range, and of rows that count as another level. `column_types` declares
+        how `frame` stores a column, as in `{"zip": "text"}`.
         """
         import logging
 
@@ -147,7 +151,7 @@ class Fit:
         index = frame.index if isinstance(frame, pd.DataFrame) else None
         if isinstance(frame, dict) and any(isinstance(x, pd.Series) for x in frame.values()):
             index = pd.DataFrame(frame).index
-        scorer = Scorer(self._verified_result)
+        scorer = Scorer(self._verified_result, column_types)
         means = scorer.predict_frame(frame)
         for notice in scorer.list_notices():
             logging.getLogger("fewround").warning(notice)

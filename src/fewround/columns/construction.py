@@ -13,14 +13,11 @@ from numpy.typing import NDArray
 from fewround.columns.decimals import EXACT_DIGIT_COUNT, MINIMUM_LONG_DECIMAL
 from fewround.columns.infinite_times import INFINITE_TIME, convert_to_microseconds
 from fewround.columns.logical_types import (
-    INT96_KEY,
-    LEGACY_PIECE_KEY,
-    SESSION_ZONE_KEY,
-    UTC_KEY,
     convert_extension,
     get_column_kind,
+    get_field_zone,
+    get_stored_type,
     get_time_zone,
-    get_unknown_extension,
 )
 from fewround.columns.memory import allocate_array, copy_array
 from fewround.columns.operations import expand_entries, get_entries, is_entirely_null
@@ -50,19 +47,13 @@ def check_dictionary_indices(array: pa.Array | pa.ChunkedArray, checks_labels: b
 
 
 def convert_column(array: pa.Array | pa.ChunkedArray, field: pa.Field | None = None) -> Column:
-    """Convert an Arrow array of any type. Its `field` may name an extension type."""
-    extension_name = get_unknown_extension(field or pa.field("", array.type))
-    column = _convert_array(array)
-    keys = {} if field is None else field.metadata or {}
-    if column.kind == "timestamp" and SESSION_ZONE_KEY in keys:
-        column = replace(column, lacks_session_zone=True)
-    if column.kind == "timestamp" and LEGACY_PIECE_KEY in keys:
-        column = replace(column, is_legacy_piece=True)
-    if column.time_zone and INT96_KEY in keys:
-        return replace(column, is_int96=True)
-    if column.kind == "timestamp" and UTC_KEY in keys:
-        return replace(column, stores_utc=True)
-    return replace(column, extension_name=extension_name) if extension_name else column
+    """Convert an Arrow array of any type. The metadata of its `field` may have its stored type."""
+    column, field = _convert_array(array), field or pa.field("", array.type)
+    if not (stored_type := get_stored_type(field)) or is_entirely_null(column):
+        return column
+    return replace(
+        column, stored_type=stored_type, time_zone=column.time_zone or get_field_zone(field)
+    )
 
 
 def _convert_array(array: pa.Array | pa.ChunkedArray) -> Column:
@@ -85,7 +76,7 @@ def _convert_array(array: pa.Array | pa.ChunkedArray) -> Column:
         return _convert_decimal_column(array)
     kind = get_column_kind(array.type)
     if kind == "unsupported":
-        return create_unsupported_column(len(array))
+        return create_unsupported_column(len(array), str(array.type))
     nulls = get_nulls(array)
     column = create_numeric_column(kind, _convert_numbers(_fill_nulls(array, nulls)), nulls)
     return replace(column, time_zone=get_time_zone(array.type))
@@ -95,8 +86,8 @@ def create_null_column(row_count: int) -> Column:
     return Column("integer", np.zeros(row_count, np.uint8), nulls=np.ones(row_count, np.bool_))
 
 
-def create_unsupported_column(row_count: int) -> Column:
-    return Column("unsupported", np.zeros(row_count, np.uint8))
+def create_unsupported_column(row_count: int, stored_type: str = "") -> Column:
+    return Column("unsupported", np.zeros(row_count, np.uint8), stored_type=stored_type)
 
 
 def create_numeric_column(kind: ColumnKind, values: NDArray[Any], nulls: Nulls) -> Column:
@@ -170,23 +161,19 @@ def concatenate_columns(parts: Sequence[Column]) -> Column | None:
         column,
         is_partition=first.is_partition,
         time_zone=first.time_zone,
-        is_int96=first.is_int96,
-        stores_utc=first.stores_utc,
-        lacks_session_zone=first.lacks_session_zone,
-        is_legacy_piece=first.is_legacy_piece,
+        stored_type=first.stored_type,
         is_decimal_text=first.is_decimal_text,
     )
 
 
 def _get_storage_type(column: Column) -> tuple[object, ...] | None:
     """Return what must be equal for a lossless concatenation, or None for a column of no values."""
-    if column.kind == "unsupported" or column.extension_name or is_entirely_null(column):
+    if column.kind == "unsupported" or is_entirely_null(column):
         return None
     dtype = get_entries(column).dtype
     can_widen = dtype.kind in "iu" and dtype != np.uint64
     meaning = column.kind, column.is_partition, column.time_zone, column.is_decimal_text
-    flags = column.is_int96, column.stores_utc, column.lacks_session_zone, column.is_legacy_piece
-    return *meaning, *flags, None if can_widen else dtype.str
+    return *meaning, column.stored_type, None if can_widen else dtype.str
 
 
 def count_column_bytes(column: Column) -> int:

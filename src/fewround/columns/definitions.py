@@ -1,7 +1,7 @@
 """The definition of a column: from its Arrow type or partition value, and across files."""
 
 import re
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from itertools import pairwise
@@ -12,16 +12,24 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from fewround.columns.logical_types import (
-    INT96_KEY,
+    CHAR,
     ISO_TIME,
-    UTC_KEY,
+    JULIAN_INT96,
+    SPARK_INT96,
     get_column_kind,
-    get_time_zone,
-    get_unknown_extension,
+    get_field_zone,
+    get_stored_type,
 )
 from fewround.columns.operations import convert_to_labels
+from fewround.errors import RefusalError, suggest_match
 from fewround.protocol.rows import UTC_ZONE, ColumnKind
-from fewround.protocol.schema import ColumnDefinition, ColumnType, Int96Writer, LogicalKind
+from fewround.protocol.schema import (
+    ColumnDefinition,
+    ColumnType,
+    LogicalKind,
+    Schema,
+    parse_definition,
+)
 
 LOGICAL_KINDS: dict[ColumnKind, LogicalKind] = {
     "integer": "number",
@@ -42,22 +50,18 @@ PARTITION_NULLS = frozenset({"", "NULL", "null", "None", "nan", "-nan", "NaN", "
 # may have any order, as the months of a fiscal year do.
 SORTABLE_LABEL = re.compile(r"(19|20)\d\d(\d{4}|[-/ ]?([QH]\d|[WM]?\d\d))?")
 _KIND_PRECEDENCE: tuple[LogicalKind, ...] = ("timestamp", "date", "number", "boolean", "text")
-_INT96_WRITERS: dict[bytes, Int96Writer] = {INT96_KEY: "arrow", UTC_KEY: "spark"}
+_TABLE_INSTANTS = "timestamp"  # a `ColumnDefinition.table_type`
 
 
 def describe_field(field: pa.Field) -> ColumnDefinition | None:
     """Return None for a pandas index and for a type that no model can use."""
-    kind = LOGICAL_KINDS.get(get_column_kind(field.type))
-    if kind is None or get_unknown_extension(field) or field.name.startswith(PANDAS_INDEX_PREFIX):
+    kind = get_column_kind(field.type)
+    if kind == "unsupported" and isinstance(field.type, pa.BaseExtensionType):
+        kind = get_column_kind(field.type.storage_type)
+    if kind == "unsupported" or field.name.startswith(PANDAS_INDEX_PREFIX):
         return None
-    keys = (field.metadata or {}) if kind == "timestamp" else {}
-    writer = next((x for key, x in _INT96_WRITERS.items() if key in keys), None)
-    return ColumnDefinition(ColumnType(kind, get_time_zone(field.type)), int96_writer=writer)
-
-
-def add_int96_writers(column_type: ColumnType, files: Iterable[ColumnDefinition]) -> ColumnType:
-    writers = {x.int96_writer for x in files if x.int96_writer and not x.has_only_nulls}
-    return replace(column_type, int96_writers=tuple(sorted({*writers, *column_type.int96_writers})))
+    column_type = ColumnType(LOGICAL_KINDS[kind], get_field_zone(field))
+    return ColumnDefinition(column_type, stored_type=get_stored_type(field))
 
 
 def describe_partition(text: str, written_kind: LogicalKind | None = None) -> ColumnDefinition:
@@ -93,18 +97,6 @@ def describe_partition(text: str, written_kind: LogicalKind | None = None) -> Co
     )
 
 
-def get_canonical_text(text: str) -> str:
-    """Return the text to which the value of the partition directory `text` converts."""
-    definition = describe_partition(text)
-    if not definition.has_noncanonical_text:
-        return text
-    if definition.type.kind == "text":
-        return text.lower()
-    if definition.type.kind == "number":
-        return _format_entry("float", float(text))
-    return _format_time(text)
-
-
 def _format_time(text: str) -> str:
     time = np.datetime64(datetime.fromisoformat(text).replace(tzinfo=None), "us")
     return _format_entry("timestamp", time)
@@ -128,13 +120,14 @@ def infer_definition(definitions: Collection[ColumnDefinition]) -> ColumnDefinit
     zones = {item.time_zone for item in types if item.kind == kind}
     is_factor = all(item.is_factor for item in types if item.kind == kind)
     column_type = ColumnType(kind, max(zones, key=bool), is_factor=is_factor)
-    inferred = extend_definition(ColumnDefinition(column_type, is_partition=True), definitions)
+    empty = ColumnDefinition(column_type, is_partition=True, has_only_nulls=True, is_complete=True)
+    inferred = extend_definition(empty, definitions)
     has_common_kind = len(kinds) == 1 or kinds == {"date", "timestamp"}
     if not stored and (has_ambiguous_fractions(inferred) or not has_common_kind):
         return replace(inferred, type=ColumnType("text"))
     if len({zone or UTC_ZONE for zone in zones}) > 1 and not inferred.has_only_nulls:
         return replace(inferred, type=ColumnType("mixed"))
-    return inferred
+    return apply_writer_types(inferred, definitions)
 
 
 def extend_definition(
@@ -157,19 +150,95 @@ def extend_definition(
         any(item.has_noncanonical_text for item in items),
         all(item.has_only_nulls for item in items),
         any(item.has_unstored_order for item in items),
-        any(item.is_zone_checked for item in items),
+        table_type=definition.table_type,
+        is_complete=definition.is_complete,
     )
 
 
-def restore_zone(
-    definition: ColumnDefinition, files: Iterable[ColumnDefinition]
+def parse_declarations(column_types: Mapping[str, str], column_names: Collection[str]) -> Schema:
+    """Return the declared definitions of a frame's or a file's columns, or raise `RefusalError`."""
+    for name in sorted(column_types.keys() - set(column_names)):
+        message = f"A type is declared for {name!r}, which is not a column."
+        raise RefusalError("invalid_model", message + suggest_match(name, column_names), [name])
+    try:
+        return {name: parse_definition(text) for name, text in column_types.items()}
+    except ValueError as error:
+        raise RefusalError("invalid_model", f"{error}.", ["column_types"]) from None
+
+
+def apply_declaration(
+    definition: ColumnDefinition, declared: ColumnDefinition, files: Collection[ColumnDefinition]
 ) -> ColumnDefinition:
-    """Return a `definition` that `may_lack_zone` with the zone, if all `files` name the same."""
-    zones = {item.type.time_zone for item in files if not item.has_only_nulls}
-    zone = zones.pop() if len(zones) == 1 else None
-    return replace(
-        definition, type=replace(definition.type, time_zone=zone), is_zone_checked=zone is None
+    """Return `definition` with the `declared` type and order, which override those of `files`."""
+    column_type, kept = declared.type, definition.type
+    if declared.categories:
+        column_type = replace(column_type, is_padded=kept.is_padded, is_raw=kept.is_raw)
+    if column_type.has_local_zone and not column_type.source_zone:
+        source_zone = kept.source_zone if kept.has_same_values(column_type) else None
+        source_zone = source_zone or _choose_source_zone(column_type, files)
+        column_type = replace(column_type, source_zone=source_zone)
+    keeps_order = column_type.kind == "text" and not declared.categories
+    definition = replace(
+        definition,
+        type=column_type,
+        categories=definition.categories if keeps_order else declared.categories,
+        is_unordered=keeps_order and definition.is_unordered,
     )
+    return apply_writer_types(definition, files)
+
+
+def _choose_source_zone(declared: ColumnType, files: Collection[ColumnDefinition]) -> str | None:
+    """Return the declared zone if `files` have times without one, and none has Spark's INT96.
+
+    That is UTC, and loses its zone in any copy.
+    """
+    files = [item for item in files if not (item.has_only_nulls or item.is_partition)]
+    if declared.is_raw:
+        return declared.time_zone
+    if any(item.stored_type in (SPARK_INT96, JULIAN_INT96) for item in files):
+        return None
+    lacks_zone = any(item.type.kind != "date" and not item.type.time_zone for item in files)
+    return declared.time_zone if lacks_zone else None
+
+
+def apply_writer_types(
+    definition: ColumnDefinition, files: Collection[ColumnDefinition]
+) -> ColumnDefinition:
+    """Return `definition` with what the footers and table logs of `files` say about the values."""
+    column_type = definition.type
+    if column_type.is_raw:
+        return definition
+    if any(CHAR in (item.stored_type, item.table_type) for item in files):
+        is_inferred = not column_type.is_declared and column_type.kind == "text"
+        column_type = replace(column_type, is_padded=column_type.is_padded or is_inferred)
+    unzoned = (item for item in files if not (item.type.time_zone or item.is_partition))
+    if column_type.has_local_zone and any(item.table_type == _TABLE_INSTANTS for item in unzoned):
+        column_type = replace(column_type, source_zone=UTC_ZONE)
+    table_types = {definition.table_type, *(item.table_type for item in files)}
+    return replace(definition, type=column_type, table_type=max(table_types - {_TABLE_INSTANTS}))
+
+
+def complete_definition(
+    definition: ColumnDefinition, files: Collection[ColumnDefinition]
+) -> ColumnDefinition:
+    """Return a `definition` of format 4 or earlier with what it lacks from all of its `files`."""
+    column_type, found = definition.type, infer_definition(files) if files else definition
+    zones = {item.type.time_zone for item in files if not item.has_only_nulls}
+    if column_type.is_declared:
+        definition = apply_declaration(definition, ColumnDefinition(column_type), files)
+    elif column_type.has_same_values(ColumnType("timestamp")) and len(zones) == 1:
+        definition = replace(definition, type=replace(column_type, time_zone=zones.pop()))
+    has_order = definition.categories and not definition.is_unordered
+    if column_type.kind == "text" and not (has_order or found.is_unordered):
+        is_consistent = not any(
+            contradicts_order(found.categories, x.categories) for x in files if not x.is_unordered
+        )
+        if found.categories and is_consistent:
+            definition = replace(definition, categories=found.categories, is_unordered=False)
+        has_unstored_order = found.has_unstored_order or not is_consistent
+        definition = replace(definition, has_unstored_order=has_unstored_order)
+    definition = replace(definition, has_only_nulls=found.has_only_nulls, is_complete=True)
+    return apply_writer_types(definition, files)
 
 
 def has_ambiguous_fractions(definition: ColumnDefinition) -> bool:

@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from fewround.columns.logical_types import get_column_kind
 from fewround.columns.operations import TIME_KINDS
+from fewround.columns.spark_types import mark_spark_types
 from fewround.errors import RefusalError
 
 
@@ -23,7 +24,8 @@ def convert_frame(frame: Any, column_names: Collection[str]) -> pa.Table:
     if is_arrow_stream(frame):
         table = frame if isinstance(frame, pa.Table) else pa.table(frame)
         _check_unique_names(table.column_names, column_names)
-        return table
+        schema = mark_spark_types(table.schema, table.schema.metadata)
+        return pa.Table.from_arrays(table.columns, schema=schema) if table.columns else table
     # pandas would read an Arrow or Polars column through NumPy, without its zone or categories.
     items = frame.items() if isinstance(frame, dict) else ()
     arrays = {str(name): value for name, value in items if is_arrow_column(value)}

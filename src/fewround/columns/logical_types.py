@@ -7,10 +7,23 @@ import pyarrow as pa
 
 from fewround.protocol.rows import UTC_ZONE, ColumnKind
 
-INT96_KEY = b"fewround.int96"  # in the metadata of a field; see `Column.is_int96`
-UTC_KEY = b"fewround.utc"  # see `Column.stores_utc`
-SESSION_ZONE_KEY = b"fewround.unknown_session_zone"  # see `Column.lacks_session_zone`
-LEGACY_PIECE_KEY = b"fewround.legacy_piece"  # see `Column.is_legacy_piece`
+# The values of `Column.stored_type` that a model can honour. It refuses any other by its name.
+CHAR = "char"
+ARROW_INT96 = "Arrow INT96"  # instants, whose zone only the writer's Arrow schema has
+SPARK_INT96 = "Spark INT96"  # instants in UTC
+# Spark's legacy calendar without the zone of the session. The values are rebased as if it was UTC.
+JULIAN_INT96, JULIAN_TIMESTAMP = "Spark legacy INT96", "Spark legacy timestamp"
+PIECE_TIMESTAMP = "piece timestamp"  # of release 0.4.0, whose `block split` dropped INT96's zone
+INT96_TYPES = (ARROW_INT96, SPARK_INT96, JULIAN_INT96)
+JULIAN_TYPES = (JULIAN_INT96, JULIAN_TIMESTAMP)
+_HONOURED_TYPES = ("", CHAR, *INT96_TYPES, JULIAN_TIMESTAMP, PIECE_TIMESTAMP)
+
+# The keys in a field's metadata from which `get_stored_type` reads them. Pieces store these keys.
+INT96_KEY = b"fewround.int96"
+UTC_KEY = b"fewround.utc"
+SESSION_ZONE_KEY = b"fewround.unknown_session_zone"
+LEGACY_PIECE_KEY = b"fewround.legacy_piece"
+_TYPE_KEY = b"fewround.stored_type"
 TIME_OFFSET = r"(Z|[+-]\d\d(:?\d\d)?)"
 ISO_TIME = re.compile(rf"\d{{4}}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d+)?)?{TIME_OFFSET}?)?")
 
@@ -49,14 +62,44 @@ def get_time_zone(arrow_type: pa.DataType) -> str | None:
     return UTC_ZONE if time_zone and time_zone.lower() in _UTC_ALIASES else time_zone
 
 
-def get_unknown_extension(field: pa.Field) -> str | None:
-    """Return the name of an extension type that `convert_extension` does not know.
+def get_field_zone(field: pa.Field) -> str | None:
+    """Return the zone of a timestamp `field`, which for Spark's INT96 is not in its Arrow type."""
+    is_utc = pa.types.is_timestamp(field.type) and UTC_KEY in (field.metadata or {})
+    return get_time_zone(field.type) or (UTC_ZONE if is_utc else None)
 
-    Arrow leaves the name in the field's metadata unless a library has registered the type.
+
+def get_stored_type(field: pa.Field) -> str:
+    """Return the `Column.stored_type` of `field`.
+
+    Arrow leaves the name of an extension type in the metadata unless a library has registered it.
     """
-    stored_name = (field.metadata or {}).get(b"ARROW:extension:name", b"").decode(errors="replace")
-    name = getattr(field.type, "extension_name", stored_name)
-    return None if name in ("", *_CONVERTED_EXTENSIONS) else str(name)
+    keys, kind = field.metadata or {}, get_column_kind(field.type)
+    extension = keys.get(b"ARROW:extension:name", b"").decode(errors="replace")
+    if (extension := getattr(field.type, "extension_name", extension)) not in (
+        "",
+        *_CONVERTED_EXTENSIONS,
+    ):
+        return str(extension)
+    if kind != "timestamp":
+        return str(keys.get(_TYPE_KEY, b"").decode(errors="replace"))
+    has_arrow_zone = INT96_KEY in keys and get_time_zone(field.type)
+    if SESSION_ZONE_KEY in keys:
+        return JULIAN_INT96 if has_arrow_zone or UTC_KEY in keys else JULIAN_TIMESTAMP
+    if has_arrow_zone or UTC_KEY in keys:
+        return ARROW_INT96 if has_arrow_zone else SPARK_INT96
+    return PIECE_TIMESTAMP if LEGACY_PIECE_KEY in keys else ""
+
+
+def mark_stored_type(field: pa.Field, name: str) -> pa.Field:
+    return add_field_key(field, _TYPE_KEY, name.encode())
+
+
+def add_field_key(field: pa.Field, key: bytes, value: bytes = b"") -> pa.Field:
+    return field.with_metadata({**(field.metadata or {}), key: value})
+
+
+def is_honoured(stored_type: str) -> bool:
+    return stored_type in _HONOURED_TYPES
 
 
 def convert_extension(array: pa.ExtensionArray) -> pa.Array:

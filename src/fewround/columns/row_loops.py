@@ -94,6 +94,13 @@ def narrow_short_decimals(values: NDArray[Any]) -> NDArray[Any]:
     return output
 
 
+def restore_decimals(values: NDArray[Any], digit_count: int) -> NDArray[np.float64]:
+    """Replace each float32 fraction with its shortest decimal, if that has up to `digit_count`."""
+    output = values.astype(np.float64)
+    _restore_decimals(output, _DECIMAL_SCALES, digit_count)
+    return output
+
+
 def digest_texts(offsets: NDArray[np.int64], content: NDArray[np.uint8]) -> NDArray[np.uint64]:
     """Return a digest of each text. That of a whole number, as `str` writes it, is its value."""
     digests = np.empty(len(offsets) - 1, np.uint64)
@@ -127,6 +134,7 @@ def compile_row_loops() -> None:
             for entry_count in (1, 2 * _SPARSE_INTERVAL):
                 gather_entries(np.zeros(entry_count, entry_type), indices)
     narrow_short_decimals(np.zeros(1))
+    restore_decimals(np.zeros(1), 6)
     find_true_indices(np.zeros(1, np.bool_))
     compute_hashes(np.zeros(1, np.uint64), 0)
     mix_words(np.zeros(1, np.uint64), 0)
@@ -225,6 +233,24 @@ def _narrow_short_decimals(values: NDArray[np.float64], scales: NDArray[np.float
         if abs(value * scale - digits) < 1e-6 and digits / scale == value != np.floor(value):
             is_short = abs(digits) < 1e6 or np.int64(digits) % 10 == 0
             values[row] = np.float64(np.float32(value)) if is_short else value
+
+
+@define_kernel
+def _restore_decimals(
+    values: NDArray[np.float64], scales: NDArray[np.float64], digit_count: int
+) -> None:
+    for row in range(len(values)):
+        value = np.float64(values[row])
+        if np.float32(value) != value or np.floor(value) == value:
+            continue
+        scale = scales[(value.view(np.uint64) >> np.uint64(52)) & np.uint64(2047)]
+        scale = scale / 10 if abs(value * scale) >= 1e6 else scale
+        for _ in range(digit_count - 5):
+            decimal = np.rint(value * scale) / scale
+            if np.float32(decimal) == value:
+                values[row] = decimal
+                break
+            scale *= 10
 
 
 @define_kernel

@@ -2,18 +2,20 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import chain
+from functools import cached_property
 
 from msgspec.structs import replace
 
 from fewround.columns.definitions import (
-    add_int96_writers,
+    apply_declaration,
+    apply_writer_types,
+    complete_definition,
     contradicts_order,
     extend_definition,
     has_ambiguous_fractions,
     infer_definition,
-    restore_zone,
 )
+from fewround.columns.logical_types import is_honoured
 from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import describe_path, report_examples
 from fewround.errors import abbreviate_names, suggest_match
@@ -59,17 +61,13 @@ class SchemaChange:
             for schemas in [set(inventory.schemas) - {b""}]
         }
         self._has_schemas = any(x != b"" for x in self._single_schemas.values())
-        held = difference.replicas.blocks
-        self._delivered = self._list_definitions(held.select_items(difference.added))
         self._declared = {
             name: parse_definition(text) for name, text in difference.request.column_types.items()
         }
         self._stored = difference.dataset.get_schema(difference.dataset.latest_snapshot)
-        # Files that a release without schemas has committed.
-        earlier_keys: Iterable[str] = ()
-        if self._stored is None and self._has_schemas:
-            earlier_keys = (key for key in difference.latest if key not in difference.dropped)
-        self._earlier = self._list_definitions((x, held[x]) for x in earlier_keys if x in held)
+        self._delivered = self._list_definitions(
+            difference.replicas.blocks.select_items(difference.added)
+        )
         self._kept = {
             name: definition
             for name, definition in self._find_kept_definitions().items()
@@ -77,30 +75,18 @@ class SchemaChange:
         }
         self.schema: Schema = dict(self._kept)
         for name, declared in self._declared.items():
-            kept = self._kept.get(name, declared)
-            is_text = declared.type.kind == "text"
-            categories = declared.categories or (kept.categories if is_text else ())
-            is_unordered = is_text and kept.is_unordered and not declared.categories
-            self.schema[name] = replace(
-                kept,
-                type=declared.type,
-                categories=categories,
-                is_unordered=is_unordered,
-                is_zone_checked=declared.type.has_local_zone,
-            )
-        for name, definitions in self._delivered.items():
+            # Only the default of a zone depends on the committed files.
+            files = [*self._delivered.get(name, ())]
+            files += self._earlier.get(name, ()) if declared.type.has_local_zone else ()
+            kept = self._kept.get(name, replace(declared, is_complete=True))
+            self.schema[name] = apply_declaration(kept, declared, files)
+        for name, items in self._delivered.items():
             self.schema[name] = (
-                extend_definition(self.schema[name], definitions)
+                apply_writer_types(extend_definition(self.schema[name], items), items)
                 if name in self.schema
-                else infer_definition(definitions)
+                else infer_definition(items)
             )
-        self._restore_zones()
-        # Spark's INT96 has no zone, so only a Delta table's schema shows that these are instants.
-        inventories = difference.replicas.inventories.values()
-        for name in self.schema.keys() & {name for x in inventories for name in x.utc_columns}:
-            if (item := self.schema[name]).type.has_local_zone:
-                self.schema[name] = replace(item, type=replace(item.type, stores_utc=True))
-        self._ambiguous_blocks = dict(self._record_int96_writers())
+        self._apply_table_types()
 
     @property
     def is_changed(self) -> bool:
@@ -113,11 +99,10 @@ class SchemaChange:
         """Yield what the files' types show. Only the row hashes show whether values convert."""
         known_names = self._kept.keys() | self._delivered.keys()
         for name in sorted(self._declared.keys() - known_names):
-            hint = suggest_match(name, known_names)
-            message = f"--column-type names {name!r}, which no file has with a usable type.{hint}"
-            yield Obstacle("unknown_column", message, columns=(name,))
-        for name, keys in self._ambiguous_blocks.items():
-            yield self._create_zone_obstacle(name, keys)
+            if name not in self._earlier:
+                hint = suggest_match(name, known_names)
+                message = f"--column-type names {name!r}, which no file has with a usable type."
+                yield Obstacle("unknown_column", message + hint, columns=(name,))
         for name, definitions in sorted(self._delivered.items()):
             if name not in self._declared and (conflicts := self._find_conflicts(name)):
                 schemas = {content for item in conflicts for content in definitions[item]}
@@ -133,8 +118,7 @@ class SchemaChange:
         for key, names in mistyped.items():
             for name in names:
                 is_new = key in self._difference.added and self.schema[name].type.kind != "mixed"
-                has_new_type = name in self._declared or self._gains_spark_files(name)
-                if is_new or has_new_type or self._can_fall_back(name):
+                if is_new or name in self._declared or self._can_fall_back(name):
                     keys_by_column[name].append(key)
         return [self._create_obstacle(name, keys) for name, keys in sorted(keys_by_column.items())]
 
@@ -147,6 +131,8 @@ class SchemaChange:
 
     def _can_fall_back(self, name: str) -> bool:
         """Return whether this commit has inferred the type, from files of which some have text."""
+        if name in self._kept and self._stored is not None:
+            return False
         files = self._earlier if name in self._kept else self._delivered
         return (
             name not in self._declared
@@ -154,104 +140,59 @@ class SchemaChange:
             and any(x.type.kind == "text" and not x.has_only_nulls for x in files.get(name, ()))
         )
 
+    @cached_property
+    def _earlier(self) -> _FileDefinitions:
+        """The definitions in the committed files that stay. It takes time for each of them."""
+        difference, held = self._difference, self._difference.replicas.blocks
+        keys = (key for key in difference.latest if key in held and key not in difference.dropped)
+        return self._list_definitions((key, held[key]) for key in keys if self._has_schemas)
+
     def _find_kept_definitions(self) -> Schema:
         difference, stored = self._difference, self._stored
         if stored is None:
             return {name: infer_definition(items) for name, items in self._earlier.items()}
         dropped_row_count = sum(difference.previous[key].row_count for key in difference.dropped)
         if difference.latest.row_count > dropped_row_count:
-            return stored
-        # A conversion to Delta may change every block id, although it replaces no file.
-        texts = {name: x for name, x in stored.items() if x.is_partition and x.type.kind == "text"}
-        has_table = any(item.table for item in difference.replicas.inventories.values())
-        return (texts if has_table else {}) | {
+            return self._complete_schema(stored)
+        # A conversion to Delta changes every block id, and months 10 to 12 may replace 01 to 03.
+        has_table = any(item.is_table for item in difference.replicas.inventories.values())
+        return {
+            name: replace(item, is_complete=True)
+            for name, item in stored.items()
+            if item.is_partition and item.type.kind == "text"
+            if has_table or item.has_padded_integer
+        } | {
             name: ColumnDefinition(
-                item.type,
-                () if item.is_unordered else item.categories,
-                is_zone_checked=item.is_zone_checked,
+                item.type, () if item.is_unordered else item.categories, is_complete=True
             )
             for name, item in stored.items()
             if item.type.is_declared
         }
 
-    def _restore_zones(self) -> None:
-        """Read the schemas of all files once, for the zones that release 0.4.0 did not record."""
+    def _complete_schema(self, stored: Schema) -> Schema:
+        """Add what a schema of format 4 lacks, once all of its files are held."""
         difference, held = self._difference, self._difference.replicas.blocks
-        if not (names := [name for name in self._delivered if self.schema[name].may_lack_zone]):
-            return
-        has_earlier_files = not self._kept.keys().isdisjoint(names)
-        keys = (
-            [x for x in difference.latest if x not in difference.dropped]
-            if has_earlier_files
-            else []
-        )
-        if all(key in held for key in keys):
-            earlier = self._list_definitions((key, held[key]) for key in keys)
-            for name in names:
-                # As in any dataset, a delivery converts to the type of the committed values.
-                has_values = not all(item.has_only_nulls for item in earlier[name])
-                files = earlier[name] if has_values else self._delivered[name]
-                self.schema[name] = restore_zone(self.schema[name], files)
+        if all(item.is_complete for item in stored.values()) or not self._delivered:
+            return stored
+        if not all(key in held or key in difference.dropped for key in difference.latest):
+            return stored
+        return {
+            name: item if item.is_complete else complete_definition(item, self._earlier[name])
+            for name, item in stored.items()
+        }
 
-    def _record_int96_writers(self) -> Iterator[tuple[str, list[str]]]:
-        """Yield each column of Spark's INT96 with the blocks whose times may be local or UTC."""
-        difference, held = self._difference, self._difference.replicas.blocks
-        changed_names = sorted(self._declared.keys() | self._delivered.keys())
-        if not (names := [x for x in changed_names if self._needs_int96_writers(x)]):
-            return
-        keys_by_schema = defaultdict(list)
-        for key in chain(difference.latest, difference.added):
-            if key in held and key not in difference.dropped:
-                keys_by_schema[self._find_file_schema(key, held[key])].append(key)
-        schemas = [(decode_schema(x), keys) for x, keys in keys_by_schema.items() if x]
-        for name in names:
-            files = [(schema[name], keys) for schema, keys in schemas if name in schema]
-            column_type = add_int96_writers(self.schema[name].type, (x for x, _ in files))
-            self.schema[name] = replace(self.schema[name], type=column_type)
-            unzoned = [key for x, keys in files if x.has_unzoned_timestamps for key in keys]
-            if unzoned and column_type.requires_file_zones:
-                yield name, unzoned
-
-    def _needs_int96_writers(self, name: str) -> bool:
-        """A column in an inferred zone has no local timestamps, so it needs only one search."""
-        return self.schema[name].type.declares_local_zone or self._gains_spark_files(name)
-
-    def _gains_spark_files(self, name: str) -> bool:
-        """Return whether a column in a local zone receives its first INT96 of Spark."""
-        return (
-            self.schema[name].type.has_local_zone
-            and not (name in self._kept and "spark" in self._kept[name].type.int96_writers)
-            and any(item.int96_writer == "spark" for item in self._delivered.get(name, ()))
-        )
-
-    def _create_zone_obstacle(self, name: str, keys: Sequence[str]) -> Obstacle:
-        obstacle, time_zone = self._create_obstacle(name, keys), self.schema[name].type.time_zone
-        message = (
-            f"Column {name!r} has had Spark's INT96, which is UTC. These files have timestamps"
-            f" without a zone, which may be in UTC or in {time_zone}:"
-            f" {abbreviate_names(obstacle.paths)}. Deliver them again with their zone. If all files"
-            f" hold local times, add --column-type {name}=timestamp."
-        )
-        return replace(obstacle, message=message)
+    def _apply_table_types(self) -> None:
+        """A table can change a column's type without a new file."""
+        inventories = self._difference.replicas.inventories.values()
+        contents = {content for item in inventories if item.is_table for content in item.schemas}
+        schemas = [decode_schema(content) for content in contents - {b""}]
+        for name, definition in self.schema.items() if schemas else ():
+            files = [replace(schema[name], stored_type="") for schema in schemas if name in schema]
+            self.schema[name] = apply_writer_types(replace(definition, table_type=""), files)
 
     def _receives_first_values(self, name: str, kept: ColumnDefinition) -> bool:
-        types = [item.type for item in self._delivered.get(name, ()) if not item.has_only_nulls]
-        if kept.type.is_declared or not types:
-            return False
-        if kept.has_only_nulls or kept.is_partition or set(types) == {kept.type}:
-            return kept.has_only_nulls
-        # A schema of release 0.4.0 lacks `has_only_nulls`, so the earlier files must show it.
-        difference, held = self._difference, self._difference.replicas.blocks
-        has_null_file = False
-        for key in difference.latest:
-            if key not in held:
-                return False
-            content = self._find_file_schema(key, held[key])
-            if content and (definition := decode_schema(content).get(name)):
-                if not definition.has_only_nulls:
-                    return False
-                has_null_file = True
-        return has_null_file
+        has_values = any(not item.has_only_nulls for item in self._delivered.get(name, ()))
+        return has_values and kept.has_only_nulls and not kept.type.is_declared
 
     def _list_relabelled_blocks(self, name: str) -> list[str]:
         """Return the new files whose Delta table has a type for a text column with labels like 01.
@@ -273,7 +214,7 @@ class SchemaChange:
         return [
             key
             for key, block in difference.replicas.blocks.select_items(keys)
-            if any(difference.replicas.inventories[worker].table for worker in block.holders)
+            if any(difference.replicas.inventories[worker].is_table for worker in block.holders)
             and self._find_file_schema(key, block) in schemas
         ]
 
@@ -309,16 +250,19 @@ class SchemaChange:
             "timestamp:ZONE or an order such as 'low<high'.",
         )
         obstacle = replace(obstacle, columns=(name,))
-        if definition.type.requires_file_zones:
-            hint = "Beside Spark's INT96, which is UTC, text with a time of day needs an offset."
+        if definition.type.has_local_zone and not definition.type.source_zone:
+            declaration = format_type(replace(definition.type, source_zone="ZONE"))
+            hint = f"For times without a zone or an offset that are in ZONE, TYPE is {declaration}."
             return replace(obstacle, message=f"{obstacle.message} {hint}")
         return obstacle
 
     def _list_definitions(self, items: Iterable[tuple[str, HeldBlock]]) -> _FileDefinitions:
+        """Omit the types that no model reads, unless the column is declared."""
         columns: _FileDefinitions = defaultdict(lambda: defaultdict(list))
         for content in sorted({self._find_file_schema(*item) for item in items} - {b""}):
             for name, definition in decode_schema(content).items():
-                columns[name][definition].append(content)
+                if is_honoured(definition.stored_type) or name in self._declared:
+                    columns[name][definition].append(content)
         return columns
 
     def _find_file_schema(self, key: str, block: HeldBlock) -> bytes:

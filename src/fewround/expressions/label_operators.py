@@ -8,7 +8,6 @@ import numpy as np
 import xxhash
 
 from fewround.columns.decimals import mark_long_entries
-from fewround.columns.float32_labels import is_float32
 from fewround.columns.operations import (
     NUMERIC_KINDS,
     TIME_KINDS,
@@ -86,9 +85,7 @@ def map_labels(expression: Expression, operands: list[Column]) -> Column:
     if expression.operator == "group":
         groups = [mapping.get(x, x if default is None else default) for x in labels]
         grouped = apply_function("string", lambda _: np.array(groups, object), [column])
-        return replace(
-            grouped, order=column.order, has_float32_labels=default is None and is_float32(column)
-        )
+        return replace(grouped, order=column.order)
     numbers = np.array([mapping.get(x, default) for x in labels], np.float64)
     if row_count := count_rows(column, np.isnan(numbers)):
         problem = "a value is not a key of lookup(); add it, or pass default="

@@ -21,13 +21,7 @@ from fewround.columns.logical_types import TIME_OFFSET
 from fewround.columns.operations import MICROSECONDS_PER_DAY, TIME_KINDS, count_rows, get_entries
 from fewround.expressions.nodes import Expression
 from fewround.expressions.operands import KIND_NAMES, Array, EvaluationError, apply_function
-from fewround.expressions.time_zones import (
-    FIRST_ZONED_DAY,
-    compute_instants,
-    compute_local_times,
-    get_standard_offset,
-    load_time_zone,
-)
+from fewround.expressions.time_zones import compute_instants, compute_local_times, load_time_zone
 from fewround.protocol.rows import UTC_ZONE, Column
 
 _OFFSET_SUFFIX = re.compile(rf".*\d:\d\d(\.\d+)?( ?{TIME_OFFSET}| UTC)$")
@@ -48,18 +42,6 @@ def has_text_dates(column: Column) -> bool:
 def has_text_without_offset(column: Column) -> bool:
     """Return whether stored text has a time of day without a UTC offset."""
     return not column.is_partition and _has_match(column, _TIME_WITHOUT_OFFSET)
-
-
-def depends_on_session_zone(column: Column, time_zone: str | None) -> bool:
-    """Return whether Spark would have meant another instant if its session was in `time_zone`."""
-    if not (column.lacks_session_zone and time_zone and (zone := load_time_zone(time_zone))):
-        return False
-    instants = get_entries(column).astype(np.int64, copy=False)
-    is_affected = instants < FIRST_ZONED_DAY * MICROSECONDS_PER_DAY
-    if len(early_instants := instants[is_affected]):
-        offsets = compute_local_times(early_instants, zone) - early_instants
-        is_affected[is_affected] = offsets != get_standard_offset(zone) * 10**6
-    return count_rows(column, is_affected) > 0
 
 
 def align_times(expression: Expression, operands: Sequence[Column]) -> list[Column]:

@@ -1,6 +1,5 @@
 """One run of a program on a frame, with a manifest in which the frame is the only block."""
 
-import logging
 import secrets
 import time
 from collections import Counter
@@ -16,9 +15,6 @@ from threadpoolctl import threadpool_limits
 
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import create_column
-from fewround.model.design.design import Design
-from fewround.model.design.saved import load_model
 from fewround.model.sketch import SketchKey
 from fewround.notebook.frame_rows import Frame, FramePart
 from fewround.passes.binding.levels import LevelsRequest
@@ -69,8 +65,6 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
             step = resume_program(program, aggregates, snapshot)
         sums = list(executor.map(partial(_sum_row_hashes, sorted(column_names)), parts))
     is_premium_part = isinstance(step, FitResult) and step.model.link == "log"
-    if isinstance(step, FitResult):
-        _warn_of_partition_columns(load_model(step)[0], frame)
     result = complete_result(
         step,
         job_id,
@@ -96,19 +90,6 @@ def _hash_numeric_columns(frame: Frame) -> dict[str, str]:
 
 def _merge_row_hashes(sums: Sequence[Counter[str]]) -> dict[str, str]:
     return {name: f"{sum(x[name] for x in sums) % 2**64:016x}" for name in sums[0]}
-
-
-def _warn_of_partition_columns(design: Design, frame: Frame) -> None:
-    """Nothing distinguishes a partition column from a deliberate categorical of int32."""
-    for factor in design.factors:
-        if factor.expression == create_column(factor.name) and frame.may_be_partition(factor.name):
-            logging.getLogger("fewround").warning(
-                "Column %r is a categorical of integers, so it is fitted as a factor."
-                " pd.read_parquet gives that type to a partition column, which has a slope in a"
-                " dataset. For a slope, convert it with .astype('Int64'); for a factor, write it"
-                " in C().",
-                factor.name,
-            )
 
 
 def _sum_row_hashes(column_names: Sequence[str], part: FramePart) -> Counter[str]:

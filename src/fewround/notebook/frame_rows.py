@@ -1,8 +1,8 @@
 """A data frame as the row sources of passes. A column is converted when a pass first reads it."""
 
 import threading
-from collections.abc import Collection, Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -10,7 +10,7 @@ import pandas as pd
 import pyarrow as pa
 
 from fewround.columns.construction import convert_column
-from fewround.columns.definitions import contradicts_order, merge_orders
+from fewround.columns.definitions import contradicts_order, merge_orders, parse_declarations
 from fewround.columns.frames import convert_frame, is_arrow_column, is_arrow_stream
 from fewround.columns.operations import convert_to_labels, get_values
 from fewround.errors import RefusalError
@@ -28,7 +28,7 @@ _MAXIMUM_THREAD_COUNT = 8  # more would contend for the interpreter lock
 class Frame:
     """Any frame that `convert_frame` accepts. Thread-safe."""
 
-    def __init__(self, frame: Any) -> None:
+    def __init__(self, frame: Any, column_types: Mapping[str, str] | None = None) -> None:
         if hasattr(frame, "collect_schema") and hasattr(frame, "collect"):
             frame = frame.collect()  # each run of a Polars query may order the rows differently
         table = convert_frame(frame, ())
@@ -38,11 +38,11 @@ class Frame:
         self._lock = threading.Lock()
         self.row_count: int = table.num_rows
         self.column_names: list[str] = list(filter(None, table.column_names))
+        self.declarations = parse_declarations(column_types or {}, self.column_names)
 
     def read_column(self, name: str, start: int, row_count: int) -> Column:
         table = self._get_table(name)
-        column = convert_column(table[name].slice(start, row_count), table.field(name))
-        return replace(column, is_external=True)
+        return convert_column(table[name].slice(start, row_count), table.field(name))
 
     def list_categories(self, column_names: Collection[str]) -> dict[str, Categories]:
         """Return the labels of each pandas categorical and each ordered Arrow dictionary."""
@@ -76,12 +76,6 @@ class Frame:
             for label, series in pd.DataFrame(frame, copy=False).items():
                 if series.dtype.kind in "iuf":
                     yield str(label), np.asarray(series.astype(np.float64))
-
-    def may_be_partition(self, name: str) -> bool:
-        """Return whether a column has the type that pandas gives to partitions of integers."""
-        arrow_type = self._get_table(name)[name].type
-        is_categorical = self._is_pandas_column(name) and pa.types.is_dictionary(arrow_type)
-        return is_categorical and not arrow_type.ordered and arrow_type.value_type == pa.int32()
 
     def divide_rows(self) -> list["FramePart"]:
         """Return one part for each thread that is worth starting."""
@@ -140,6 +134,7 @@ class FramePart:
                 columns,
                 self.frame.column_names,
                 categories=orders,
+                declarations=self.frame.declarations,
             )
 
     def check_interrupt(self) -> None:

@@ -1,6 +1,6 @@
 """The functions that `fewround` exports for data frames."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import msgspec
@@ -27,6 +27,8 @@ from fewround.protocol.results import (
     encode_json,
 )
 
+Declarations = Mapping[str, str] | None  # by column, a type as `--column-type` takes it
+
 _DATASET = "frame"
 _CLUSTER_OPTIONS = frozenset(
     {"snapshot", "priority", "idempotency_key", "delay_timeout"}
@@ -34,12 +36,12 @@ _CLUSTER_OPTIONS = frozenset(
 )
 
 
-def fit(frame: Any, formula: str, **options: Any) -> Fit:
+def fit(frame: Any, formula: str, *, column_types: Declarations = None, **options: Any) -> Fit:
     """Fit a model to a pandas, Polars or Arrow table in this process, without a cluster.
 
     `options` are those of `Client.fit`, such as `family`, `exposure`, `weights` and `where`.
-    A categorical column keeps the order of its categories. A model without a finite estimate
-    raises `RefusalError`.
+    `column_types` declares types, as in `{"year": "number"}`. A categorical column keeps the order
+    of its categories. A model without a finite estimate raises `RefusalError`.
 
     >>> model = fewround.fit(policies, "claims ~ C(region) + log(age)", exposure="years")
     >>> model.summary()
@@ -48,7 +50,11 @@ def fit(frame: Any, formula: str, **options: Any) -> Fit:
     if names := sorted(_CLUSTER_OPTIONS.intersection(options)):
         raise TypeError(f"fit() of a frame has no setting {names[0]!r}, which needs a cluster")
     return Fit(
-        encode_json(_run_job(create_fit_submission(_DATASET, formula, **options), Frame(frame)))
+        encode_json(
+            _run_job(
+                create_fit_submission(_DATASET, formula, **options), Frame(frame, column_types)
+            )
+        )
     )
 
 
@@ -63,6 +69,7 @@ def evaluate(
     amount: str | None = None,
     claim_count: str | None = None,
     allow_different_data: bool = False,
+    column_types: Declarations = None,
 ) -> Evaluation:
     """Return the deviance, lift, Gini and actual against expected of `fit` on the rows of `frame`.
 
@@ -78,7 +85,7 @@ def evaluate(
         claim_count=claim_count,
         allow_different_data=allow_different_data,
     )
-    return Evaluation(convert_to_document(_run_job(request, Frame(frame))))
+    return Evaluation(convert_to_document(_run_job(request, Frame(frame, column_types))))
 
 
 def describe(
@@ -89,6 +96,7 @@ def describe(
     exposure: str | None = None,
     weights: str | None = None,
     where: str | None = None,
+    column_types: Declarations = None,
 ) -> Description:
     """Return the schema of `frame`, and its one-way and two-way tables, as `Client.describe`.
 
@@ -96,16 +104,20 @@ def describe(
     """
     roles = {"response": response, "exposure": exposure, "weights": weights, "where": where}
     request = create_description(_DATASET, by, **roles)
-    return Description(convert_to_document(_run_job(request, Frame(frame))))
+    return Description(convert_to_document(_run_job(request, Frame(frame, column_types))))
 
 
-def terms(fit: Fit, frame: Any, add: str | Iterable[str] = ()) -> TermTests:
+def terms(
+    fit: Fit, frame: Any, add: str | Iterable[str] = (), *, column_types: Declarations = None
+) -> TermTests:
     """Test dropping each term of `fit` or adding each of `add`, on the rows of `frame`.
 
     >>> fewround.terms(model, policies, add=["C(fuel)", "C(region):log(age)"]).terms
     """
     return TermTests(
-        convert_to_document(_run_job(create_term_tests(fit.result, add), Frame(frame)))
+        convert_to_document(
+            _run_job(create_term_tests(fit.result, add), Frame(frame, column_types))
+        )
     )
 
 

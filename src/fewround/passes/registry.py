@@ -11,7 +11,6 @@ import fewround
 from fewround.passes.binding.column_types import (
     ColumnTypesRequest,
     FileDefinitionsRequest,
-    FileOrdersRequest,
 )
 from fewround.passes.binding.levels import LevelsRequest, MomentsRequest
 from fewround.passes.binding.quantiles import DistinctValuesRequest, WindowCountsRequest
@@ -50,7 +49,6 @@ AnyRequest = (
     | ClusterRegistersRequest
     | ColumnTypesRequest
     | FileDefinitionsRequest
-    | FileOrdersRequest
     | DenseSumsRequest
     | DeliveryRequest
     | DiagnosisRequest

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from fewround.columns.definitions import PANDAS_INDEX_PREFIX
 from fewround.columns.hashing import examine_rows, is_model_input, mix_row_sums, sum_column_hashes
+from fewround.columns.logical_types import is_honoured
 from fewround.columns.operations import get_values
 from fewround.errors import RefusalError, suggest_match
 from fewround.model.design.column_types import ConversionError, convert_to_type
@@ -162,7 +163,11 @@ def _convert_columns(
             )
     mistyped_names = []
     for name, column in columns.items():
-        if name in settings.column_types and not (column.is_digest or column.extension_name):
+        if (
+            name in settings.column_types
+            and is_honoured(column.stored_type)
+            and not column.is_digest
+        ):
             try:
                 columns[name] = convert_to_type(column, settings.column_types[name])
             except ConversionError:

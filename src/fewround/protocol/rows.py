@@ -7,6 +7,8 @@ from typing import Any, Literal, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.protocol.schema import ColumnDefinition
+
 ColumnKind = Literal["integer", "float", "boolean", "string", "date", "timestamp", "unsupported"]
 
 ConditionMasks = dict[Hashable, NDArray[np.uint8]]  # by `where` condition: a bit for each row
@@ -39,15 +41,11 @@ class Column:
     is_partition: bool = False
     # Of timestamps that are instants. Text has one only in a model of release 0.2.0.
     time_zone: str | None = None
-    is_int96: bool = False  # `time_zone` comes from the writer's metadata, not from the stored type
-    stores_utc: bool = False  # the timestamps have no zone, but their writer stores UTC instants
-    lacks_session_zone: bool = False  # Spark's legacy timestamps, rebased as if written in UTC
-    is_legacy_piece: bool = False  # timestamps whose zone an earlier `block split` may have dropped
-    is_external: bool = False  # of a frame or of the input of `predict`, not of a dataset
-    extension_name: str | None = None  # an unknown Arrow extension type, whose storage this is
+    # The writer's name of a type that means more than `kind`. `interpret_column` honours or refuses
+    # it, so no later code sees it. See `logical_types.py`.
+    stored_type: str = ""
     is_digest: bool = False  # the integers stand for text, in row hashes only
     is_decimal_text: bool = False  # the text stands for decimals, of which float64 would round some
-    has_float32_labels: bool = False  # `group` kept some numbers of a float32 column as labels
     # Only `convert_to_type` and `interpret_column` set these.
     exact_texts: NDArray[Any] | None = None  # the decimal that each entry of `dictionary` rounds
     order: tuple[str, ...] = ()  # see `ColumnType.order`
@@ -73,6 +71,7 @@ class Batch:
     column_names: Sequence[str]  # every column that the block has
     masks: ConditionMasks = field(default_factory=dict)  # a cache that later passes may share
     categories: Mapping[str, Categories] = field(default_factory=dict)  # of a data frame's columns
+    declarations: Mapping[str, ColumnDefinition] = field(default_factory=dict)  # likewise
     merged_ranges: Sequence[tuple[str, int, int]] = ()  # of a merged batch, in order
     file_schema: bytes = b""  # the encoded `Schema` of a worker's file; empty in a merged batch
 

@@ -1,4 +1,4 @@
-"""The logical type of each column of a file or of a dataset."""
+"""The logical type of each column of a file or of a dataset, and its declaration."""
 
 import re
 from functools import lru_cache
@@ -12,49 +12,56 @@ DatasetName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z
 RowCount = Annotated[int, Meta(ge=0, le=2**53)]
 
 # A column is "mixed" if its files disagree, which only commits before release 0.4.0 allowed.
-LogicalKind = Literal["number", "boolean", "text", "date", "timestamp", "mixed"]
-_DECLARABLE_KINDS = ("number", "boolean", "text", "date", "timestamp")
-# The writers whose footer shows that INT96 holds UTC instants. Only Arrow's names a zone.
-Int96Writer = Literal["arrow", "spark"]
+# A model reads a "stored" column in the type of each file.
+LogicalKind = Literal["number", "boolean", "text", "date", "timestamp", "mixed", "stored"]
+_MAXIMUM_SCALE = 15
+_DECLARATION = re.compile(
+    r"(?P<kind>number|boolean|text|char|date|timestamp)((?<=timestamp):(?P<zone>[^,]+))?"
+    r"((?<=number),scale=(?P<scale>-?\d\d?)|(?<!number)(?<!boolean),source=(?P<source>[^,]+))?"
+    r"(?P<raw>(?<!char),raw)?"
+)
 
 
 class ColumnType(Struct, frozen=True, omit_defaults=True):
-    """All that determines how stored values are read."""
+    """All that determines how stored values are read. See docs/column-types.md."""
 
     kind: LogicalKind
     time_zone: str | None = None  # of timestamps that are instants
-    # True allows the ambiguous conversions: any value to text, and a local time to `time_zone`.
+    # True allows the lossy conversions: any value to text, and an instant to its local time.
     is_declared: bool = False
     is_factor: bool = False  # a categorical whose labels are not text
     # Only in a model that applies `<` or `>` to the text: its labels, or () for code points.
     order: tuple[str, ...] | None = None
-    stores_utc: bool = False  # a stored timestamp without a zone is UTC, not a local time
-    # Only in a model of 0.4.0 or earlier: texts to which no stored value of another kind converts.
-    ambiguous_texts: tuple[str, ...] = ()
-    # Only if `has_local_zone`: the writers of the dataset's INT96. Beside Spark's, any other
-    # timestamp without a zone is ambiguous, because pandas copies those instants without one.
-    int96_writers: tuple[Int96Writer, ...] = ()
-    # Only in an earlier model: the writers whose INT96 it reads as local times in `time_zone`.
-    ignored_int96_writers: tuple[Int96Writer, ...] = ()
+    source_zone: str | None = None  # of the stored times whose file names no zone
+    # The decimal places to which numbers are rounded. With "shortest", which only a model has,
+    # a float32 is read as its shortest decimal.
+    scale: (
+        Annotated[int, Meta(ge=-_MAXIMUM_SCALE, le=_MAXIMUM_SCALE)] | Literal["shortest"] | None
+    ) = None
+    is_padded: bool = False  # `char`: text whose trailing spaces are not part of its value
+    is_raw: bool = False  # the stored values are read without the type that their writer records
+    stores_utc: bool = False  # how format 4 encodes the source zone UTC; False once it is decoded
+
+    def __post_init__(self) -> None:
+        if self.stores_utc:
+            msgspec.structs.force_setattr(self, "source_zone", "UTC")
+            msgspec.structs.force_setattr(self, "stores_utc", False)
 
     @property
     def has_local_zone(self) -> bool:
         return self.time_zone not in (None, "UTC")
 
     @property
-    def declares_local_zone(self) -> bool:
-        return self.is_declared and self.has_local_zone
-
-    @property
-    def requires_file_zones(self) -> bool:
-        """Whether a stored time of day without a zone may be either local or UTC."""
-        return "spark" in self.int96_writers and not self.stores_utc
+    def declared_scale(self) -> int | None:
+        return self.scale if isinstance(self.scale, int) else None
 
     def has_same_values(self, other: "ColumnType") -> bool:
         return (self.kind, self.time_zone) == (other.kind, other.time_zone)
 
 
 class ColumnDefinition(Struct, frozen=True, omit_defaults=True):
+    """A type, and what the files show about it."""
+
     type: ColumnType
     categories: tuple[bool | int | float | str, ...] = ()  # the labels whose order is known
     # Of the numbers in partition directories: each count of digits after the decimal point, and
@@ -68,21 +75,9 @@ class ColumnDefinition(Struct, frozen=True, omit_defaults=True):
     has_noncanonical_text: bool = False
     has_only_nulls: bool = False  # unless it is declared, `type` is then arbitrary
     has_unstored_order: bool = False  # a file marks the text as ordered, but lacks its categories
-    # The files are known to name no zone for these timestamps. Release 0.4.0 ignored that of INT96.
-    # With a declared zone: `type` has recorded the INT96 of every commit since the declaration.
-    is_zone_checked: bool = False
-    int96_writer: Int96Writer | None = None  # only of one file
-
-    @property
-    def has_unzoned_timestamps(self) -> bool:
-        """Whether a file stores timestamps that neither their type nor its footer gives a zone."""
-        is_exempt = self.int96_writer or self.is_partition or self.has_only_nulls
-        return self.type.has_same_values(ColumnType("timestamp")) and not is_exempt
-
-    @property
-    def may_lack_zone(self) -> bool:
-        is_local = self.type == ColumnType("timestamp", is_factor=self.type.is_factor)
-        return is_local and not (self.is_partition or self.is_zone_checked)
+    stored_type: str = ""  # only of one file; see `Column.stored_type`
+    table_type: str = ""  # likewise, the type that the log of a table records
+    is_complete: bool = False  # False up to format 4, whose schemas lack some types of writers
 
 
 ColumnTypes = dict[str, ColumnType]
@@ -101,7 +96,13 @@ def decode_schema(content: bytes) -> Schema:
 
 def format_type(column_type: ColumnType) -> str:
     """Return the type as `--column-type` takes it."""
-    return ":".join(filter(None, (column_type.kind, column_type.time_zone)))
+    kind = "char" if column_type.is_padded else column_type.kind
+    parts = [":".join(filter(None, (kind, column_type.time_zone)))]
+    if column_type.declared_scale is not None:
+        parts.append(f"scale={column_type.scale}")
+    if column_type.source_zone:
+        parts.append(f"source={column_type.source_zone}")
+    return ",".join([*parts, "raw"] if column_type.is_raw else parts)
 
 
 def format_definition(definition: ColumnDefinition) -> str:
@@ -112,17 +113,35 @@ def format_definition(definition: ColumnDefinition) -> str:
 
 def parse_definition(text: str) -> ColumnDefinition:
     """Return the declaration of `--column-type NAME=text`, or raise `ValueError`."""
-    kind, _, time_zone = text.partition(":")
     labels = tuple(text.split("<"))
     if len(labels) == len(set(labels)) > 1:
         return ColumnDefinition(ColumnType("text", is_declared=True), labels)
-    if text in _DECLARABLE_KINDS or (kind == "timestamp" and _is_time_zone(time_zone)):
-        column_type = ColumnType(cast(LogicalKind, kind), time_zone or None, is_declared=True)
-        return ColumnDefinition(column_type)
-    raise ValueError(
-        f"{text!r} is not a column type. Write {', '.join(_DECLARABLE_KINDS)}, a timestamp's zone"
-        " as in timestamp:Europe/Paris, or an order of distinct labels as in low<medium<high"
+    match = _DECLARATION.fullmatch(text)
+    if (
+        match is None
+        or abs(int(match["scale"] or 0)) > _MAXIMUM_SCALE
+        or not all(map(_is_time_zone, filter(None, (match["zone"], match["source"]))))
+    ):
+        raise ValueError(
+            f"{text!r} is not a column type. Write number, boolean, text, char, date or timestamp,"
+            " with any details as in number,scale=2 or timestamp:Europe/Paris,source=UTC or"
+            " text,raw, or an order of distinct labels as in low<medium<high"
+        )
+    column_type = ColumnType(
+        cast(LogicalKind, match["kind"].replace("char", "text")),
+        match["zone"],
+        is_declared=True,
+        source_zone=match["source"],
+        scale=int(match["scale"]) if match["scale"] else None,
+        is_padded=match["kind"] == "char",
+        is_raw=bool(match["raw"]),
     )
+    return ColumnDefinition(column_type)
+
+
+def describe_declaration(name: str, text: str) -> str:
+    """Return how each interface declares that column `name` has the type `text`."""
+    return f"--column-type '{name}={text}' (in Python, column_types={{{name!r}: {text!r}}})"
 
 
 def _is_time_zone(name: str) -> bool:

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from fewround.columns.logical_types import convert_extension, get_unknown_extension
+from fewround.columns.logical_types import convert_extension, get_stored_type
 from fewround.errors import RefusalError
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.results.rating_tables import list_rating_rows
@@ -40,10 +40,16 @@ def format_csv(table: pa.Table, has_header: bool = True) -> bytes:
 
 def _format_extension(field: pa.Field, column: pa.ChunkedArray) -> Any:
     """Return the values of an extension type, which its storage does not show."""
+    if (name := get_stored_type(field)) in ("Int128", "UInt128"):
+        numbers = [
+            x and str(int.from_bytes(x, "little", signed=name == "Int128"))
+            for x in column.to_pylist()
+        ]
+        return pa.array(numbers, pa.string())
     is_registered = isinstance(field.type, pa.BaseExtensionType)
     if is_registered:
         column = convert_extension(column.combine_chunks()) if len(column) else pa.nulls(0)
-    if get_unknown_extension(field) != "pandas.period":
+    if name != "pandas.period":
         return column
     import pandas as pd
 

@@ -71,7 +71,7 @@ def _have_same_kind(first: ColumnType, second: ColumnType) -> bool:
     """Only 0 and 1 convert to booleans, and only local midnights to dates, so no value changes."""
     kinds = {first.kind, second.kind}
     is_lossless = kinds in ({"boolean", "number"}, {"date", "timestamp"})
-    return len(kinds) == 1 or (is_lossless and first.time_zone == second.time_zone)
+    return len(kinds - {"stored"}) <= 1 or (is_lossless and first.time_zone == second.time_zone)
 
 
 def _describe_likelihood(fit: FitResult, design: Design) -> list[object]:

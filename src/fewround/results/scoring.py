@@ -1,35 +1,31 @@
 """Predictions from a saved fit for local rows, with the workers' encoding."""
 
-import dataclasses
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import suppress
-from datetime import datetime
+from collections.abc import Iterator, Mapping
 from functools import reduce
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column
-from fewround.columns.definitions import LOGICAL_KINDS
+from fewround.columns.definitions import parse_declarations
 from fewround.columns.logical_types import ISO_TIME
 from fewround.columns.operations import (
-    convert_to_labels,
     get_float_values,
     get_range,
-    is_entirely_null,
-    mark_nan_as_null,
 )
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.design.average_levels import add_average_level, find_open_factors
-from fewround.model.design.design import Design, EncodedBatch, Factor
+from fewround.model.design.column_types import adapt_column_types
+from fewround.model.design.design import Design, EncodedBatch, Factor, Roles
 from fewround.model.design.encoding import Encoder, create_scoring_design
 from fewround.model.design.periods import find_latest_period
 from fewround.model.design.saved import add_operand_ranges, convert_to_working, load_model
-from fewround.model.design.text_labels import check_label_kind, list_converting_columns
+from fewround.model.design.text_labels import is_time_label
 from fewround.model.families.families import get_family
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
@@ -44,9 +40,11 @@ _ROUNDING = 1e-7  # relative; a limit that was stored as float32 is still within
 class Scorer:
     """Scores tables with one fit. The fit's filter, response and weights are unused."""
 
-    def __init__(self, fit: FitResult) -> None:
+    def __init__(self, fit: FitResult, column_types: Mapping[str, str] | None = None) -> None:
+        """`column_types` declares how the tables store their columns."""
         design, coefficients = load_model(fit)
         design = add_operand_ranges(design, fit)
+        design = replace(design, roles=_declare_input_types(design.roles, column_types or {}))
         self._design = create_scoring_design(design)
         estimate = convert_to_working(design, coefficients)
         self._open_indices = find_open_factors(design)
@@ -76,12 +74,8 @@ class Scorer:
         if not row_count:
             return np.zeros(0)
         columns = {name: self._read_partition(name, text, row_count) for name, text in partitions}
-        converting_names = list_converting_columns(self._design)
         for name in set(self.column_names) & set(table.column_names):
-            column = convert_column(table[name], table.field(name))
-            if name in converting_names and not is_entirely_null(mark_nan_as_null(column)):
-                check_label_kind(self._design, name, LOGICAL_KINDS.get(column.kind))
-            columns[name] = dataclasses.replace(column, is_external=True)
+            columns[name] = convert_column(table[name], table.field(name))
         batch, errors = self._encoder.encode_batch(
             Batch("input", 0, row_count, columns, table.column_names)
         )
@@ -144,12 +138,15 @@ class Scorer:
         names.intersection_update(self.column_names)
         for factor in design.factors:
             levels = [level for level in factor.levels if level != factor.missing_label]
-            names -= _find_date_columns(factor.expression, all(map(_is_time_level, levels)))
+            names -= _find_date_columns(factor.expression, all(map(is_time_label, levels)))
         for variable in design.variables:
             names -= _find_date_columns(variable.expression, False)
         # A fit before release 0.4.0 saved no type for most columns.
         for factor in design.factors:
-            is_text = any(_is_text_level(x) and x != factor.missing_label for x in factor.levels)
+            is_text = any(
+                isinstance(x, str) and not is_time_label(x) and x != factor.missing_label
+                for x in factor.levels
+            )
             names.update(_find_text_columns(factor.expression, is_text))
         for item in (*design.variables, design.roles.exposure, design.roles.offset):
             names.update(_find_text_columns(item.expression, False) if item else ())
@@ -164,26 +161,21 @@ class Scorer:
         return create_partition_column(text, row_count)
 
 
+def _declare_input_types(roles: Roles, column_types: Mapping[str, str]) -> Roles:
+    """A declared zone is also that of the input's times without one. Unused columns are ignored."""
+    declared = {
+        name: replace(item.type, source_zone=item.type.source_zone or item.type.time_zone)
+        for name, item in parse_declarations(column_types, column_types).items()
+    }
+    return adapt_column_types(roles, {name: declared.get(name) for name, _ in roles.column_types})
+
+
 def _describe_replacement(factor: Factor, is_open: bool) -> str:
     average = "with an unseen level used the average level"
     if factor.fallback_index is None and (index := find_latest_period(factor)) is not None:
         later = f"of a later period used the latest period, {factor.levels[index]!r}"
         return f"{later}, or {average}" if is_open else later
     return average if is_open else "with an unknown level used the fallback"
-
-
-def _is_text_level(level: Label) -> bool:
-    """The label of a date or a timestamp does not make its column text."""
-    if not isinstance(level, str):
-        return False
-    with suppress(ValueError):
-        if ISO_TIME.fullmatch(level) and datetime.fromisoformat(level).tzinfo is None:
-            return convert_to_labels("timestamp", np.array([level], "M8[us]")) != [level]
-    return True
-
-
-def _is_time_level(level: Label) -> bool:
-    return isinstance(level, str) and not _is_text_level(level)
 
 
 def _find_date_columns(expression: Expression, is_date: bool) -> set[str]:

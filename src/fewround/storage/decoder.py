@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Container, Iterable, Sequence
 from contextlib import suppress
+from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column, create_unsupported_column
 from fewround.columns.hashing import create_digest_column, has_byte_strings
-from fewround.columns.logical_types import LEGACY_PIECE_KEY, UTC_KEY, get_unknown_extension
+from fewround.columns.logical_types import CHAR, get_stored_type
 from fewround.parquet.footer import ChunkLocation, list_row_groups, locate_chunks
 from fewround.parquet.page_formats import UnsupportedChunkError, ValueFormat, find_value_format
 from fewround.protocol.rows import Column
@@ -24,7 +25,7 @@ from fewround.storage.records import (
     open_checked_reader,
     read_footer,
 )
-from fewround.storage.stored_times import list_julian_columns, restore_time_zones, restore_times
+from fewround.storage.stored_times import list_julian_columns, restore_times, restore_writer_types
 
 _ARROW_BATCH_ROWS = 2**16
 _MINIMUM_ARROW_BATCH_ROWS = 2**10
@@ -38,23 +39,30 @@ class FileSchema:
     def __init__(self, file: VerifiedFile) -> None:
         self.metadata = read_footer(file)
         reader = open_arrow_reader(file, self.metadata)
-        self._arrow_schema = restore_time_zones(reader.schema_arrow, self.metadata)
+        self._arrow_schema = restore_writer_types(reader.schema_arrow, self.metadata)
         self.julian_zones = list_julian_columns(self.metadata)
         self.column_indices = {
             path[0]: index
             for index, path in enumerate(reader.column_paths)
             if len(path) == 1 and self._arrow_schema.get_field_index(path[0]) >= 0
         }
+        self.stored_types = {
+            field.name: name for field in self._arrow_schema if (name := get_stored_type(field))
+        }
+
+    def mark_column(self, name: str, column: Column) -> Column:
+        """Return a `column` from the page decoder with its stored type."""
+        stored_type = self.stored_types.get(name)
+        return replace(column, stored_type=stored_type) if stored_type else column
 
     def get_field(self, name: str) -> pa.Field:
         return self._arrow_schema.field(name)
 
     def find_value_format(self, name: str) -> ValueFormat | None:
         """Return None if the column needs Arrow."""
-        if name not in self.column_indices or get_unknown_extension(self.get_field(name)):
+        if name not in self.column_indices or name in self.julian_zones:
             return None
-        keys = self.get_field(name).metadata or {}
-        if name in self.julian_zones or UTC_KEY in keys or LEGACY_PIECE_KEY in keys:
+        if self.stored_types.get(name, CHAR) != CHAR:
             return None
         column = get_parquet_schema(self.metadata).column(self.column_indices[name])
         return find_value_format(column, self.get_field(name).type)
@@ -89,8 +97,10 @@ class FileDecoder:
             rows = (start - self._boundaries[first], stop - self._boundaries[first])
             with suppress(UnsupportedChunkError):
                 if first == last:
-                    return self._decode_chunk(name, value_format, first, *rows)
-                return self._read_series(name, value_format, first, last).decode_rows(*rows)
+                    column = self._decode_chunk(name, value_format, first, *rows)
+                else:
+                    column = self._read_series(name, value_format, first, last).decode_rows(*rows)
+                return self._schema.mark_column(name, column)
         return self._decode_with_arrow(name, first, start, stop)
 
     def _decode_chunk(
@@ -179,11 +189,16 @@ def decode_small_files(
         if min(row_counts, default=0) < 0 or sum(row_counts) != file_row_count:
             return {}
         if schema is None or key != schema_key:
-            is_first, schema, schema_key = schema is None, FileSchema(file), key
+            previous, schema, schema_key = schema, FileSchema(file), key
             formats = {name: schema.find_value_format(name) for name in column_names}
-            if is_first:
+            if previous is None:
                 series = {name: ChunkSeries(found) for name, found in formats.items() if found}
-            series = {name: s for name, s in series.items() if s.value_format == formats[name]}
+            series = {
+                name: item
+                for name, item in series.items()
+                if item.value_format == formats[name]
+                and (previous or schema).stored_types.get(name) == schema.stored_types.get(name)
+            }
         locations = locate_chunks(footer, len(row_counts), schema.metadata.num_columns)
         if len(row_counts) > 1:
             _prefetch_row_groups(file, locations)
@@ -200,7 +215,10 @@ def decode_small_files(
     columns = {}
     for name in list(series):
         with suppress(UnsupportedChunkError):
-            columns[name] = series.pop(name).decode_rows(0, total_row_count)
+            assert schema is not None
+            columns[name] = schema.mark_column(
+                name, series.pop(name).decode_rows(0, total_row_count)
+            )
     return columns
 
 

@@ -18,6 +18,7 @@ import pyarrow as pa
 import xxhash
 
 from fewround.columns.definitions import describe_field
+from fewround.columns.spark_types import apply_table_types
 from fewround.protocol.datasets import TableVersion
 from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema, encode_schema
 from fewround.protocol.tables import TableLog
@@ -103,8 +104,9 @@ class DeltaLog:
         )
 
     def apply_partition_types(self, schema: bytes, hidden_names: tuple[str, ...]) -> bytes:
-        """Return the encoded `schema` with the table's partition types, less `hidden_names`."""
-        return _apply_partition_types(schema, self.partition_schema, hidden_names)
+        """Return the encoded `schema` with the table's types, less `hidden_names`."""
+        schema = _apply_partition_types(schema, self.partition_schema, hidden_names)
+        return apply_table_types(schema, self.schema_string)
 
 
 def read_delta_log(

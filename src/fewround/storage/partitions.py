@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.columns.definitions import PARTITION_INTEGER, PARTITION_NULLS
-from fewround.columns.logical_types import TIME_OFFSET
+from fewround.columns.logical_types import CHAR, TIME_OFFSET, is_honoured
 from fewround.columns.operations import TIME_KINDS, get_used_entries, mark_nan_as_null
 from fewround.protocol.deliveries import RETAINED_DIRECTORY
 from fewround.protocol.rows import Column
@@ -94,7 +94,7 @@ def create_partition_column(text: str | None, row_count: int) -> Column:
 
 def check_stored_partition(name: str, text: str | None, column: Column) -> None:
     """Raise `ValueError` if a partition column that the file also stores contradicts its path."""
-    if column.kind == "unsupported" or column.extension_name:
+    if column.kind == "unsupported" or not is_honoured(column.stored_type):
         return
     column = mark_nan_as_null(column)
     entries = get_used_entries(column)
@@ -113,7 +113,8 @@ def _has_partition_value(column: Column, entries: NDArray[Any], text: str) -> bo
         except InvalidOperation:
             return False
     if column.kind == "string":
-        return all(entry == text for entry in entries)
+        padding = " " if column.stored_type == CHAR else ""
+        return all(entry.rstrip(padding) == text.rstrip(padding) for entry in entries)
     if column.kind in TIME_KINDS:
         return text not in PARTITION_NULLS and _is_within_period(column, entries, text)
     if column.kind == "boolean":

@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from fewround.columns.construction import count_column_bytes, slice_column
 from fewround.columns.hashing import is_model_input
+from fewround.columns.logical_types import PIECE_TIMESTAMP
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.schema import ColumnTypes, decode_schema
@@ -27,6 +28,7 @@ from fewround.storage.decoder import FileDecoder, decode_small_files
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.file_index import FileIndex
 from fewround.storage.partitions import check_stored_partition, create_partition_column
+from fewround.storage.path_encoding import join_path
 from fewround.storage.records import MAXIMUM_KEPT_ROW_BYTES, MINIMUM_SEGMENT_ROWS, BlockFile
 from fewround.storage.scanner import describe_content_error
 from fewround.storage.stored_columns import RowsKey, StoredColumns, get_cache_key
@@ -93,7 +95,7 @@ class BlockReader:
                     reader._stored_columns.prefetch_columns(rows, names)
                     return
             if 2 * len(names) >= len(file.column_names) and file.size <= _MAXIMUM_PREFETCH_BYTES:
-                prefetch_file(self._scanner.data_directory / dataset / file.path)
+                prefetch_file(join_path(self._scanner.data_directory / dataset, file.path))
 
     def iterate_batches(
         self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]
@@ -103,7 +105,7 @@ class BlockReader:
         while start < stop:
             file = self._find_file(dataset, block_id, start, failures)
             self._evict_removed_blocks()
-            path = self._scanner.data_directory / dataset / file.path
+            path = join_path(self._scanner.data_directory / dataset, file.path)
             try:
                 with _FilePass(
                     self, dataset, path, file, column_names, self._hashed_types
@@ -141,7 +143,8 @@ class BlockReader:
 
     def add_decoded_column(self, rows: RowsKey, name: str, column: Column, seconds: float) -> None:
         (self._parent or self)._stored_columns.record_decoding(name, len(column.values), seconds)
-        self.cache.put_column(get_cache_key(rows, name), column)
+        if _is_cacheable(column):
+            self.cache.put_column(get_cache_key(rows, name), column)
 
     def record_columns(
         self,
@@ -152,6 +155,7 @@ class BlockReader:
         merged_block_ids: Sequence[str] = (),
     ) -> None:
         """Note that a task has used `columns`, which `read_batches` can read again as one batch."""
+        columns = {name: column for name, column in columns.items() if _is_cacheable(column)}
         if self._parent is None:
             self._used_names.setdefault(dataset, set()).update(columns)
             read_columns = partial(self._read_again, rows, read_batches)
@@ -276,6 +280,11 @@ class BlockReader:
             block_ids = {file.block_id for file in self._scanner.list_files()}
             self.cache.retain_blocks(block_ids)
             self._stored_columns.retain_blocks(block_ids)
+
+
+def _is_cacheable(column: Column) -> bool:
+    """Return whether every file with the block's id has the same `column`."""
+    return column.stored_type != PIECE_TIMESTAMP
 
 
 def _list_converted_columns(file: BlockFile, types: ColumnTypes) -> set[str]:

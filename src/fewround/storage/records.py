@@ -35,12 +35,12 @@ from fewround.storage.checksums import (
     hash_file,
     open_regular_file,
 )
-from fewround.storage.int128_fields import retype_int128_fields
+from fewround.storage.int128_fields import parse_footer
 from fewround.storage.null_columns import list_null_columns
 from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.path_encoding import join_path
 from fewround.storage.pieces import read_piece_label
-from fewround.storage.stored_times import restore_time_zones
+from fewround.storage.stored_times import restore_writer_types
 from fewround.storage.writer_metadata import ARROW_SCHEMA_KEY, PandasColumn, read_pandas_columns
 
 MAXIMUM_SEGMENT_ROWS = 2**20
@@ -123,7 +123,7 @@ def inspect_file(
             label.check_partitions(partitions)
             block_id, partitions, piece = label.block_id, label.partitions, label.piece
         reader = open_arrow_reader(file, metadata)
-        arrow_schema = restore_time_zones(reader.schema_arrow, metadata)
+        arrow_schema = restore_writer_types(reader.schema_arrow, metadata)
         schema = _encode_file_schema(file, reader, arrow_schema, partitions)
         start = piece.start if piece else 0
         expanded_sizes = _measure_prefixed_text(file, metadata, on_progress)
@@ -139,15 +139,9 @@ def read_footer(file: VerifiedFile, uses_arrow_schema: bool = True) -> pq.FileMe
     if not uses_arrow_schema:  # Arrow has no option to ignore the key
         footer = footer.replace(ARROW_SCHEMA_KEY, ARROW_SCHEMA_KEY.swapcase())
     try:
-        reader = pq.ParquetReader()
-        try:
-            reader.open(pa.BufferReader(footer))
-        except pa.ArrowNotImplementedError:
-            reader = pq.ParquetReader()
-            reader.open(pa.BufferReader(retype_int128_fields(footer)))
+        return parse_footer(footer)
     except (pa.ArrowException, OSError) as error:
         raise ValueError(f"its Parquet footer is invalid ({str(error).strip()})") from error
-    return reader.metadata
 
 
 def open_arrow_reader(

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import msgspec
 import pyarrow as pa
-import pyarrow.parquet as pq
 from msgspec import Struct
 
 from fewround.files import sync_directory
@@ -20,6 +19,8 @@ from fewround.storage.file_partitions import (
     make_absolute,
     read_file_partitions,
 )
+from fewround.storage.int128_fields import open_parquet_writer
+from fewround.storage.path_encoding import decode_path
 from fewround.storage.pieces import LABEL_KEY, PIECE_VERSION, PieceLabel, write_checksum
 from fewround.storage.records import BlockFile, inspect_file, open_checked_reader, read_footer
 from fewround.storage.table_restorer import TableRestorer
@@ -51,7 +52,7 @@ def split_block(
         if not file.is_relative_to(root):
             raise ValueError(f"it is not in the dataset directory {root}")
         partitions, path = read_file_partitions(file, root), file.relative_to(root).as_posix()
-        source = inspect_file(root, path, get_partitions=lambda _: partitions)
+        source = inspect_file(root, decode_path(path), get_partitions=lambda _: partitions)
         row_count = source.stop - source.start
         if not 1 <= piece_count <= row_count:
             raise ValueError(f"it has {row_count} rows, which cannot fill {piece_count} pieces")
@@ -120,7 +121,7 @@ def _iterate_tables(cursor: ArrowCursor, source: BlockFile, piece: Piece) -> Ite
 def _write_piece(
     path: Path, schema: pa.Schema, tables: Iterator[pa.Table], label: PieceLabel
 ) -> None:
-    with pq.ParquetWriter(path, schema, compression="zstd") as writer:
+    with open_parquet_writer(decode_path(path), schema) as writer:
         for table in tables:
             writer.write_table(table)
         writer.add_key_value_metadata({LABEL_KEY: msgspec.json.encode(label)})

@@ -4,6 +4,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fewround.columns.construction import check_dictionary_indices
+from fewround.columns.logical_types import add_field_key
+from fewround.columns.spark_types import SPARK_KEY_PREFIX
 from fewround.storage.categoricals import (
     CATEGORICAL_KEY,
     UNSTORED_ORDER_KEY,
@@ -13,10 +15,9 @@ from fewround.storage.categoricals import (
 )
 from fewround.storage.pieces import LABEL_KEY
 from fewround.storage.stored_times import (
-    SPARK_KEY_PREFIX,
     list_julian_columns,
-    restore_time_zones,
     restore_times,
+    restore_writer_types,
 )
 
 
@@ -25,7 +26,7 @@ class TableRestorer:
 
     def __init__(self, reader: pq.ParquetReader) -> None:
         """`reader` reads the columns of `list_categorical_indices` as dictionaries."""
-        schema = restore_time_zones(reader.schema_arrow, reader.metadata)
+        schema = restore_writer_types(reader.schema_arrow, reader.metadata)
         categoricals = list_categoricals(reader.metadata)
         dictionaries = read_dictionaries(reader, categoricals)
         fields = [
@@ -36,7 +37,7 @@ class TableRestorer:
         ]
         unstored_names = list_unstored_orders(reader, dictionaries)
         fields = [
-            _add_key(x, UNSTORED_ORDER_KEY) if x.name in unstored_names else x for x in fields
+            add_field_key(x, UNSTORED_ORDER_KEY) if x.name in unstored_names else x for x in fields
         ]
         metadata = {
             key: value
@@ -57,12 +58,8 @@ class TableRestorer:
 
 def _mark_categorical(field: pa.Field, is_ordered: bool, categories: pa.Array | None) -> pa.Field:
     if not pa.types.is_dictionary(field.type):
-        return _add_key(field, CATEGORICAL_KEY)
+        return add_field_key(field, CATEGORICAL_KEY)
     if categories is not None and len(categories) <= 1:
         # Without a dictionary page, Arrow orders the labels by their first rows.
         return field.with_type(field.type.value_type)
     return field.with_type(pa.dictionary(field.type.index_type, field.type.value_type, is_ordered))
-
-
-def _add_key(field: pa.Field, key: bytes) -> pa.Field:
-    return field.with_metadata({**(field.metadata or {}), key: b""})

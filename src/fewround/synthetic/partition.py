@@ -8,12 +8,12 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from fewround.columns.construction import convert_column
 from fewround.columns.hashing import hash_rows
 from fewround.errors import describe_missing_column, suggest_match
+from fewround.storage.int128_fields import open_parquet_writer
 from fewround.synthetic.layout import get_worker_name, select_holders
 from fewround.synthetic.settings import Settings
 from fewround.synthetic.writer import check_counts
@@ -107,7 +107,8 @@ def write_share(table: pa.Table, directory: Path, settings: Settings, worker_ind
             {**(table.schema.metadata or {}), b"fewround.part": name}
         )
         stream = pa.BufferOutputStream()
-        pq.write_table(part, stream, compression="zstd")
+        with open_parquet_writer(stream, part.schema) as writer:
+            writer.write_table(part)
         content = stream.getvalue()
         for holder in select_holders(
             worker_index, file_index, settings.worker_count, settings.replica_count

@@ -1,6 +1,7 @@
 """A user's Parquet file as Arrow tables, which keep its meaning when they are written again."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import nullcontext
 from pathlib import Path
 
 import pyarrow as pa
@@ -8,34 +9,36 @@ import pyarrow.parquet as pq
 
 from fewround.storage.categoricals import list_categorical_indices
 from fewround.storage.checked_reader import CheckedReader
+from fewround.storage.int128_fields import parse_footer
+from fewround.storage.path_encoding import decode_path
 from fewround.storage.table_restorer import TableRestorer
 from fewround.storage.writer_metadata import read_range_indexes
 
 
 def iterate_parquet_tables(source: Path | pa.NativeFile, row_count: int) -> Iterator[pa.Table]:
     """Yield tables of up to `row_count` rows, and one for an empty file."""
-    file = _open_parquet(source)
-    indices = list_categorical_indices(file.metadata)
+    metadata = _read_metadata(source)
+    indices = list_categorical_indices(metadata)
     reader = CheckedReader(
-        lambda x: _open_parquet(source, indices, x).reader, file.metadata, uses_threads=True
+        lambda x: _open_parquet(source, indices, x).reader, metadata, uses_threads=True
     )
     restorer = TableRestorer(reader.arrow_reader)
-    if not file.metadata.num_rows:
+    if not metadata.num_rows:
         yield restorer.schema.empty_table()
     read_row_count = 0
     for batch in reader.iterate_batches(row_count):
         read_row_count += len(batch)
         yield restorer.restore_table(pa.Table.from_batches([batch]))
-    if read_row_count != file.metadata.num_rows:
+    if read_row_count != metadata.num_rows:
         raise ValueError(
             f"it has {read_row_count:,} readable rows, but its Parquet footer states"
-            f" {file.metadata.num_rows:,}."
+            f" {metadata.num_rows:,}."
         )
 
 
 def add_range_indexes(tables: Iterable[pa.Table], source: Path) -> Iterator[pa.Table]:
     """Append each named index of consecutive numbers, of which pandas stores only the range."""
-    metadata, start = _open_parquet(source).metadata, 0
+    metadata, start = _read_metadata(source), 0
     indexes = read_range_indexes(metadata)
     for table in tables:
         result = table
@@ -47,13 +50,26 @@ def add_range_indexes(tables: Iterable[pa.Table], source: Path) -> Iterator[pa.T
         yield result
 
 
+def _read_metadata(source: Path | pa.NativeFile) -> pq.FileMetaData:
+    try:
+        return _open_parquet(source).metadata
+    except pa.ArrowNotImplementedError:
+        with (
+            pa.memory_map(decode_path(source))
+            if isinstance(source, Path)
+            else nullcontext(source) as file
+        ):
+            size = int.from_bytes(file.read_at(4, file.size() - 8), "little") + 8
+            return parse_footer(file.read_at(size, file.size() - size))
+
+
 def _open_parquet(
     source: Path | pa.NativeFile,
     dictionary_columns: Sequence[int] = (),
     metadata: pq.FileMetaData | None = None,
 ) -> pq.ParquetFile:
     return pq.ParquetFile(
-        source,
+        decode_path(source) if isinstance(source, Path) else source,
         metadata=metadata,
         read_dictionary=dictionary_columns,
         buffer_size=2**20,  # without a buffer, Arrow reads a whole row group at once

@@ -1,4 +1,4 @@
-"""The one conversion of a stored column to its logical type.
+"""The one conversion of a stored column to its logical type. See docs/column-types.md.
 
 A commit hashes rows through `convert_to_type`. A fit saves the types of its columns in `Roles`, so
 its passes, a refit and `predict` read them through `interpret_column`, which calls the same code.
@@ -21,6 +21,7 @@ from fewround.columns.definitions import (
     infer_definition,
 )
 from fewround.columns.infinite_times import convert_to_days, mark_infinite_times
+from fewround.columns.logical_types import ARROW_INT96, CHAR, INT96_TYPES
 from fewround.columns.operations import (
     MICROSECONDS_PER_DAY,
     NUMERIC_KINDS,
@@ -39,15 +40,21 @@ from fewround.expressions.operands import KIND_NAMES, Array, EvaluationError, ap
 from fewround.expressions.times import (
     convert_to_local_times,
     convert_to_timestamps,
-    depends_on_session_zone,
     has_text_without_offset,
 )
 from fewround.model.design.design import Roles
+from fewround.model.design.stored_types import ConversionError as ConversionError
+from fewround.model.design.stored_types import (
+    apply_scale,
+    apply_stored_type,
+    trim_padding,
+)
 from fewround.protocol.rows import UTC_ZONE, Column
 from fewround.protocol.schema import ColumnType, format_type
 
 PERIOD_LABEL = re.compile(r"(19|20|21)\d\d([-/ ]?[QHWM]?\d\d?(\D|$)|$)")
 _COLUMN = create_column("")
+_STORED = ColumnType("stored")
 _INTEGER = re.compile(r"[-+]?0*[0-9]{1,19}(\.0*)?")
 # A float64 tells apart no more than 17 significant digits.
 _FLOAT = re.compile(
@@ -57,16 +64,18 @@ _MAXIMUM_NUMBER_LENGTH = 400  # the longest float64 without an exponent has 327 
 _BOOLEANS = {"false": 0, "true": 1, "0": 0, "1": 1}
 
 
-class ConversionError(Exception):
-    """A conversion would lose information, or is ambiguous."""
-
-
 def convert_to_type(column: Column, column_type: ColumnType) -> Column:
-    """Return `column` with `column_type`, or raise `ConversionError`."""
+    """Return `column` with the kind and zone of `column_type`, or raise `ConversionError`."""
     column = parse_decimals(column)
+    if column_type.is_raw and column.stored_type in INT96_TYPES:
+        column = dataclasses.replace(column, time_zone=None)
+    if column.stored_type == CHAR and column_type.kind not in ("text", "stored"):
+        column = trim_padding(column)
     kind = LOGICAL_KINDS.get(column.kind)
     if kind is None or (kind, column.time_zone) == (column_type.kind, column_type.time_zone):
         return column
+    if column_type.kind == "stored":
+        return _convert_as_stored(column, column_type)
     column = _mark_partition_nulls(mark_nan_as_null(column))
     if is_entirely_null(column):
         return column
@@ -90,111 +99,87 @@ def _mark_partition_nulls(column: Column) -> Column:
 
 
 def interpret_column(name: str, column: Column, roles: Roles, is_legacy: bool = False) -> Column:
-    """Return the stored `column` with the type that it has in the model.
+    """Return the stored `column` with its type in the model, or raise `ConversionError`.
 
-    Rows that no commit has checked raise `ConversionError` unless they convert to the type, or
-    expressions treat their own type alike. `is_legacy` selects the operator `legacy`.
+    `is_legacy` selects the operator `legacy`.
     """
-    column_type = next((item for key, item in roles.column_types if key == name), None)
+    column_type = next((item for key, item in roles.column_types if key == name), _STORED)
+    if column.kind == "unsupported":
+        return column
+    try:
+        resolved = apply_stored_type(parse_decimals(column), column_type)
+        converted = _convert_operand(
+            _restore_legacy_values(resolved) if is_legacy else resolved, column_type
+        )
+        column = apply_scale(converted, column_type.scale)
+    except ConversionError as error:
+        raise ConversionError(_describe_error(name, column, column_type, error)) from None
+    if column.stored_type:
+        column = dataclasses.replace(column, stored_type="")
     if is_legacy:
-        return _apply_type(name, _restore_legacy_values(column), column_type, roles)
-    column = compose_column(_apply_type(name, parse_decimals(column), column_type, roles))
-    if column_type and column_type.order:
-        return dataclasses.replace(column, order=column_type.order)
-    return column
+        return column
+    column = compose_column(trim_padding(column) if column_type.is_padded else column)
+    return dataclasses.replace(column, order=column_type.order) if column_type.order else column
 
 
 def _restore_legacy_values(column: Column) -> Column:
     """Return a stored column with the numbers and the zone that release 0.4.0 gave it."""
-    if column.is_int96:
+    if column.stored_type == ARROW_INT96:
         return dataclasses.replace(column, time_zone=None)
-    column = dataclasses.replace(parse_decimals(column), exact_texts=None)
+    column = dataclasses.replace(column, exact_texts=None)
     if column.kind == "float" and get_entries(column).dtype != np.float64:
         return apply_function("float", lambda entries: entries.astype(np.float64), [column])
     return column
 
 
-def _apply_type(name: str, column: Column, column_type: ColumnType | None, roles: Roles) -> Column:
-    if roles.ignores_logical_types:
-        if column_type and column_type.kind in ("number", "text"):
-            column = _convert_related(name, column, column_type)
-        time_zone = UTC_ZONE if column.kind in ("string", "timestamp") else None
-        return dataclasses.replace(column, time_zone=time_zone, extension_name=None)
-    if column_type is None and column.is_partition and column.kind == "string":
-        # The fit is from release 0.3.0, which saved only time zones and text partitions.
-        column_type = infer_definition(list(map(describe_partition, get_entries(column)))).type
-    if column_type is None or column.extension_name:
-        return column
-    return _convert_related(name, column, column_type)
-
-
-def _convert_related(name: str, column: Column, column_type: ColumnType) -> Column:
+def _convert_operand(column: Column, column_type: ColumnType) -> Column:
+    """Expressions read text as a time, so a time in the writer's own clock can stand for text."""
     if column_type.time_zone:
         column = mark_nan_as_null(column)
     if is_entirely_null(column):  # `fillna` and `where` read other operands in its zone
         return dataclasses.replace(column, time_zone=column_type.time_zone)
-    lacks_zone = column.kind == "timestamp" and not (column.time_zone or column.stores_utc)
-    assumes_local = not (column_type.stores_utc or column_type.ignored_int96_writers)
-    if lacks_zone and column.is_legacy_piece and column_type.has_local_zone and assumes_local:
-        raise ConversionError(
-            f"Column {name!r} has no time zone in a piece that an earlier release wrote, so it may"
-            f" be in UTC or in {column_type.time_zone}. Run `block split` on the original file"
-            " again, and replace the block's piece-*.parquet files with the new ones."
-        )
-    needs_zone = column_type.requires_file_zones or (column_type.stores_utc and column.is_external)
-    if needs_zone and (lacks_zone or has_text_without_offset(column)):
-        raise ConversionError(
-            f"Column {name!r} has no time zone, so it may be in UTC, as the dataset's INT96 is,"
-            f" or in {column_type.time_zone}. Give it its zone or an offset."
-        )
-    if column.is_int96 and "arrow" in column_type.ignored_int96_writers:
-        column = dataclasses.replace(column, time_zone=None)
-    if "spark" in column_type.ignored_int96_writers:
-        column = dataclasses.replace(column, stores_utc=False)
-    elif depends_on_session_zone(column, column_type.time_zone):
-        raise ConversionError(
-            f"Column {name!r} has timestamps before 1900 in Spark's legacy calendar without a known"
-            f" session zone, so their times in {column_type.time_zone} are ambiguous. Make them"
-            " null, or rewrite the file with a current Spark in the zone that wrote it."
-        )
-    try:
-        return convert_to_type(column, column_type)
-    except ConversionError:
-        pass
-    if column_type.kind == "mixed":
-        raise ConversionError(
-            f"Column {name!r} has different types or time zones in different files. Choose one"
-            f" with `fewround dataset commit --column-type {name}=TYPE`."
-        )
-    if column_type.time_zone and column.kind in TIME_KINDS:
-        return convert_to_timestamps(create_column(name), column, column_type.time_zone)
-    if column.stores_utc:
-        column = dataclasses.replace(column, time_zone=UTC_ZONE)
-    # Like an offset in text, a zone states the local time. Many writers store any instant in UTC.
-    if column.kind in TIME_KINDS and column_type.kind == "text" and column.time_zone != UTC_ZONE:
+    is_local_time = column.kind in TIME_KINDS and column.time_zone != UTC_ZONE
+    if is_local_time and column_type.kind == "text" and not column_type.is_declared:
         return column
-    if column.time_zone and column_type.kind in ("timestamp", "text"):
-        raise ConversionError(
-            f"Column {name!r} has the time zone {column.time_zone}, but none in the model, whose"
-            " times may be local or UTC. Convert it to those times without a zone, or declare the"
-            f" zone with `--column-type {name}=timestamp:{column.time_zone}` and fit a new model."
-        )
-    raise ConversionError(
+    return convert_to_type(column, column_type)
+
+
+def _describe_error(
+    name: str, column: Column, column_type: ColumnType, error: ConversionError
+) -> str:
+    if error.problem:
+        return error.describe(name)
+    return (
         f"Column {name!r} has the type {format_type(column_type)} in the model, but holds"
         f" {KIND_NAMES[column.kind]} that does not convert to it without loss or ambiguity."
         " Use one type for both, or fit a new model."
     )
 
 
+def adapt_type(saved: ColumnType, source: ColumnType | None) -> ColumnType:
+    """Return the `saved` type of a model, for data that has the type `source` or an unknown one.
+
+    The model keeps what its values mean. How the data stores them is declared with the data.
+    """
+    source = source or ColumnType("stored")
+    is_declared = source.is_declared and source.has_same_values(saved)
+    has_local_source = saved.source_zone == (saved.time_zone or UTC_ZONE)
+    has_local_source &= saved.is_raw or not source.time_zone
+    takes_scale = saved.kind == "number" and saved.declared_scale is None
+    return replace(
+        saved,
+        is_declared=is_declared or (saved.is_declared and saved.kind != "text"),
+        source_zone=source.source_zone or (saved.source_zone if has_local_source else None),
+        scale=source.scale if takes_scale and source.scale is not None else saved.scale,
+        is_padded=saved.is_padded or (is_declared and source.is_padded and not saved.is_raw),
+        is_raw=saved.is_raw or source.is_raw,
+    )
+
+
 def copy_column_types(roles: Roles, source: Roles, names: Container[str] | None = None) -> Roles:
     """Return `roles` with the column types of `source`, or with those of `names` among them."""
     types = tuple(item for item in source.column_types if names is None or item[0] in names)
-    return replace(
-        roles,
-        column_types=types,
-        ignores_logical_types=source.ignores_logical_types,
-        untyped_columns=source.untyped_columns,
-    )
+    return replace(roles, column_types=types)
 
 
 def list_column_types(roles: Roles, expression: Expression) -> list[ColumnType]:
@@ -203,32 +188,25 @@ def list_column_types(roles: Roles, expression: Expression) -> list[ColumnType]:
     return [column_type for name, column_type in roles.column_types if name in names]
 
 
+def find_declared_scale(roles: Roles, expression: Expression) -> int | None:
+    """Return the largest declared scale of the columns of `expression`."""
+    scales = (item.declared_scale for item in list_column_types(roles, expression))
+    return max((scale for scale in scales if scale is not None), default=None)
+
+
 def add_column_types(roles: Roles, types: Mapping[str, ColumnType]) -> Roles:
-    """A column that has a type in `roles` keeps it. It may gain only labels and facts on INT96."""
+    """Return `roles` with `types`. A column that has a type keeps it, and may only gain labels."""
     kept = {name: _extend_order(item, types.get(name, item)) for name, item in roles.column_types}
-    for name, item in kept.items():
-        if item.time_zone and (other := types.get(name)) and not item.ignored_int96_writers:
-            kept[name] = replace(
-                item,
-                stores_utc=item.stores_utc or other.stores_utc,
-                int96_writers=tuple(sorted({*item.int96_writers, *other.int96_writers})),
-            )
-    untyped = tuple(name for name in roles.untyped_columns if name not in types)
-    return replace(
-        roles, untyped_columns=untyped, column_types=tuple(sorted({**types, **kept}.items()))
+    return replace(roles, column_types=tuple(sorted({**types, **kept}.items())))
+
+
+def adapt_column_types(roles: Roles, sources: Mapping[str, ColumnType | None]) -> Roles:
+    """Return `roles` with `adapt_type` applied to each column of `sources`."""
+    types = (
+        (name, adapt_type(item, sources[name]) if name in sources else item)
+        for name, item in roles.column_types
     )
-
-
-def copy_int96_fields(roles: Roles, types: Mapping[str, ColumnType]) -> Roles:
-    """Replace `stores_utc` and `int96_writers` of each column that has its zone in `types`."""
-    kept = dict(roles.column_types)
-    for name in kept.keys() & types.keys():
-        item, other = kept[name], types[name]
-        if item.has_same_values(other) and not item.ignored_int96_writers:
-            kept[name] = replace(
-                item, stores_utc=other.stores_utc, int96_writers=other.int96_writers
-            )
-    return replace(roles, column_types=tuple(kept.items()))
+    return replace(roles, column_types=tuple(types))
 
 
 def _extend_order(kept: ColumnType, other: ColumnType) -> ColumnType:
@@ -279,16 +257,19 @@ def _convert_to_boolean(column: Column, _: ColumnType) -> Column:
 def _convert_to_text(column: Column, column_type: ColumnType) -> Column:
     """The number 1 may stand for '1', '01' or '1.0'. Only a directory's name tells which."""
     if not (column.is_partition or column_type.is_declared):
-        raise ConversionError
+        holds = f"the time zone {column.time_zone}" if column.time_zone else KIND_NAMES[column.kind]
+        raise ConversionError(
+            f"has the type text in the model, but holds {holds}, which has several spellings, as 1"
+            " and 01 are. If its plain spelling is the label,",
+            "text",
+        )
     if column.exact_texts is not None:
         return format_decimals(column)
-    ambiguous = set(() if column.is_partition else column_type.ambiguous_texts)
     column = index_column(convert_to_local_times(_COLUMN, column))
     labels: list[Any] = convert_to_labels(column.kind, get_entries(column))
     if column.kind == "boolean":
         labels = ["true" if label else "false" for label in labels]
-    texts = [None if text in ambiguous else text for text in map(str, labels)]
-    return _replace_entries(column, "string", texts, object)
+    return _replace_entries(column, "string", list(map(str, labels)), object)
 
 
 def _convert_to_date(column: Column, _: ColumnType) -> Column:
@@ -299,23 +280,39 @@ def _convert_to_date(column: Column, _: ColumnType) -> Column:
 
 
 def _convert_to_timestamp(column: Column, column_type: ColumnType) -> Column:
-    """A timestamp without a zone may be a local time or UTC, unless those are the same."""
-    if column_type.requires_file_zones and has_text_without_offset(column):
-        raise ConversionError
-    stores_utc = column_type.stores_utc or column.stores_utc
-    if stores_utc and column.kind == "timestamp" and column.time_zone is None:
-        column = dataclasses.replace(column, time_zone=UTC_ZONE)
-    zones = {column.time_zone, column_type.time_zone}
-    is_ambiguous = column.kind == "timestamp" and None in zones and UTC_ZONE not in zones
-    if is_ambiguous and not column_type.is_declared:
-        raise ConversionError
-    if column_type.time_zone is None:
-        column = convert_to_local_times(_COLUMN, column)
-    return convert_to_timestamps(_COLUMN, column, column_type.time_zone)
+    """A time of day without a zone may be a local time or UTC, unless those are the same."""
+    time_zone = column_type.time_zone
+    if time_zone is None:
+        if column.time_zone not in (None, UTC_ZONE) and not column_type.is_declared:
+            problem = f"has the time zone {column.time_zone}, but none in the model."
+            raise ConversionError(f"{problem} If the model has its local times,", "timestamp")
+        return convert_to_timestamps(_COLUMN, convert_to_local_times(_COLUMN, column))
+    if column.time_zone:
+        return convert_to_timestamps(_COLUMN, column, time_zone)
+    has_clock = column.kind == "timestamp" or has_text_without_offset(column)
+    if has_clock and column_type.has_local_zone and not column_type.source_zone:
+        raise ConversionError(
+            f"has no time zone, so it may be in UTC or in {time_zone}. With that zone as ZONE,",
+            format_type(replace(column_type, source_zone="ZONE")),
+        )
+    instants = convert_to_timestamps(_COLUMN, column, column_type.source_zone or time_zone)
+    return dataclasses.replace(instants, time_zone=time_zone)
+
+
+def _convert_as_stored(column: Column, column_type: ColumnType) -> Column:
+    """Only a partition's spelling decides its type, or with a zone, nothing but that zone."""
+    if column_type.time_zone:
+        is_time = column.kind in ("string", "timestamp")
+        return dataclasses.replace(column, time_zone=column_type.time_zone if is_time else None)
+    if column.is_partition and column.kind == "string":
+        definitions = list(map(describe_partition, get_entries(column)))
+        return convert_to_type(column, infer_definition(definitions).type)
+    return column
 
 
 def _refuse_conversion(column: Column, _: ColumnType) -> Column:
-    raise ConversionError
+    problem = "has different types or time zones in different files. With one of them as TYPE,"
+    raise ConversionError(problem, "TYPE")
 
 
 def _replace_entries(column: Column, kind: Any, entries: list[Any], dtype: Any) -> Column:

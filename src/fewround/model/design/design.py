@@ -40,11 +40,6 @@ class Roles(Struct, frozen=True, kw_only=True):
     # A row in which one of these is zero is read as if `where` excluded it, but counts as selected.
     multipliers: tuple[Input, ...] = ()
     column_types: tuple[tuple[str, ColumnType], ...] = ()  # by name, of the columns that it reads
-    # A fit of release 0.2.0 reads times in UTC, an extension type as its storage, and a partition
-    # value as an integer or text. It orders all text by code point.
-    ignores_logical_types: bool = False
-    # The columns whose type a fit before 0.4.0 did not save. It read partitions by their spelling.
-    untyped_columns: tuple[str, ...] = ()
 
 
 class Factor(Struct, frozen=True, kw_only=True):
@@ -60,7 +55,7 @@ class Factor(Struct, frozen=True, kw_only=True):
     periods: tuple[Label, ...] | None = None
     # The levels that a monotonic term constrains, in their order. Formats 1 and 2 have None.
     monotonic_levels: tuple[Label, ...] | None = None
-    float32_labels: tuple[Label, ...] = ()  # those of float32 columns that `may_be_rounded`
+    float32_labels: tuple[Label, ...] = ()  # levels that `may_be_rounded`, up to format 4
 
 
 class Power(Struct, frozen=True):

@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from fewround.columns.construction import slice_column
 from fewround.columns.float32_labels import (
     describe_rounding,
-    is_float32,
     may_be_rounded,
     round_to_float32,
 )
 from fewround.columns.operations import (
     NUMERIC_KINDS,
+    TIME_KINDS,
     can_be_zero,
     convert_to_labels,
     count_rows,
@@ -27,10 +27,13 @@ from fewround.columns.operations import (
 )
 from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike
+from fewround.expressions.nodes import list_columns
+from fewround.model.design.column_types import find_declared_scale
 from fewround.model.design.deferred_columns import DeferredColumns
-from fewround.model.design.design import Design, EncodedBatch, Factor, Input
+from fewround.model.design.design import Design, EncodedBatch, Factor, Input, Roles
 from fewround.model.design.periods import has_declared_fallback, map_later_periods
 from fewround.model.design.selection import ColumnPlan, Selection
+from fewround.model.design.text_labels import is_time_label
 from fewround.model.families.families import get_family
 from fewround.protocol.aggregate import DataError, Label
 from fewround.protocol.rows import Batch, Column
@@ -62,7 +65,7 @@ class Encoder:
         self._checks_values = checks_values
         self._family = get_family(design.specification)
         self._factors = [
-            _FactorEncoder(factor, fallback_row_counts, index in open_indices)
+            _FactorEncoder(factor, design.roles, fallback_row_counts, index in open_indices)
             for index, factor in enumerate(design.factors)
         ]
         self._variables = [Input(item.name, item.expression) for item in design.variables]
@@ -150,10 +153,11 @@ class Encoder:
 
 class _FactorEncoder:
     def __init__(
-        self, factor: Factor, fallback_row_counts: Counter[str] | None, is_open: bool
+        self, factor: Factor, roles: Roles, fallback_row_counts: Counter[str] | None, is_open: bool
     ) -> None:
         self._is_open = is_open
         self._factor = factor
+        self._scale = find_declared_scale(roles, factor.expression)
         self._fallback_row_counts = fallback_row_counts
         self._input = Input(factor.name, factor.expression)
         self._indices = {label: index for index, label in enumerate(factor.levels)}
@@ -207,18 +211,26 @@ class _FactorEncoder:
     ) -> list[Label]:
         """Return `labels` in the forms of the levels. Report one that may be another level."""
         float32_labels = set(self._factor.float32_labels)
-        if is_float32(column):
-            float32_labels.update(filter(may_be_rounded, labels))
+        if selection.has_float32_labels(self._input, column):
+            float32_labels.update(label for label in labels if may_be_rounded(label, True))
         if not (float32_labels or column.kind in ("string", "float")):
             return labels
         matched = match_unicode_forms(labels, self._factor.levels, float32_labels)
-        for label, level in zip(labels, matched, strict=True) if float32_labels else ():
-            if label in self._indices or (rounded := round_to_float32(label)) not in float32_labels:
+        for label, level in zip(labels, matched, strict=True):
+            if label in self._indices or (rounded := round_to_float32(label)) is None:
+                continue
+            is_stored = label == rounded or rounded in self._indices  # on one side, as a float32
+            if not (rounded in float32_labels or (is_stored and may_be_rounded(rounded))):
                 continue
             others = [x for x in self._levels_by_float32[rounded] if x != level]
+            if self._scale is not None:  # it tells all of its own values apart
+                others = [x for x in others if round(float(str(x)), self._scale) != x]
             if others and (row_count := count_rows(column, np.array(labels, object) == label)):
                 name = self._factor.name
-                problem = describe_rounding(name, rounded, others[0] if label == rounded else label)
+                subject = (
+                    f"The value {label!r} of {name} has the float32 of its level {others[0]!r}."
+                )
+                problem = describe_rounding(subject, list_columns(self._factor.expression))
                 selection.add_error("invalid_value", name, problem, row_count)
                 break
         return matched
@@ -236,13 +248,13 @@ class _FactorEncoder:
         levels = [level for level in factor.levels if level != factor.missing_label]
         is_numeric = column.kind in NUMERIC_KINDS
         is_mixed = factor.expression.operator in ("group", "cut", "where", "fillna")
-        if (
-            levels
-            and not is_mixed
-            and all(isinstance(level, str) == is_numeric for level in levels)
-        ):
+        has_other_kind = all(isinstance(level, str) == is_numeric for level in levels)
+        if column.kind in TIME_KINDS:  # it stands for text only in the spelling of its own labels
+            has_other_kind |= not any(map(is_time_label, levels))
+        if levels and not is_mixed and has_other_kind:
+            kind = "text" if isinstance(levels[0], str) else "numbers"
             problem = (
-                f"The levels of {factor.name} are {'text' if is_numeric else 'numbers'}, but the"
+                f"The levels of {factor.name} are {kind}, but the"
                 f" column has the type {column.kind}. Use the type that it had in the fit."
             )
             selection.add_error("invalid_value", factor.name, problem, selection.row_count)

@@ -1,5 +1,6 @@
 """The rows of one batch that `where` selects, and the data errors found in them."""
 
+import dataclasses
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
@@ -35,6 +36,8 @@ from fewround.expressions.orders import find_ordered_columns
 from fewround.expressions.times import convert_to_local_times
 from fewround.model.design.column_types import ConversionError, copy_column_types, interpret_column
 from fewround.model.design.design import Input, Roles
+from fewround.model.design.stored_types import assume_session_zones
+from fewround.model.design.text_labels import find_labels
 from fewround.model.families.families import Family
 from fewround.protocol.aggregate import DataError
 from fewround.protocol.rows import Batch, Column
@@ -56,7 +59,6 @@ _PARTITION_NOTE = (
     " A partition column is a number or a date if every directory's value is written as one"
     " (1, not 01), and otherwise text. `dataset commit --column-type` changes its type."
 )
-_EXTENSION_HINT = "Convert it, such as a pandas period with .dt.to_timestamp()."
 _DATE_HINT = "Use year(), month() or a difference of dates, or make it a factor with C()."
 
 
@@ -105,6 +107,7 @@ class Selection:
         self.row_count = batch.row_count
         self.checks_values = checks_values
         self._block_id = batch.block_id
+        self._padded_names = {name for name, item in plan.roles.column_types if item.is_padded}
         self._columns: dict[str, Column] = {}
         self._unusable_names: set[str] = set()
         self.row_indices: RowIndices | None = None  # in the batch; None for all of its rows
@@ -114,9 +117,8 @@ class Selection:
             row_indices = find_true_indices(is_selected)
             self.row_count = len(row_indices)
         if self.row_count:  # excluded rows may even lack a column
-            self._columns = self._read_columns(batch, plan, plan.value_names)
-        if row_indices is not None and 0 < self.row_count < batch.row_count:
-            self._keep_rows(row_indices)
+            self.row_indices = row_indices if self.row_count < batch.row_count else None
+            self._columns = self._read_columns(batch, plan, plan.value_names, self.row_indices)
         self.selected_row_count = self.row_count
         for item in plan.roles.multipliers:
             if self.row_count and not self.errors:
@@ -149,11 +151,13 @@ class Selection:
             self._keep_rows(find_true_indices(is_kept))
 
     def _read_columns(
-        self, batch: Batch, plan: ColumnPlan, names: Sequence[str]
+        self, batch: Batch, plan: ColumnPlan, names: Sequence[str], rows: RowIndices | None = None
     ) -> dict[str, Column]:
+        """Return the `rows` of each column with its type. Other rows need not convert to it."""
         columns, roles = {}, plan.roles
         for name in names:
             column = batch.columns.get(name)
+            column = select_rows(column, rows) if column and rows is not None else column
             try:
                 is_current = name in plan.current_names
                 if column and is_current and name in plan.legacy_names:
@@ -163,7 +167,7 @@ class Selection:
                 self._unusable_names.add(name)
                 self.add_error("invalid_value", name, str(error), self.row_count)
                 continue
-            if column is None or column.kind == "unsupported" or column.extension_name:
+            if column is None or column.kind == "unsupported":
                 self._report_unusable_column(batch, plan, name)
             else:
                 columns[name] = column
@@ -174,8 +178,8 @@ class Selection:
         if name in batch.columns:
             problem = f"Column {name!r} must occur once and hold numbers, text, booleans or dates."
             problem += " Text must be UTF-8."
-            if extension_name := batch.columns[name].extension_name:
-                problem += f" It has the extension type {extension_name!r}. {_EXTENSION_HINT}"
+            if stored_type := batch.columns[name].stored_type:
+                problem += f" It has the type {stored_type!r}, so convert it."
             self.add_error("invalid_value", name, problem, self.row_count)
         else:
             note = max((get_column_note(item, name) for item in plan.expressions), default="")
@@ -196,8 +200,13 @@ class Selection:
         key = copy_column_types(Roles(where=where), plan.roles, plan.condition_names)
         if key in batch.masks:
             return np.unpackbits(batch.masks[key], count=batch.row_count).view(np.bool_)
-        self._columns = self._read_columns(batch, plan, plan.condition_names)
+        # Spark's legacy times before 1900 need their session zone only in the selected rows.
+        early = assume_session_zones(batch.columns, plan.roles, plan.condition_names)
+        assumed = dataclasses.replace(batch, columns={**batch.columns, **early}) if early else batch
+        self._columns = self._read_columns(assumed, plan, plan.condition_names)
         is_selected = self._evaluate_condition(where)
+        if early and is_selected.any():
+            self._read_columns(batch, plan, list(early), find_true_indices(is_selected))
         if not self.errors:
             batch.masks[key] = np.packbits(is_selected)
         return is_selected
@@ -234,6 +243,10 @@ class Selection:
             list_columns(item.expression)
         ):
             return None
+        for name, labels in find_labels(item.expression, ()) if self._padded_names else ():
+            if name in self._padded_names and any(str(label).endswith(" ") for label in labels):
+                problem = f"Column {name!r} has the type char, so write its labels without padding."
+                self.add_error("invalid_model", name, f"In {item.name}: {problem}", 0)
         try:
             column = evaluate_expression(item.expression, self._columns, self.row_count)
             return convert_to_local_times(item.expression, column)
@@ -282,6 +295,14 @@ class Selection:
         if row_count := count_long_decimals(column):
             problem = f"In {item.name}, {LONG_DECIMAL_PROBLEM}."
             self.add_error("invalid_value", _name_columns(item), problem, row_count)
+
+    def has_float32_labels(self, item: Input, column: Column) -> bool:
+        """Return whether `column`, the value of `item`, has labels that a float32 stores."""
+        node = item.expression
+        if node.operator == "group" and node.constants[0] is None:  # it passes other labels on
+            columns = filter(None, map(self._columns.get, list_columns(node)))
+            return any(get_entries(source).dtype == np.float32 for source in columns)
+        return bool(get_entries(column).dtype == np.float32)
 
     def evaluate_number(self, item: Input) -> Column | None:
         column = self.evaluate_input(item)

@@ -8,7 +8,7 @@ from fewround.protocol.rows import UTC_ZONE
 
 
 def find_conflicting_columns(first: Roles, second: Roles) -> set[str]:
-    """Return the columns that both read with one kind, but in different time zones or orders."""
+    """Return the columns that both read with one kind, but with other zones, scales or orders."""
     first_types, second_types = dict(first.column_types), dict(second.column_types)
     names = set()
     for name in first_types.keys() & second_types.keys():
@@ -20,20 +20,24 @@ def find_conflicting_columns(first: Roles, second: Roles) -> set[str]:
             for order in orders
             if order is not None
         }
-        writers = frozenset(old.int96_writers + new.int96_writers)
         readings = {
-            (x.time_zone or UTC_ZONE, x.stores_utc, writers.intersection(x.ignored_int96_writers))
+            (x.time_zone or UTC_ZONE, x.declared_scale, x.is_padded, x.is_raw and x.has_local_zone)
             for x in (old, new)
         }
-        if old.kind == new.kind and (len(readings) > 1 or len(sequences) > 1):
+        source_zones = {old.source_zone, new.source_zone} - {None} if old.has_local_zone else ()
+        if old.kind == new.kind and max(map(len, (readings, sequences, source_zones))) > 1:
             names.add(name)
     return names
 
 
+def list_known_kinds(roles: Roles) -> list[tuple[str, str]]:
+    return [(name, item.kind) for name, item in roles.column_types if item.kind != "stored"]
+
+
 def find_hash_conflicts(first: Roles, second: Roles, expressions: Iterable[Expression]) -> set[str]:
     """Return the columns that `expressions` hash, and that the two read with different kinds."""
-    kinds = {name: item.kind for name, item in first.column_types}
-    names = {name for name, x in second.column_types if kinds.get(name, x.kind) != x.kind}
+    kinds, others = (dict(list_known_kinds(roles)) for roles in (first, second))
+    names = {name for name, kind in others.items() if kinds.get(name, kind) != kind}
     return names & find_hashed_columns(expressions)
 
 

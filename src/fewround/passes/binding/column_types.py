@@ -6,7 +6,13 @@ import msgspec
 from msgspec.structs import replace
 
 from fewround.columns.decimals import parse_decimals
-from fewround.columns.definitions import LOGICAL_KINDS, SORTABLE_LABEL, describe_partition
+from fewround.columns.definitions import (
+    LOGICAL_KINDS,
+    SORTABLE_LABEL,
+    apply_declaration,
+    apply_writer_types,
+    describe_partition,
+)
 from fewround.columns.operations import get_used_entries, is_entirely_null, mark_nan_as_null
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import Label
@@ -37,10 +43,17 @@ class ColumnTypesRequest(ColumnRequest[EncodedDefinitions], frozen=True):
             for definition in describe_column(column):
                 if categories and not lacks_order:
                     column_type = replace(definition.type, is_factor=column.kind != "string")
-                    definition = ColumnDefinition(
-                        column_type, categories.labels, is_unordered=not categories.is_ordered
+                    definition = replace(
+                        definition,
+                        type=column_type,
+                        categories=categories.labels,
+                        is_unordered=not categories.is_ordered,
                     )
-                definition = replace(definition, is_zone_checked=definition.may_lack_zone)
+                definition = apply_writer_types(definition, [definition])
+                if declared := batch.declarations.get(name):
+                    definition = apply_declaration(definition, declared, [definition])
+                # Only the files have the zone of a partition column, and the types of its table.
+                definition = replace(definition, is_complete=not column.is_partition)
                 result.setdefault(name, set()).add(_encode_definition(definition))
 
     def create_stored_result(self, schema: Schema) -> EncodedDefinitions:
@@ -69,18 +82,7 @@ class FileDefinitionsRequest(ColumnRequest[EncodedDefinitions], frozen=True):
     def add_batch(self, result: EncodedDefinitions, batch: Batch) -> None:
         schema = decode_schema(batch.file_schema) if batch.file_schema else {}
         for name in schema.keys() & self.names:
-            if self.includes_definition(schema[name]):
-                result.setdefault(name, set()).add(_encode_definition(schema[name]))
-
-    def includes_definition(self, item: ColumnDefinition) -> bool:
-        return not item.has_only_nulls
-
-
-class FileOrdersRequest(FileDefinitionsRequest, frozen=True):
-    """The definitions of `names` in the files that mark them as ordered."""
-
-    def includes_definition(self, item: ColumnDefinition) -> bool:
-        return item.has_unstored_order or bool(item.categories and not item.is_unordered)
+            result.setdefault(name, set()).add(_encode_definition(schema[name]))
 
 
 def decode_definitions(definitions: set[Label]) -> list[ColumnDefinition]:
@@ -103,5 +105,6 @@ def _describe_column(column: Column) -> Iterator[ColumnDefinition]:
         return
     if column.is_partition:
         yield from (describe_partition(str(entry)) for entry in get_used_entries(column))
-    elif not column.extension_name:
-        yield ColumnDefinition(ColumnType(LOGICAL_KINDS[column.kind], column.time_zone))
+    else:
+        column_type = ColumnType(LOGICAL_KINDS[column.kind], column.time_zone)
+        yield ColumnDefinition(column_type, stored_type=column.stored_type)

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fewround.columns.float32_labels import is_float32, may_be_rounded
+from fewround.columns.float32_labels import may_be_rounded
 from fewround.columns.operations import (
     convert_to_labels,
     count_rows,
@@ -219,8 +219,9 @@ class _Profiler:
             entries = np.array(list(distinct), entries.dtype)
         summary = self._result.summaries[index]
         levels, labels = summary.levels, set(convert_to_labels(column.kind, entries))
-        if is_float32(column):
-            summary.float32_labels.update(filter(may_be_rounded, labels - summary.float32_labels))
+        if selection.has_float32_labels(item, column):
+            new_labels = labels - summary.float32_labels
+            summary.float32_labels.update(x for x in new_labels if may_be_rounded(x, True))
         if not (added := labels - levels):
             return
         if not added.isdisjoint(_INFINITIES):

@@ -5,17 +5,11 @@ from contextlib import contextmanager
 
 import numpy as np
 
-from fewround.columns.float32_labels import (
-    has_float32_values,
-    has_long_fractions,
-    has_rounded_values,
-    has_wide_values,
-    shorten_column,
-)
+from fewround.columns.float32_labels import has_rounded_values
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column
-from fewround.model.design.column_types import copy_column_types
+from fewround.model.design.column_types import copy_column_types, find_declared_scale
 from fewround.model.design.design import Design, Input
 from fewround.model.design.encoding import Encoder
 from fewround.model.design.selection import ColumnPlan, Selection, create_selection_roles
@@ -28,9 +22,7 @@ from fewround.protocol.rows import Batch, Column, RowSource
 HASH_BITS = 63
 REGISTER_BITS = 14  # a count from 16,384 registers has a relative deviation of 0.8%
 RANK_LIMIT = 64
-ROUNDED_FLAG, WIDE_FLAG = -1, -2  # some batch `has_rounded_values`, or `has_wide_values`
-FLOAT32_FLAG, LONG_FRACTION_FLAG = -3, -4  # `has_float32_values`, or `has_long_fractions`
-CONFLICTING_FLAGS = ({ROUNDED_FLAG, WIDE_FLAG}, {FLOAT32_FLAG, LONG_FRACTION_FLAG})
+ROUNDED_FLAG = -1  # a column without a scale `has_rounded_values`
 
 
 class ClusterRequest(ColumnRequest[Result], frozen=True):
@@ -74,13 +66,13 @@ class ClusterRequest(ColumnRequest[Result], frozen=True):
 def _hash_column(column: Column | None, salt: int) -> Hashes:
     if column is None:
         return np.zeros(0, np.uint64)
-    return hash_rows({"": shorten_column(column)}, len(column.values), salt)
+    return hash_rows({"": column}, len(column.values), salt)
 
 
 class ClusterRegistersRequest(ClusterRequest[set[Label]], frozen=True):
     """The HyperLogLog registers that are not empty, each as `index * RANK_LIMIT + rank`.
 
-    The result may also have any of `CONFLICTING_FLAGS`.
+    The result may also have `ROUNDED_FLAG`.
     """
 
     def create_result(self) -> set[Label]:
@@ -107,17 +99,12 @@ class ClusterRegistersRequest(ClusterRequest[set[Label]], frozen=True):
     def accumulate(self, result: set[Label], row_count: int) -> Iterator[Callable[[Batch], None]]:
         bit_count = HASH_BITS - REGISTER_BITS
         minima = np.full(2**REGISTER_BITS, 2**bit_count)
+        scale = find_declared_scale(self.design.roles, self.plan_cluster_input()[0].expression)
 
         def add_batch(batch: Batch) -> None:
             column = self.read_clusters(batch)
-            for flag, predicate in (
-                (ROUNDED_FLAG, has_rounded_values),
-                (WIDE_FLAG, has_wide_values),
-                (FLOAT32_FLAG, has_float32_values),
-                (LONG_FRACTION_FLAG, has_long_fractions),
-            ):
-                if column and flag not in result and predicate(column):
-                    result.add(flag)
+            if column and scale is None and has_rounded_values(column):
+                result.add(ROUNDED_FLAG)
             hashes = _hash_column(column, 0).view(np.int64)
             np.minimum.at(minima, hashes >> bit_count, hashes & (2**bit_count - 1))
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from fewround.columns.logical_types import is_honoured
 from fewround.columns.operations import find_finite_range, is_entirely_null, mark_nan_as_null
 from fewround.expressions.nodes import create_column
 from fewround.expressions.times import convert_to_local_times
@@ -45,11 +46,11 @@ class SchemaRequest(ColumnRequest[SchemaProfile], frozen=True):
             result.positions.setdefault(name, set()).add(index)
         for name, profile in zip(self.names, result.columns, strict=True):
             column = batch.columns.get(name)
-            if column is not None and (column.kind == "unsupported" or column.extension_name):
-                profile.kinds.add("unsupported")
-                continue
             with suppress(ConversionError):  # the profile then has each stored kind
                 column = column and interpret_column(name, column, self.roles)
+            if column and (column.kind == "unsupported" or not is_honoured(column.stored_type)):
+                profile.kinds.add("unsupported")
+                continue
             column = column and mark_nan_as_null(column)
             if column is None or is_entirely_null(column):
                 profile.null_count += batch.row_count

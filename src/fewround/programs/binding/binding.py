@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.nodes import Expression, create_column, find_innermost_argument
 from fewround.model.design.average_levels import add_average_level
+from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles, Term, Variable
 from fewround.model.design.periods import add_later_periods, map_later_periods
 from fewround.model.design.selection import create_selection_roles
@@ -30,7 +31,7 @@ from fewround.programs.binding.column_statistics import (
     create_typed_request,
     summarize_inputs,
 )
-from fewround.programs.binding.column_types import check_saved_zones, copy_frozen_types
+from fewround.programs.binding.column_types import check_bare_categoricals, check_saved_zones
 from fewround.programs.binding.levels import (
     check_known_labels,
     check_label_types,
@@ -41,7 +42,6 @@ from fewround.programs.binding.levels import (
     merge_label_forms,
 )
 from fewround.programs.binding.monotonic_levels import order_monotonic_levels
-from fewround.programs.binding.saved_labels import check_saved_labels
 from fewround.programs.binding.variables import (
     VariablePlan,
     factorize_expression,
@@ -95,8 +95,6 @@ def bind_design(
     lacks. `run` runs the exchanges that a frozen design still needs.
     """
     model = parse_model(specification)
-    if frozen:
-        yield from check_saved_labels(frozen, model)
     operands = yield from bind_operands(
         specification, model, frozen, follows_data, pending_periods, run
     )
@@ -138,6 +136,7 @@ def bind_operands(
     components = {component.name: component for component in model.list_components()}
     roles, queries = _list_inputs(model, frozen)
     statistics = yield from summarize_inputs(specification, roles, queries, run=run)
+    check_bare_categoricals(components.values(), statistics.roles, frozen)
     yield from _check_offset_values(specification, statistics.roles, run)
     design = Design(
         specification=specification,
@@ -197,7 +196,7 @@ def _list_inputs(model: ParsedModel, frozen: Design | None) -> tuple[Roles, list
         InputQuery(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
         for name in model.removed_columns
     ]
-    return copy_frozen_types(model, frozen) if frozen else model.roles, queries
+    return copy_column_types(model.roles, frozen.roles) if frozen else model.roles, queries
 
 
 def code_operands(

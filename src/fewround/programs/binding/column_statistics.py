@@ -19,7 +19,7 @@ from fewround.passes.binding.levels import (
     resolve_roles,
 )
 from fewround.passes.zone_rules import check_zone_rules
-from fewround.programs.binding.column_types import bind_column_types
+from fewround.programs.binding.column_types import bind_plan_types
 from fewround.protocol.aggregate import Label
 from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
 from fewround.protocol.schema import Schema
@@ -74,9 +74,8 @@ def create_levels_request(
 ) -> Steps[tuple[LevelsRequest, Schema]]:
     """Return the request with the types of its columns, and the definitions of those columns."""
     plan = ColumnPlan(roles, [query.input.expression for query in queries])
-    roles, schema = yield from bind_column_types(
-        roles, plan.names, plan.find_ordered_names(), plan.legacy_names
-    )
+    factors = [query.input.expression for query in queries if query.kind == "factor"]
+    roles, schema = yield from bind_plan_types(plan, factors)
     return create_typed_request(specification, roles, queries), schema
 
 
@@ -151,9 +150,7 @@ def summarize_inputs(
 def profile_inputs(roles: Roles, inputs: Sequence[Input]) -> Steps[LevelsResult]:
     """Return the kinds and finite extremes of `inputs` in the selected rows, without validation."""
     plan = ColumnPlan(roles, [item.expression for item in inputs])
-    roles, _ = yield from bind_column_types(
-        roles, plan.names, plan.find_ordered_names(), plan.legacy_names
-    )
+    roles, _ = yield from bind_plan_types(plan)
     queries = tuple(InputQuery(item, "inferred", allows_nulls=True) for item in inputs)
     return (yield from run_exchange("columns", LevelsRequest(None, roles, queries)))
 

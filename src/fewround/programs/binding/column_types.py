@@ -1,221 +1,230 @@
 """The step that gives the columns of a model their types."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from fewround.columns.definitions import (
-    add_int96_writers,
-    contradicts_order,
-    infer_definition,
-    restore_zone,
-)
+from fewround.columns.definitions import complete_definition, infer_definition
+from fewround.columns.float32_labels import describe_rounding, may_be_rounded
+from fewround.columns.logical_types import CHAR, INT96_TYPES
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import iterate_nodes, list_columns
-from fewround.expressions.orders import find_period_separator
+from fewround.expressions.nodes import Expression, create_column, list_columns
+from fewround.expressions.orders import ORDERING_OPERATORS, find_period_separator
 from fewround.model.design.column_types import (
     PERIOD_LABEL,
+    adapt_type,
     add_column_types,
-    copy_column_types,
-    copy_int96_fields,
+    find_declared_scale,
 )
-from fewround.model.design.design import Design, Roles
+from fewround.model.design.design import Design, Factor, Roles
 from fewround.model.design.selection import ColumnPlan
-from fewround.model.formula.parser import ParsedModel, parse_model
+from fewround.model.design.stored_types import refuse_stored_type
+from fewround.model.formula.parser import Component, parse_model
 from fewround.passes.binding.column_types import (
     ColumnTypesRequest,
     FileDefinitionsRequest,
-    FileOrdersRequest,
     decode_definitions,
 )
 from fewround.protocol.exchange import Steps, run_exchange
-from fewround.protocol.rows import UTC_ZONE
-from fewround.protocol.schema import ColumnDefinition, ColumnType, ColumnTypes, Schema
+from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema, describe_declaration
+
+# Those whose value jumps, and those that pass an operand on. Both suit a float32 as it is stored.
+_STEP_OPERATORS = {*ORDERING_OPERATORS, "equal", "not_equal", "in", "cut", "group", "lookup"}
+_STEP_OPERATORS |= {"floor", "ceil", "round", "sign"}
+_CHOOSING_OPERATORS = ("alternative", "fillna", "where", "and", "or", "not", "isnull", "notnull")
+
+
+def bind_plan_types(
+    plan: ColumnPlan, factors: Iterable[Expression] = ()
+) -> Steps[tuple[Roles, Schema]]:
+    """Run `bind_column_types` for the inputs of `plan`, of which `factors` give labels."""
+    conditions = [plan.roles.where.expression] if plan.roles.where else []
+    names = set[str]().union(*map(find_decimal_columns, (*plan.expressions, *conditions)))
+    names.update(*(find_decimal_columns(item, is_label=True) for item in factors))
+    return bind_column_types(plan.roles, plan.names, plan.find_ordered_names(), names)
 
 
 def bind_column_types(
     roles: Roles,
     names: Iterable[str],
     ordered_names: Iterable[str] = (),
-    legacy_names: Collection[str] = (),
+    decimal_names: Iterable[str] = (),
     allows_utc_reading: bool = True,
 ) -> Steps[tuple[Roles, Schema]]:
     """Return `roles` with a type for each of `names` that the rows have, and their definitions.
 
-    The type of each of `ordered_names` includes its order. `legacy` reads `legacy_names`.
-    `resume_program` answers the exchange from the snapshot's schema, if it has one.
+    The type of each of `ordered_names` includes its order. See `find_decimal_columns` for
+    `decimal_names`, and `_check_clock` for `allows_utc_reading`.
     """
-    found = yield from run_exchange("types", ColumnTypesRequest(tuple(names)))
-    schema = {}
-    for name, texts in found.items():
-        definitions = decode_definitions(texts)
-        definition = definitions[0] if len(definitions) == 1 else infer_definition(definitions)
-        categories = tuple(dict.fromkeys(map(compose_accents, definition.categories)))
-        schema[name] = replace(definition, categories=categories)
-    saved = dict(roles.column_types).keys() | legacy_names
-    unchecked = tuple(name for name, x in schema.items() if x.may_lack_zone and name not in saved)
-    if unchecked and not roles.ignores_logical_types:
-        found = yield from run_exchange("types", ColumnTypesRequest(unchecked, uses_schema=False))
-        schema |= {x: restore_zone(schema[x], decode_definitions(found[x])) for x in found}
-    if untyped := tuple(x for x in roles.untyped_columns if x in schema and schema[x].is_partition):
-        found = yield from run_exchange("types", ColumnTypesRequest(untyped, uses_schema=False))
-        spelled = {name: infer_definition(decode_definitions(x)) for name, x in found.items()}
-        schema |= {key: x for key, x in spelled.items() if x.type.kind != schema[key].type.kind}
-    types = {name: _choose_model_type(item, roles) for name, item in schema.items()}
-    for name in (yield from _list_unzoned_columns(roles, types, legacy_names)):
-        types[name] = ColumnType("timestamp", is_factor=types[name].is_factor)
-    roles = copy_int96_fields(
-        roles, {key: x.type for key, x in schema.items() if x.is_zone_checked}
-    )
-    kept = dict(roles.column_types)
-    if zoned := tuple(x for x in schema if _needs_file_definitions(schema[x].type, kept.get(x))):
-        found = yield from run_exchange("types", FileDefinitionsRequest(zoned))
-        for name, texts in found.items():
-            target = kept if name in kept else types
-            files = decode_definitions(texts)
-            target[name] = _bind_declared_zone(
-                name, target[name], schema[name].type, files, roles, allows_utc_reading
-            )
-        roles = replace(roles, column_types=tuple(kept.items()))
-    for name in ordered_names:
-        if name in types and types[name].kind == "text":
-            definition = yield from _restore_order(name, schema[name], roles)
-            types[name] = replace(types[name], order=_choose_order(name, definition, roles))
-        elif name in types and types[name].kind != "text":
+    schema, saved = (yield from _read_schema(tuple(names))), dict(roles.column_types)
+    types = {name: item.type for name, item in schema.items() if name not in saved}
+    for name in types.keys() & decimal_names:
+        if types[name].kind == "number" and types[name].scale is None:
+            types[name] = replace(types[name], scale="shortest")
+    unzoned = tuple(x for x in schema if x in saved and _ignores_zone(saved[x], schema[x].type))
+    for name, files in (yield from _read_file_definitions(unzoned)).items():
+        saved[name] = _check_clock(name, saved[name], schema[name].type, files, allows_utc_reading)
+    for name in saved.keys() & schema.keys():
+        saved[name] = _adapt_saved_type(name, saved[name], schema[name])
+    types |= saved
+    for name, definition in schema.items():
+        _check_table_type(name, types[name], definition.table_type)
+    roles = replace(roles, column_types=tuple(saved.items()))
+    for name in schema.keys() & ordered_names:
+        if schema[name].type.kind == types[name].kind == "text":
+            types[name] = replace(types[name], order=_choose_order(name, schema[name], roles))
+        elif schema[name].type.kind != "text":
             _check_ascending_order(name, schema[name])
     return add_column_types(roles, types), schema
 
 
-def check_saved_zones(design: Design) -> Steps[None]:
-    """Refuse to fit a `design` whose saved types would read a column of a local zone in UTC.
-
-    A type without a zone, or of release 0.4.0, does not record whether its fit had local times.
-    """
-    roles, components = design.roles, parse_model(design.specification).list_components()
-    plan = ColumnPlan(roles, [item.expression for item in components])
-    names = [
+def _read_schema(names: tuple[str, ...]) -> Steps[Schema]:
+    """`resume_program` answers the first exchange from the snapshot's schema, if it has one."""
+    found = yield from run_exchange("types", ColumnTypesRequest(names))
+    schema = {}
+    for name, texts in found.items():
+        definitions = decode_definitions(texts)
+        schema[name] = definitions[0] if len(definitions) == 1 else infer_definition(definitions)
+    incomplete = tuple(
         name
-        for name, item in roles.column_types
-        if name in plan.names and (item.ignored_int96_writers or _is_unzoned(item, roles))
+        for name, item in schema.items()
+        if item.type.kind in ("text", "timestamp") and not item.is_complete
+    )
+    for name, files in (yield from _read_file_definitions(incomplete)).items():
+        schema[name] = complete_definition(schema[name], files)
+    return {
+        name: replace(item, categories=tuple(dict.fromkeys(map(compose_accents, item.categories))))
+        for name, item in schema.items()
+    }
+
+
+def _read_file_definitions(names: tuple[str, ...]) -> Steps[dict[str, list[ColumnDefinition]]]:
+    found = (yield from run_exchange("types", FileDefinitionsRequest(names))) if names else {}
+    return {name: decode_definitions(texts) for name, texts in found.items()}
+
+
+def _adapt_saved_type(name: str, saved: ColumnType, definition: ColumnDefinition) -> ColumnType:
+    """Return the `saved` type for data with `definition`."""
+    source = definition.type
+    if saved.kind == "stored":  # it takes any type that leaves the stored values as they are
+        is_plain = not (saved.time_zone or definition.is_partition or source.has_local_zone)
+        if source.kind == "number" or (is_plain and source.kind != "mixed"):
+            saved = ColumnType(source.kind, source.time_zone, is_raw=saved.is_raw)
+    elif saved.kind == "text" != source.kind and definition.is_partition and not saved.is_raw:
+        message = (
+            f"Column {name!r} has the type text in the saved model, but its directories now have"
+            f" the type {source.kind}. If they spell the model's labels, declare"
+            f" {describe_declaration(name, 'text')}."
+        )
+        raise RefusalError("invalid_value", message, [name])
+    return adapt_type(saved, source)
+
+
+def _check_table_type(name: str, model_type: ColumnType, table_type: str) -> None:
+    is_honoured = table_type == CHAR and (model_type.is_padded or model_type.kind != "text")
+    if table_type and not (is_honoured or model_type.is_raw):
+        error = refuse_stored_type(table_type, model_type.kind.replace("stored", "text"))
+        raise RefusalError("invalid_value", error.describe(name), [name])
+
+
+def check_saved_zones(design: Design) -> Steps[None]:
+    """Refuse to fit a `design` whose saved types would read a column of a local zone in UTC."""
+    roles, components = design.roles, parse_model(design.specification).list_components()
+    used_names = ColumnPlan(roles, [item.expression for item in components]).names
+    names = [
+        name for name, item in roles.column_types if name in used_names and _ignores_zone(item)
     ]
     if names:
-        yield from bind_column_types(roles, names, (), plan.legacy_names, allows_utc_reading=False)
+        yield from bind_column_types(roles, names, allows_utc_reading=False)
 
 
-def _is_unzoned(model_type: ColumnType, roles: Roles) -> bool:
-    lacks_zone = model_type.time_zone is None or roles.ignores_logical_types
-    return model_type.kind == "timestamp" and lacks_zone
+def _ignores_zone(saved: ColumnType, source: ColumnType | None = None) -> bool:
+    """Return whether `saved` may read UTC as the local time of a column that has a local zone."""
+    is_unzoned = saved.kind == "timestamp" and (saved.is_raw or saved.time_zone is None)
+    needs_zone = source is None or (source.has_local_zone and not source.is_raw)
+    return needs_zone and (is_unzoned or saved.kind == "stored")
 
 
-def _list_unzoned_columns(
-    roles: Roles, types: ColumnTypes, legacy_names: Collection[str]
-) -> Steps[list[str]]:
-    """Return the columns of a 0.3.0 fit whose saved values the zone in `types` would change.
-
-    That release saved every zone that it read, but none of INT96, a partition or a categorical.
-    """
-    untyped = set(roles.untyped_columns).intersection(legacy_names)
-    names = tuple(name for name, item in types.items() if name in untyped and item.time_zone)
-    if not names or roles.ignores_logical_types:
-        return []
-    found = yield from run_exchange("types", FileDefinitionsRequest(names))
-    typed = {x for x in found if not any(map(_has_metadata_zone, decode_definitions(found[x])))}
-    nodes = iterate_nodes([roles.where.expression] if roles.where else [])
-    typed -= set(list_columns(*(node for node in nodes if node.operator in ("hash", "remainder"))))
-    return [name for name in names if name not in typed or types[name].is_factor]
-
-
-def _has_metadata_zone(file: ColumnDefinition) -> bool:
-    """Return whether `file` has times in UTC whose zone only its writer's metadata shows."""
-    return bool(file.int96_writer) or (file.is_partition and file.type.has_local_zone)
-
-
-def _needs_file_definitions(dataset_type: ColumnType, saved_type: ColumnType | None) -> bool:
-    """A dataset without a local zone does not record the INT96 writers that `saved_type` needs."""
-    ignores_writers = bool(saved_type and saved_type.ignored_int96_writers)
-    if dataset_type.has_local_zone:
-        return dataset_type.is_declared or ignores_writers
-    return bool(saved_type and saved_type.has_local_zone) and not ignores_writers
-
-
-def _bind_declared_zone(
+def _check_clock(
     name: str,
-    model_type: ColumnType,
-    declared: ColumnType,
+    saved: ColumnType,
+    source: ColumnType,
     files: list[ColumnDefinition],
-    roles: Roles,
     allows_utc_reading: bool,
 ) -> ColumnType:
-    """Return `model_type` with the INT96 writers, or refuse if it shifts any of `files`.
+    """Refuse a `saved` type that reads some `files` in UTC. It is not raw if that changes none.
 
-    With `allows_utc_reading` it may shift all of them, as `predict` would.
+    Such a type does not record whether its fit had local times. With `allows_utc_reading`, it may
+    read all files in UTC, as `predict` would.
     """
-    ignored = model_type.ignored_int96_writers
 
-    def is_shifted(file: ColumnDefinition) -> bool:
-        """Return whether the model takes the UTC clock of `file` for the local time."""
-        is_unmarked_utc = declared.stores_utc and file.has_unzoned_timestamps
-        if ignored:
-            return is_unmarked_utc or file.int96_writer in ignored
-        return is_unmarked_utc or _has_metadata_zone(file) or file.type.time_zone == UTC_ZONE
+    def is_in_utc(file: ColumnDefinition) -> bool:
+        if saved.has_local_zone:
+            return file.stored_type in INT96_TYPES
+        if not file.type.time_zone:
+            return source.source_zone not in (None, source.time_zone)
+        is_local = file.type.has_local_zone and not (saved.time_zone or file.type.is_factor)
+        return not is_local or file.is_partition or file.stored_type in INT96_TYPES
 
-    shifts = set(map(is_shifted, files)) if ignored or _is_unzoned(model_type, roles) else set()
-    if model_type.time_zone == UTC_ZONE:
-        shifts = {is_shifted(x) or bool(x.type.time_zone) for x in files if not x.has_only_nulls}
-        allows_utc_reading = True  # the model records that it was fitted in UTC
-    if any(shifts) and not (allows_utc_reading and all(shifts)):
-        reading = "in UTC" if all(shifts) else "as local times in some files and as UTC in others"
+    readings = {is_in_utc(file) for file in files if not file.has_only_nulls}
+    if any(readings) and not (allows_utc_reading and all(readings)):
+        reading = "in UTC" if all(readings) else "as local times in some files and as UTC in others"
         message = (
             f"The saved model would read column {name!r} {reading}, although the dataset has the"
-            f" zone {declared.time_zone}. Fit a new model, without --design-from. If all files hold"
+            f" zone {source.time_zone}. Fit a new model, without --design-from. If all files hold"
             f" local times, commit with --column-type {name}=timestamp instead."
         )
         raise RefusalError("invalid_model", message, [name])
-    if any(shifts) or not model_type.has_local_zone:
-        return model_type
-    return add_int96_writers(replace(model_type, ignored_int96_writers=()), files)
+    return replace(saved, is_raw=any(readings)) if saved.has_local_zone else saved
 
 
-def copy_frozen_types(model: ParsedModel, frozen: Design) -> Roles:
-    """Return `model.roles` with the types of `frozen`. A column with a slope stays a number.
+def find_decimal_columns(node: Expression, is_label: bool = False) -> set[str]:
+    """Return the columns from which `node` computes a band, a condition or its label.
 
-    Release 0.3.0 saved no such type, and gave a slope to a categorical of numbers.
+    There, the float32 0.1 must be 0.1: `x * 100` would otherwise exceed 10.
     """
-    roles = copy_column_types(model.roles, frozen.roles)
-    if roles.ignores_logical_types:  # such a fit has no categoricals
-        return roles
-    factor_names = {factor.name for factor in frozen.factors}
-    types = {
-        str(item.expression.constants[0]): ColumnType("number")
-        for item in parse_model(frozen.specification).list_components()
-        if item.kind == "inferred"
-        and item.expression.operator == "column"
-        and item.name not in factor_names
-    }
-    return add_column_types(roles, types)
+    operands = [item for item in node.arguments if item.operator != "constant"]
+    if node.operator in ("hash", "legacy"):
+        return set()
+    is_step = node.operator in _STEP_OPERATORS
+    is_computed = is_label and not is_step and node.operator not in _CHOOSING_OPERATORS
+    names = set[str]().union(
+        *(find_decimal_columns(item, is_label or is_step) for item in operands)
+    )
+    if is_computed or node.operator in ("floor_divide", "remainder") or (is_step and operands[1:]):
+        names.update(*(list_columns(item) for item in operands if item.operator != "hash"))
+    return names
+
+
+def check_bare_categoricals(
+    components: Iterable[Component], roles: Roles, frozen: Design | None
+) -> None:
+    """Refuse a categorical of numbers that is not in `C()`, unless it is a factor of `frozen`."""
+    factors = {factor.expression for factor in frozen.factors} if frozen else set()
+    bare = {item.expression for item in components if item.kind == "inferred"} - factors
+    for name, item in roles.column_types:
+        if item.is_factor and item.kind == "number" and create_column(name) in bare:
+            message = (
+                f"Column {name!r} is a categorical of numbers, which pandas also makes of a"
+                f" partition column. For a factor, write it in C(). For a slope, declare"
+                f" {describe_declaration(name, 'number')}."
+            )
+            raise RefusalError("invalid_model", message, [name])
+
+
+def check_exact_levels(observed: Factor, saved: Factor | None, roles: Roles) -> None:
+    """Refuse a new level that a float32 may have rounded, unless a declared scale identifies it."""
+    known = set(saved.levels if saved else ())
+    for level in observed.levels if find_declared_scale(roles, observed.expression) is None else ():
+        if level not in known and may_be_rounded(level, level in observed.float32_labels):
+            problem = f"The level {level!r} of {observed.name} is a float32 of many digits."
+            message = describe_rounding(problem, list_columns(observed.expression))
+            raise RefusalError("invalid_value", message, [observed.name])
 
 
 def _has_saved_order(name: str, roles: Roles) -> bool:
     return any(key == name and x.order is not None for key, x in roles.column_types)
-
-
-def _restore_order(
-    name: str, definition: ColumnDefinition, roles: Roles
-) -> Steps[ColumnDefinition]:
-    """Return the files' definition if they have an order that an earlier release did not commit."""
-    has_order = definition.categories and not definition.is_unordered
-    if has_order or definition.is_partition or _has_saved_order(name, roles):
-        return definition
-    if roles.ignores_logical_types:
-        return definition
-    if name not in (found := (yield from run_exchange("types", FileOrdersRequest((name,))))):
-        return definition
-    files = decode_definitions(found[name])
-    merged = infer_definition(files)
-    if any(contradicts_order(merged.categories, item.categories) for item in files):
-        return replace(merged, categories=(), has_unstored_order=True)
-    return replace(merged, categories=tuple(dict.fromkeys(map(compose_accents, merged.categories))))
 
 
 def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tuple[str, ...]:
@@ -224,8 +233,7 @@ def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tupl
     if definition.has_unstored_order and not (labels or _has_saved_order(name, roles)):
         message = (
             f"Column {name!r} is an ordered categorical, but its files do not store the order that"
-            f" < and > need. Declare it, as in --column-type '{name}=low<medium<high'."
-            " In a frame, make it an ordered categorical, or drop the table's schema metadata."
+            f" < and > need. Declare it, as in {describe_declaration(name, 'low<medium<high')}."
         )
         raise RefusalError("invalid_model", message, [name])
     has_periods = labels == sorted(labels) and all(map(PERIOD_LABEL.match, labels))
@@ -244,16 +252,3 @@ def _check_ascending_order(name: str, definition: ColumnDefinition) -> None:
             " List them with `in [...]`, or make the column plain or ordered text."
         )
         raise RefusalError("invalid_model", message, [name])
-
-
-def _choose_model_type(definition: ColumnDefinition, roles: Roles) -> ColumnType:
-    column_type = definition.type
-    if roles.ignores_logical_types:
-        column_type = replace(column_type, is_factor=False)
-        if definition.fraction_lengths:
-            column_type = ColumnType("text")
-    is_padded = definition.has_padded_integer or definition.has_padded_fraction
-    is_canonical = not (is_padded or definition.has_noncanonical_text)
-    if definition.is_partition and column_type.kind == "text" and is_canonical:
-        return replace(column_type, is_declared=True)  # the number 1 can only stand for `zone=1`
-    return column_type

@@ -13,6 +13,7 @@ from fewround.columns.float32_labels import (
 )
 from fewround.columns.text import match_unicode_forms, normalize_label
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike, suggest_match
+from fewround.expressions.nodes import list_columns
 from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import Design, Factor, Input
 from fewround.model.design.periods import order_periods
@@ -25,6 +26,7 @@ from fewround.passes.binding.levels import (
 )
 from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.programs.binding.column_statistics import LabelSummary, summarize_inputs
+from fewround.programs.binding.column_types import check_exact_levels
 from fewround.programs.binding.refit_levels import follow_levels
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
@@ -97,6 +99,7 @@ def choose_levels(
     )
     observed = replace(observed, factors=tuple(matched))
     for factor in observed.factors:
+        check_exact_levels(factor, saved[factor.name], observed.roles)
         _check_rounded_levels(factor, saved[factor.name])
     counted = tuple(
         factor
@@ -167,7 +170,8 @@ def _check_rounded_levels(observed: Factor, saved: Factor | None) -> None:
     for level in levels if labels else ():
         rounded = round_to_float32(level)
         if (other := forms.get(rounded, level)) != level and not known >= {level, other}:
-            message = describe_rounding(observed.name, rounded, level)
+            problem = f"The levels {other!r} and {level!r} of {observed.name} have one float32."
+            message = describe_rounding(problem, list_columns(observed.expression))
             raise RefusalError("invalid_value", message, [observed.name])
 
 

@@ -6,6 +6,7 @@ from typing import cast
 import numpy as np
 from msgspec import structs
 
+from fewround.columns.float32_labels import describe_rounding
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.design.design import Design, get_coefficient_transform
 from fewround.model.matrices import compute_semidefinite_root
@@ -17,9 +18,9 @@ from fewround.model.sketch import (
 )
 from fewround.passes.inference.cluster_sketch import Sketch, SketchRequest, TaskCountRequest
 from fewround.passes.inference.clusters import (
-    CONFLICTING_FLAGS,
     RANK_LIMIT,
     REGISTER_BITS,
+    ROUNDED_FLAG,
     ClusterHashesRequest,
     ClusterRegistersRequest,
 )
@@ -93,14 +94,10 @@ def _count_clusters(design: Design, is_dense: bool) -> Steps[tuple[int, tuple[in
     """
     size = 2**REGISTER_BITS
     entries = yield from run_exchange("clusters", ClusterRegistersRequest(design, is_dense))
-    if any(map(entries.issuperset, CONFLICTING_FLAGS)):
+    if ROUNDED_FLAG in entries:
         name = str(design.specification.cluster)
-        message = (
-            f"Some files store the cluster column {name!r} as float32, which has too few digits to"
-            " match the values of the other files. Store the original values in one type."
-        )
+        message = describe_rounding(f"A cluster of {name!r} is a float32 of many digits.", [name])
         raise RefusalError("invalid_value", message, [name])
-    entries = entries.difference(*CONFLICTING_FLAGS)
     ranks = np.zeros(size, np.int64)
     np.maximum.at(ranks, *np.divmod(np.array(list(entries), np.int64), RANK_LIMIT))
     count = size**2 / (2 * math.log(2) * np.sum(0.5**ranks))

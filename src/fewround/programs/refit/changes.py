@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fewround.columns.text import match_unicode_forms
 from fewround.limits import DEFAULT_MAX_DELIVERY_RATIO
-from fewround.model.design.column_types import add_column_types, copy_int96_fields
+from fewround.model.design.column_types import adapt_column_types, add_column_types
 from fewround.model.design.design import Design, Variable, get_coefficient_transform
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import find_intercept
@@ -178,7 +178,7 @@ def _load_models(previous: SavedFit, fit: FitResult) -> Steps[tuple[FittedModel,
     source = current.design.roles
     shared = {x: getattr(source, x) for x in ("response", "weights", "where", "multipliers")}
     roles = add_column_types(replace(earlier.design.roles, **shared), dict(source.column_types))
-    roles = copy_int96_fields(roles, dict(source.column_types))
+    roles = adapt_column_types(roles, dict(source.column_types))
     design, index = replace(earlier.design, roles=roles), None
     if multiplier := (yield from find_response_multiplier(earlier.design.roles, source)):
         variable = Variable(name="", minimum=0, maximum=0, center=0, scale=1, expression=multiplier)

@@ -20,7 +20,6 @@ from fewround.passes.group_totals import GroupTotals, GroupTotalsRequest, Scorin
 from fewround.passes.review.score_ranges import ScoreRangeRequest, ScoreRanges
 from fewround.programs.binding.binding import rebind_design
 from fewround.programs.binding.column_statistics import profile_inputs
-from fewround.programs.binding.saved_labels import check_saved_labels
 from fewround.programs.review.metric_groups import (
     choose_edges,
     compute_gini,
@@ -79,8 +78,6 @@ def evaluate_fit(
         fitted.append(severity)
         premium = yield from multiply_models(fit, design, severity, premium_options, where)
         design, estimate = premium.design, np.concatenate([estimate, severity_estimate])
-    for saved in fitted:
-        yield from check_saved_labels(saved)
     bandings, extra_factors = yield from choose_groupings(design, where, by)
     result = yield from _evaluate_rows(design, estimate, where, bandings, extra_factors, fitted)
     if premium_options and premium:

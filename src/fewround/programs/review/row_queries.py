@@ -7,7 +7,7 @@ from fewround.model.design.design import Input, Roles
 from fewround.model.design.selection import ColumnPlan
 from fewround.passes.review.expression_sums import ExpressionSumsRequest
 from fewround.programs.binding.column_statistics import profile_inputs
-from fewround.programs.binding.column_types import bind_column_types
+from fewround.programs.binding.column_types import bind_plan_types
 from fewround.protocol.aggregate import Range
 from fewround.protocol.exchange import Steps, run_exchange
 
@@ -15,9 +15,7 @@ from fewround.protocol.exchange import Steps, run_exchange
 def sum_expressions(selection: Roles, *expressions: Expression) -> Steps[list[float]]:
     """Return the total of each expression, or 0 if it cannot be evaluated on the selected rows."""
     plan = ColumnPlan(selection, expressions)
-    roles, _ = yield from bind_column_types(
-        selection, plan.names, plan.find_ordered_names(), plan.legacy_names
-    )
+    roles, _ = yield from bind_plan_types(plan)
     totals = yield from run_exchange("columns", ExpressionSumsRequest(roles, expressions))
     return list(map(float, totals))
 

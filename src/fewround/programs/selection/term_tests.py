@@ -17,7 +17,6 @@ from fewround.model.formula.parser import parse_model
 from fewround.model.matrices import compute_restriction
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.binding.binding import rebind_design
-from fewround.programs.binding.saved_labels import check_saved_labels
 from fewround.programs.newton.driver import Iteration, State, Verdict, run_newton
 from fewround.programs.newton.newton_step import NewtonStep, compute_newton_step
 from fewround.programs.newton.objective import Objective
@@ -47,7 +46,6 @@ def compute_term_changes(fit: SavedFit, additions: Sequence[str]) -> Program:
     features = parse_model(fitted.specification).features
     check_combination(features | Feature.TERMS_COMMAND)
     estimate = convert_to_working(fitted, coefficients)
-    yield from check_saved_labels(fitted)
     candidates = yield from bind_candidates(fitted, additions)
     bound = yield from rebind_design(
         fitted, fitted.specification.fitted_condition, scores_rows=False

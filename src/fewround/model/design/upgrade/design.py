@@ -6,7 +6,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from fewround.model.design.design import DESIGN_VERSION, Design
-from fewround.model.design.upgrade.column_types import upgrade_column_types
+from fewround.model.design.upgrade.column_types import add_missing_types, upgrade_column_types
 from fewround.model.design.upgrade.expressions import upgrade_expressions
 
 
@@ -17,4 +17,4 @@ def upgrade_design(design: Design, saved_roles: Mapping[str, Any]) -> Design:
     """
     design = upgrade_column_types(design, saved_roles)
     design = upgrade_expressions(design, saved_roles)
-    return replace(design, version=DESIGN_VERSION)
+    return replace(add_missing_types(design, saved_roles), version=DESIGN_VERSION)

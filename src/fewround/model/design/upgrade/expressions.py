@@ -38,12 +38,13 @@ class _SavedReadings(msgspec.Struct):
     legacy_columns: frozenset[str] | None = None  # None up to 0.4.0
     new_condition_nodes: frozenset[Expression] = frozenset()  # these had the reading of 0.5.0
     new_value_nodes: frozenset[Expression] = frozenset()
+    ignores_logical_types: bool = True  # the model is from 0.2.0
 
 
 def upgrade_expressions(design: Design, saved_roles: Mapping[str, Any]) -> Design:
     """Return `design` with the explicit operators, in its expressions and in their texts."""
     saved, types = msgspec.convert(saved_roles, _SavedReadings), dict(design.roles.column_types)
-    label_names = _find_local_times(design).union(
+    label_names = _find_local_times(design, saved.ignores_logical_types).union(
         *(list_columns(item.expression) for item in design.factors if _has_legacy_levels(item))
     )
     nodes = iterate_nodes(list_expressions(design))
@@ -133,11 +134,11 @@ def _find_changed_columns(node: Expression, types: Mapping[str, ColumnType]) -> 
     return list_columns(node) if is_changed else []
 
 
-def _find_local_times(design: Design) -> set[str]:
+def _find_local_times(design: Design, ignores_zones: bool) -> set[str]:
     """Return the columns that may be timestamps without a zone. 0.3.0 did not save that type."""
     types, expressions = dict(design.roles.column_types), list_expressions(design)
     local = {name for name, item in types.items() if item.has_same_values(ColumnType("timestamp"))}
-    if design.roles.ignores_logical_types:
+    if ignores_zones:
         return local
     untyped = set(list_columns(*expressions)) - types.keys()
     names = {key for key in untyped if any(map(ISO_TIME.fullmatch, list_text_labels(design, key)))}
