@@ -1,12 +1,8 @@
 """The dataset commands, file variants and data errors. Each test has its own dataset."""
 
 import decimal
-import json
 import os
 import shutil
-import subprocess
-import sys
-from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -20,10 +16,9 @@ from tests.end_to_end.portfolio import (
     write_blocks,
     write_table,
 )
-from tests.support.cluster import create_environment, run_cluster
+from tests.support.cluster import run_cluster
 
 TABLE = create_table()
-NIGHTLY_SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.sh"
 
 
 @pytest.fixture(scope="module")
@@ -214,33 +209,3 @@ def test_truncated_file_is_named_and_never_skipped(cluster):
         fit_dataset(cluster, "truncated", snapshot="latest", delay_timeout=1)
     assert refusal.value.reason.code == "unreadable_block"
     assert "1.parquet" in cluster.run_command("dataset", "commit", "truncated", exit_code=3).stdout
-
-
-def test_nightly_script_can_be_retried_at_any_step(cluster, tmp_path):
-    (tmp_path / "model.toml").write_text(f'formula = "{FORMULA}"\nexposure = "exposure"\n')
-    environment = create_environment(cluster.configuration_path)
-    environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
-    result = tmp_path / "fits" / "2030-01-01.json"
-
-    stated_result = ("--expect-rows", f"{len(TABLE):,}")
-
-    def run_script(options=stated_result):
-        words = ["nightly", tmp_path / "model.toml", result.parent, result.stem]
-        return subprocess.run([NIGHTLY_SCRIPT, *words, *options], env=environment).returncode
-
-    assert run_script(options=()) == 2
-
-    commit_table(cluster, "nightly", TABLE[:6000])
-    assert (run_script(), result.exists()) == (3, False)
-    write_table(TABLE[6000:], cluster.data_root / "w0/nightly/late.parquet")
-    assert run_script() == 0
-    content = result.read_bytes()
-    assert_matches_pooled_fit(json.loads(content), TABLE)
-    result.unlink()  # as after a failure between the fit and the publication
-    assert (run_script(), result.read_bytes()) == (0, content)
-    write_table(create_table(10, seed=2), cluster.data_root / "w0/nightly/tomorrow.parquet")
-    assert (run_script(), result.read_bytes()) == (0, content)
-    latest = cluster.client.commit_dataset("nightly")["snapshot"]
-    result.unlink()  # the retry of a night that failed follows the next night's commit
-    assert (run_script(), result.read_bytes()) == (0, content)
-    assert cluster.client.get_dataset("nightly")["snapshot"] == latest

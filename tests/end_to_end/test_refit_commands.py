@@ -1,12 +1,7 @@
 """Refits on a real cluster: CLI, Python, HTTP, deleted jobs, a failover and the nightly script."""
 
-import json
 import pickle
-import re
 import shutil
-import subprocess
-import sys
-from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -14,12 +9,11 @@ import pytest
 
 from fewround import ClientError, Fit, RateChangeError, RefusalError
 from fewround.client.submissions import encode_fit_reference
-from tests.support.cluster import create_environment, run_cluster
+from tests.support.cluster import run_cluster
 from tests.support.fits import create_policies, fit_statsmodels
 from tests.support.fixtures import FAMILY_FITS, FORMAT_1, get_result_path
 
 TERMS = "C(area) + fuel + age"
-NIGHTLY_SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.sh"
 OLD, NEW = create_policies(), create_policies(2000, seed=1)
 POOLED = pd.concat([OLD, NEW], ignore_index=True)
 
@@ -224,61 +218,3 @@ def test_refit_survives_a_failover_and_the_deletion_of_its_fit(tmp_path):
     assert refit.result.manifest.epoch > first.result.manifest.epoch
     assert refit.result.changes.new_blocks.actual == NEW.claims.sum()
     assert refit.result.changes.max_rate_change == 0.5
-
-
-def test_nightly_script_refits_and_withholds_a_large_rate_change(cluster, tmp_path):
-    model, directory = tmp_path / "model.toml", tmp_path / "published fits"
-    model.write_text(f'formula = "claims ~ {TERMS}"\nexposure = "exposure"\n')
-    environment = create_environment(cluster.configuration_path)
-    environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
-
-    def run_night(night, row_count, *options, exit_code=0, **variables):
-        """Return the published result, or the output."""
-        words = [NIGHTLY_SCRIPT, "nightly", model, directory, night, f"--expect-rows={row_count}"]
-        outcome = subprocess.run(
-            [*words, *options], env=environment | variables, capture_output=True, text=True
-        )
-        assert outcome.returncode == exit_code, outcome.stderr
-        path = directory / f"{night}.json"
-        assert path.exists() == (exit_code == 0)
-        return json.loads(path.read_bytes()) if path.exists() else outcome.stdout + outcome.stderr
-
-    def accept_night(night, row_count, **variables):
-        """Follow the remedy for a broken limit."""
-        message = run_night(night, row_count, exit_code=3, ACCEPT_JOB="other", **variables)
-        job_id = re.search(r"ACCEPT_JOB=(\w+)", message)[1]
-        document = run_night(night, row_count, ACCEPT_JOB=job_id, **variables)
-        assert document["job_id"] == job_id
-        return document
-
-    create_dataset(cluster, "nightly")
-    first = run_night("9", 12_000)
-    assert "refit" not in first["manifest"]
-    write_block(cluster, "nightly", "c", NEW.assign(claims=0))
-    run_night("10", 14_000, exit_code=3)
-    assert "c.parquet" in run_night("10", 14_000, exit_code=3, NEW_FIT="1")
-    write_block(cluster, "nightly", "c", NEW)
-    assert "a new --idempotency-key" in run_night("10", 14_000, exit_code=3)
-    run_night("10", 14_000, "--idempotency-key", "corrected")
-    (directory / "10.json").unlink()
-    second = run_night("11", 14_000)
-    assert second["manifest"]["refit"]["job_id"] == first["job_id"]
-    assert_is_pooled_fit(Fit(second))
-    write_block(cluster, "nightly", "d", create_policies(2000, seed=2).assign(claims=0))
-    run_night("12", 16_000, exit_code=3)
-    run_night("12", 16_000, exit_code=3, MAX_RATE_CHANGE="0.2")
-    run_night("12", 16_000, MAX_RATE_CHANGE="0.2", MAX_DELIVERY_RATIO="1000")
-    (directory / "12.json").unlink()
-    accepted = accept_night("12", 16_000)
-    assert accepted["manifest"]["refit"]["job_id"] == second["job_id"]
-    (directory / "11.json").unlink()  # a retry that follows a later night
-    assert run_night("11", 14_000) == second
-    assert "refit" not in run_night("13", 16_000, NEW_FIT="1")["manifest"]
-    model.write_text('formula = "claims ~ age"\nexposure = "exposure"\n')
-    last = accept_night("14", 16_000)
-    assert len(last["coefficients"]) == 2
-    last["manifest"]["snapshot"] = "0" * 16  # as after the restore of an earlier backup
-    del last["checksum"]
-    (directory / "14.json").write_text(json.dumps(last))
-    run_night("15", 16_000, exit_code=3, MAX_DELIVERY_RATIO="2")
-    assert accept_night("15", 16_000)["changes"]["new_blocks"] is None

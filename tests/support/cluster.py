@@ -114,6 +114,16 @@ class RunningCluster:
             processes.send_signal(node, signal.SIGCONT)
         start_cluster(self.data_root, self.state_directory)
 
+    def back_up_store(self, path):
+        run_command("store", "backup", path, "--config", self.state_directory / "coordinator.toml")
+
+    def restore_store(self, path):
+        for node in self.local.list_nodes("coordinator"):
+            self.kill(node.name)
+        options = ("--overwrite", "--config", self.state_directory / "coordinator.toml")
+        run_command("store", "restore", path, *options)
+        self.recover()
+
 
 @contextmanager
 def run_cluster(data_root, state_directory, **options):

@@ -54,14 +54,20 @@ class Portfolio:
         return self.client.create_model(self.get_name(model), self.dataset, formula, **settings)
 
     def deliver(self, name, rows=None, remove=(), file_count=1):
-        """Return the path of a delivery that adds `rows`, and removes earlier deliveries' files."""
+        """Return the path of a delivery that adds `rows`, and removes earlier deliveries' files.
+
+        One file is in the directory `name`. Several have names that interleave the deliveries.
+        """
         with DeliveryWriter(self.root, self.dataset, name, previous=self.previous) as writer:
             for other in remove:
                 writer.remove_files(f"{other}/*")
                 del self.rows[other]
-            for index in range(file_count if rows is not None else 0):
-                writer.write_table(rows.iloc[index::file_count].reset_index(drop=True), name)
-                self.rows[name] = rows
+            if rows is not None and file_count == 1:
+                writer.write_table(rows.reset_index(drop=True), name)
+            for index in range(file_count if file_count > 1 else 0):
+                rows[index::file_count].to_parquet(path := self.directory / "part", index=False)
+                writer.add_file(f"{index:03}-{name}.parquet", path)
+        self.rows |= {} if rows is None else {name: rows}
         self.previous = name
         return writer.path
 

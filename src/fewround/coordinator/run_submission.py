@@ -57,9 +57,13 @@ def find_imported_target(repository: Repository, request: RunRequest) -> RunTarg
 def prepare_commit(repository: Repository, request: RunRequest, run_id: str) -> CommitRequest:
     assert request.commit
     commit = replace(request.commit, request_id=run_id, needs_table_versions=True)
+    if commit.previous or not (request.night or request.previous_night):
+        return commit
+    if committed := repository.find_delivery(request.dataset, commit.name or ""):
+        return replace(commit, previous=committed.previous)
     previous = _find_night(repository, request.dataset, request.previous_night)
-    if previous and previous.delivery in repository.datasets[request.dataset].deliveries:
-        return replace(commit, previous=commit.previous or previous.delivery)
+    if previous and repository.find_delivery(request.dataset, previous.delivery):
+        return replace(commit, previous=previous.delivery)
     return commit
 
 

@@ -9,7 +9,7 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
@@ -90,7 +90,7 @@ class RunService:
         self._run_commit = run_commit
         self._check_serving = check_serving
         self._active: dict[str, _ActiveRun] = {}  # by run id, in the order of acceptance
-        self._commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._night_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     def resume_runs(self) -> None:
         for run in records.list_runs(self._repository):
@@ -111,7 +111,7 @@ class RunService:
         early_jobs: dict[str, _EarlyJob] = {}
         try:
             # The lock makes each night known before the next one's order is checked.
-            async with self._commit_locks[request.dataset]:
+            async with self._night_locks[request.dataset] if request.night else nullcontext():
                 return await self._commit_and_accept(run_id, request, submitter, early_jobs)
         finally:
             if (run := self._active.get(run_id)) is None or run.early_jobs is not early_jobs:

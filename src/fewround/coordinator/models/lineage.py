@@ -69,6 +69,22 @@ class Lineage:
                 groups[delivery], backlog_ids = frozenset(step.added - backlog_ids), set()
         return groups
 
+    async def list_present_deliveries(
+        self, name: str, previous: str, snapshot_id: str
+    ) -> dict[str, str]:
+        """Return `list_new_deliveries` without those of several that have no block left."""
+        deliveries = list_new_deliveries(self._repository.datasets[name], previous, snapshot_id)
+        if not (groups := await self.group_new_blocks(name, previous, snapshot_id)):
+            return deliveries
+        snapshot = await self._repository.load_snapshot(name, snapshot_id)
+        return await asyncio.to_thread(
+            lambda: {
+                delivery: key
+                for delivery, key in deliveries.items()
+                if any(map(snapshot.has_block, groups[delivery]))
+            }
+        )
+
     async def list_holders(self, name: str, snapshot: str) -> list[ModelResult]:
         """Return the results, of any model, whose held blocks are in `snapshot`."""
         dataset = self._repository.datasets[name]

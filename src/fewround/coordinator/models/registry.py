@@ -14,7 +14,7 @@ from fewround.coordinator.access.tokens import Submitter
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.models import decisions, records
 from fewround.coordinator.models.imports import create_imported_result
-from fewround.coordinator.models.lineage import Lineage, list_new_deliveries
+from fewround.coordinator.models.lineage import Lineage
 from fewround.errors import RefusalError
 from fewround.model.formula.parser import check_specification
 from fewround.protocol.api import FitReference
@@ -152,7 +152,9 @@ class ModelRegistry:
         holders = decisions.select_applicable_holds(holders, plan, target)
         deliveries = {}
         if plan.previous and changes and changes.exceeds_max_rate_change:
-            deliveries = list_new_deliveries(dataset, plan.previous.snapshot, target.snapshot)
+            deliveries = await self._lineage.list_present_deliveries(
+                dataset.name, plan.previous.snapshot, target.snapshot
+            )
         return decisions.judge_result(plan, target, job_id, changes, holders, deliveries)
 
     async def delete_expired_results(self, name: str) -> list[str]:

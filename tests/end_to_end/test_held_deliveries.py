@@ -1,0 +1,189 @@
+"""A delivery that breaks a limit is published by no later night, until someone accepts it."""
+
+import pandas as pd
+import pytest
+
+from tests.support.cluster import run_cluster
+from tests.support.runs import FORMULA, Portfolio, assert_is_pooled_fit, create_rows
+
+# Beside the history and one later night, the bad rows move no limit beyond its bound.
+HISTORY_ROWS = create_rows(1, 60_000)
+BAD_ROWS = create_rows(2, 1500, rate=0)
+LATER_ROW_COUNT = 12_000
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    root = tmp_path_factory.mktemp("holds")
+    (root / "data/worker").mkdir(parents=True)
+    with run_cluster(root / "data", root / "state") as running:
+        yield running
+
+
+@pytest.fixture
+def portfolio(cluster, tmp_path):
+    """The model `a`, published for delivery 1."""
+    created = Portfolio(cluster, tmp_path)
+    created.create_model("a")
+    created.run_delivery("1", HISTORY_ROWS)
+    return created
+
+
+@pytest.fixture
+def held_job_id(portfolio):
+    return portfolio.run_delivery("2", BAD_ROWS, exit_code=3)["a"]["job_id"]
+
+
+def create_later_rows(night):
+    return create_rows(night, LATER_ROW_COUNT)
+
+
+def deliver_mixed_rows(portfolio, name, remove):
+    """Compact the deliveries `remove` into one file, in which the bad rows are not adjacent."""
+    rows = pd.concat([portfolio.rows[other] for other in remove], ignore_index=True)
+    return portfolio.deliver(name, rows.sample(frac=1, random_state=0), remove)
+
+
+def list_held_names(result):
+    return [held["delivery"] for held in result["held_deliveries"]]
+
+
+def test_later_nights_are_held_until_the_delivery_is_accepted(portfolio, held_job_id):
+    for night in (3, 4):
+        result = portfolio.run_delivery(str(night), create_later_rows(night), exit_code=3)["a"]
+        assert (list_held_names(result), result["hold"]) == (["2"], None)
+    assert not portfolio.get_path("3").exists()
+    for _ in range(2):
+        portfolio.cluster.run_command("model", "accept", held_job_id)
+    assert portfolio.get_published_delivery() == "2"
+    portfolio.run("--snapshot", "4")
+    assert_is_pooled_fit(portfolio.load_fit("4"), portfolio.get_rows())
+    assert portfolio.load_fit("4").result.held_deliveries is None
+
+
+def test_acceptance_of_a_later_result_accepts_its_held_deliveries(portfolio, held_job_id):
+    result = portfolio.run_delivery("3", create_later_rows(3), exit_code=3)["a"]
+    assert portfolio.client.accept_job(result["job_id"])[0]["is_accepted"]
+    portfolio.run_delivery("4", create_later_rows(4))
+    fit = portfolio.client.fit(portfolio.dataset, FORMULA, snapshot="2")
+    assert fit.result.held_deliveries is None
+
+
+def test_revert_releases_the_nights_that_followed(portfolio, held_job_id):
+    portfolio.run_delivery("3", create_later_rows(3), exit_code=3)
+    portfolio.cluster.run_command("dataset", "revert", portfolio.dataset, "2")
+    del portfolio.rows["2"]
+    delivery = portfolio.run("--snapshot", "latest")["a"]["delivery"]
+    assert_is_pooled_fit(portfolio.load_fit(delivery), portfolio.get_rows())
+    portfolio.run_delivery("4", create_later_rows(4))
+    assert list_held_names(portfolio.run("--snapshot", "3", exit_code=3)["a"]) == ["2"]
+
+
+def test_correction_of_the_whole_delivery_is_judged_anew(portfolio, held_job_id):
+    result = portfolio.run_delivery("3", create_rows(3, 1500, rate=0), remove=["2"], exit_code=3)
+    assert list(result["a"]["hold"]["deliveries"]) == ["3"]
+    portfolio.run_delivery("4", create_later_rows(4), remove=["3"])
+    assert_is_pooled_fit(portfolio.load_fit("4"), portfolio.get_rows())
+
+
+def test_second_bad_delivery_is_found_after_the_first_is_removed(portfolio, held_job_id):
+    portfolio.run_delivery("3", create_rows(3, 1500, rate=0), exit_code=3)
+    result = portfolio.run_delivery("4", create_later_rows(4), remove=["2"], exit_code=3)["a"]
+    assert list(result["hold"]["deliveries"]) == ["3"]
+
+
+@pytest.mark.parametrize("compacted", [["2", "3"], ["1", "2", "3"]])
+def test_compaction_does_not_release_the_rows(portfolio, held_job_id, compacted):
+    portfolio.run_delivery("3", create_later_rows(3), exit_code=3)
+    result = portfolio.run("--delivery", deliver_mixed_rows(portfolio, "4", compacted), exit_code=3)
+    assert not portfolio.read_result("4")["changes"]["exceeds_max_rate_change"]
+    assert list_held_names(result["a"]) == ["2"]
+    result = portfolio.run_delivery("5", create_later_rows(5), exit_code=3)["a"]
+    portfolio.client.accept_job(result["job_id"])
+    portfolio.run_delivery("6", create_later_rows(6))
+
+
+@pytest.mark.parametrize(
+    "update", [{"formula": "claims ~ age", "exposure": "exposure"}, {"max_rate_change": None}, {}]
+)
+def test_update_or_new_fit_does_not_release_the_rows(portfolio, held_job_id, update):
+    portfolio.client.update_model(portfolio.get_name("a"), **update)
+    result = portfolio.run_delivery("3", create_later_rows(3), "--new-fit", exit_code=3)
+    assert list_held_names(result["a"]) == ["2"]
+
+
+def test_refused_repetition_keeps_the_hold(portfolio, held_job_id):
+    name = portfolio.get_name("a")
+    portfolio.client.update_model(name, "claims ~ absent")
+    assert portfolio.run("--snapshot", "2", exit_code=3)["a"]["status"] == "refused"
+    portfolio.client.update_model(name, FORMULA, exposure="exposure", max_rate_change=None)
+    result = portfolio.run_delivery("3", create_later_rows(3), exit_code=3)["a"]
+    assert list_held_names(result) == ["2"]
+
+
+def test_wider_limits_judge_the_held_delivery_again(portfolio, held_job_id):
+    portfolio.client.update_model(portfolio.get_name("a"), max_delivery_ratio=1e6)
+    portfolio.run("--snapshot", "2")
+    assert portfolio.load_fit("2").result.held_deliveries is None
+    portfolio.run_delivery("3", create_later_rows(3))
+
+
+@pytest.mark.parametrize("cause", ["skipped", "refused", "backlog", "committed backlog"])
+def test_unjudged_delivery_is_not_diluted(portfolio, cause):
+    """The files' names interleave the deliveries, so no run of adjacent files has only bad rows."""
+    name, paths = portfolio.get_name("a"), []
+    for night, rows in (("2", BAD_ROWS), ("3", create_later_rows(3))):
+        paths.append(portfolio.deliver(night, rows, file_count=200))
+        if night == "2" and cause == "skipped":
+            portfolio.client.commit_dataset(portfolio.dataset, delivery=paths.pop())
+        elif night == "2" and cause == "refused":
+            portfolio.client.update_model(name, "claims ~ absent")
+            portfolio.run("--delivery", paths.pop(), exit_code=3)
+            portfolio.client.update_model(name, FORMULA, exposure="exposure")
+    if cause == "committed backlog":
+        portfolio.client.commit_dataset(portfolio.dataset, delivery=paths)
+    result = portfolio.run("--delivery", *paths, exit_code=3)["a"]
+    assert list(result["hold"]["deliveries"]) == ["2"]
+    blocks = portfolio.read_result("3")["changes"]["new_blocks"]
+    assert (blocks["deliveries"]["2"]["actual"], blocks["ratio"] > 0.8) == (0, True)
+    assert portfolio.client.get_model_fit(name, "3").verify() == []
+
+
+def test_removal_of_a_skipped_bad_delivery_needs_no_acceptance(portfolio):
+    portfolio.commit_delivery("2", BAD_ROWS)
+    portfolio.run_delivery("3", create_later_rows(3), exit_code=3)
+    portfolio.run_delivery("4", create_later_rows(4), remove=["2"])
+
+
+def test_correct_skipped_nights_are_published(portfolio):
+    for night in (2, 3):
+        portfolio.commit_delivery(str(night), create_rows(night, 500 * night))
+    portfolio.run_delivery("4", create_later_rows(4))
+    assert list(portfolio.load_fit("4").result.changes.new_blocks.deliveries) == ["2", "3", "4"]
+
+
+def test_hold_stops_only_the_models_that_have_not_passed_the_delivery(portfolio):
+    portfolio.create_model("passed", max_delivery_ratio=1e6)
+    portfolio.create_model("skipped", max_delivery_ratio=1e6)
+    portfolio.run("--snapshot", "1")
+    results = portfolio.run_delivery("2", BAD_ROWS, models=["a", "passed"], exit_code=3)
+    portfolio.create_model("new")
+    portfolio.create_model("unlimited", max_rate_change=None)
+    later = portfolio.run_delivery("3", create_later_rows(3), exit_code=3)
+    held = {model for model, result in later.items() if result["status"] == "held"}
+    assert held == {"a", "skipped", "new"}
+    assert list_held_names(portfolio.read_result("3", "passed")) == ["2"]
+    portfolio.client.accept_job(results["a"]["job_id"])
+    assert portfolio.run("--snapshot", "3")["new"]["job_id"] == later["new"]["job_id"]
+
+
+def test_other_fits_of_the_snapshot_say_so(portfolio, held_job_id):
+    run_command, path = portfolio.cluster.run_command, portfolio.directory / "fit.json"
+    text = run_command("fit", portfolio.dataset, "--formula", FORMULA, "--output", path).stdout
+    run_command("report", path, "--output", path.with_suffix(".html"))
+    for output in (text, path.with_suffix(".html").read_text()):
+        assert "rows of the held delivery" in output
+        assert held_job_id in output
+    run_command("verify", path)
+    earlier = portfolio.client.fit(portfolio.dataset, FORMULA, snapshot="1")
+    assert earlier.result.held_deliveries is None

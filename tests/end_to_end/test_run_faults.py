@@ -1,0 +1,125 @@
+"""Runs, holds and limits outlive a leader, a client, the expiry of jobs and a restore."""
+
+import random
+import shutil
+import time
+
+import pytest
+
+from tests.support.cluster import run_cluster, wait_until
+from tests.support.nights import ROW_COUNT, Nights
+from tests.support.runs import Portfolio, assert_is_pooled_fit, create_rows
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    root = tmp_path_factory.mktemp("run-faults")
+    (root / "data/w0").mkdir(parents=True)
+    with run_cluster(root / "data", root / "state", coordinator_count=3) as running:
+        yield running
+    shutil.rmtree(root / "state")  # etcd preallocates large files
+
+
+@pytest.fixture
+def portfolio(cluster, tmp_path):
+    created = Portfolio(cluster, tmp_path)
+    for model in "abc":
+        created.create_model(model)
+    created.run_delivery("1", create_rows(1))
+    yield created
+    cluster.recover()
+
+
+def count_jobs(portfolio):
+    return sum(job["dataset"] == portfolio.dataset for job in portfolio.client.list_jobs(10_000))
+
+
+@pytest.mark.parametrize("options", [(), ("--atomic",)], ids=["separate", "atomic"])
+def test_new_leader_finishes_a_run_whose_client_was_killed(cluster, portfolio, options):
+    portfolio.commit_delivery("2", create_rows(2))
+    cluster.pause("w0")
+    process = cluster.start_command(*portfolio.list_words("--snapshot", "2", *options))
+    wait_until(lambda: count_jobs(portfolio) == 6)
+    process.kill()
+    process.communicate()
+    cluster.kill(cluster.get_leader())
+    cluster.resume("w0")
+    wait_until(lambda: all(portfolio.get_published_delivery(model) == "2" for model in "abc"))
+    portfolio.run("--snapshot", "2", *options)
+    assert_is_pooled_fit(portfolio.load_fit("2"), portfolio.get_rows())
+    assert count_jobs(portfolio) == 6
+
+
+def test_one_call_publishes_whenever_the_leader_is_killed(cluster, portfolio):
+    generator = random.Random(0)
+    for night in range(2, 10):
+        leader, path = cluster.get_leader(), portfolio.deliver(str(night), create_rows(night))
+        process = cluster.start_command(*portfolio.list_words("--delivery", path))
+        time.sleep(generator.uniform(0.05, 0.35))  # the time of the fault
+        cluster.kill(leader)
+        output = process.communicate()
+        assert process.returncode == 0, output
+        for model in "abc":
+            fit = portfolio.load_fit(str(night), model)
+            assert_is_pooled_fit(fit, portfolio.get_rows())
+            previous = portfolio.load_fit(str(night - 1), model)
+            assert fit.result.manifest.refit.job_id == previous.job_id
+        assert count_jobs(portfolio) == 3 * night
+        cluster.recover()
+
+
+def test_hold_outlives_its_leader(cluster, portfolio):
+    portfolio.run_delivery("2", create_rows(2, 400, rate=0), exit_code=3)
+    portfolio.client.update_model(portfolio.get_name("a"), max_rate_change=None)
+    cluster.kill(cluster.get_leader())
+    result = portfolio.run_delivery("3", create_rows(3), exit_code=3)["a"]
+    assert result["held_deliveries"][0]["delivery"] == "2"
+
+
+def test_run_without_a_coordinator_exits_with_75(tmp_path):
+    (tmp_path / "data/w0").mkdir(parents=True)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        cluster.kill("coordinator-1")
+        assert cluster.run_json("run", "claims", exit_code=75)["error"]["code"] == "unreachable"
+
+
+def test_retention_keeps_published_and_held_results(tmp_path):
+    (tmp_path / "data/w0").mkdir(parents=True)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        portfolio = Portfolio(cluster, tmp_path)
+        portfolio.create_model("a")
+        portfolio.create_model("refused", "claims ~ absent")
+        portfolio.run_delivery("1", create_rows(1), exit_code=3)
+        results = portfolio.run_delivery("2", create_rows(2, rate=0), exit_code=3)
+        held_job_id, path = results["a"]["job_id"], tmp_path / "state/coordinator.toml"
+        cluster.kill("coordinator-1")
+        path.write_text(f"retention_days = 1e-6\n{path.read_text()}")
+        with cluster.start_command("coordinator", "--config", path) as coordinator:
+            try:
+                wait_until(lambda: count_jobs(portfolio) == 2)
+                cluster.run_command("model", "accept", held_job_id)
+                portfolio.run("--snapshot", "2", models=["a"])
+                assert portfolio.load_fit("2").job_id == held_job_id
+            finally:
+                coordinator.terminate()
+
+
+def test_nights_continue_after_the_restore_of_an_earlier_backup(tmp_path):
+    (tmp_path / "data/w0").mkdir(parents=True)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        nights = Nights(cluster, tmp_path)
+        cluster.back_up_store(tmp_path / "0.zip")
+        for night in (1, 2):
+            nights.write_file(night)
+            nights.run_night(night, "--incremental", listed=[night])
+            cluster.back_up_store(tmp_path / f"{night}.zip")
+        cluster.restore_store(tmp_path / "1.zip")
+        nights.write_file(3)
+        assert "out_of_order" in nights.run_night(3, "--incremental", listed=[3], exit_code=3)
+        assert nights.run_night(3)["changes"]["new_blocks"]["row_count"] == 2 * ROW_COUNT
+
+        cluster.restore_store(tmp_path / "0.zip")  # it has no snapshot to compare the rows with
+        nights.write_file(4)
+        assert "Delivery ratio: undefined" in nights.run_night(4, exit_code=3)
+        result = nights.run_night(4, ACCEPT_JOB=nights.read_held_result(4)["job_id"])
+        assert (result["row_count"], result["changes"]["new_blocks"]) == (4 * ROW_COUNT, None)
