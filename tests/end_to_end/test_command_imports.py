@@ -46,6 +46,7 @@ CLIENT_PACKAGES = {
     "client",
     "errors",
     "files",
+    "limits",
     "protocol",
     "results",
 }
