@@ -6,9 +6,7 @@ import pytest
 
 import fewround
 from fewround.errors import RefusalError
-from fewround.expressions import syntax
-from fewround.model.formula.parser import parse_model
-from tests.support.fixtures import convert_to_release
+from tests.support.fixtures import convert_to_release, order_by_code_point
 
 INDICES = np.arange(120)
 TABLE = pa.table(
@@ -18,11 +16,8 @@ BANDS = "cut(x, [-inf, 20, 60, inf], labels=['low', 'medium', 'high'])"
 
 
 def create_legacy_document(formula, **options):
-    parse_model.cache_clear()
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(syntax, "order_bands", lambda comparison: comparison)
+    with order_by_code_point():
         document = fewround.fit(TABLE, formula, **options).document
-    parse_model.cache_clear()
     return convert_to_release(document, "0.4.0")
 
 

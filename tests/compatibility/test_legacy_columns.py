@@ -14,7 +14,7 @@ import pytest
 import fewround
 from fewround.model.design.saved import load_model
 from tests.support.designs import bind_tables
-from tests.support.fixtures import convert_to_release
+from tests.support.fixtures import convert_to_release, order_by_code_point
 
 FIXTURE_PATH = Path(__file__).parents[1] / "fixtures" / "legacy-columns.json"
 INDICES = np.arange(120)
@@ -146,7 +146,8 @@ def test_clusters_keep_the_digits_of_a_column_that_a_saved_holdout_hashes():
 
 def create_legacy_fit(table, formula, **options):
     """Return the fit as 0.4.0 saved it, for a `table` that both releases read alike."""
-    document = fewround.fit(table, formula, **options).document
+    with order_by_code_point():
+        document = fewround.fit(table, formula, **options).document
     return fewround.Fit(convert_to_release(document, "0.4.0"))
 
 

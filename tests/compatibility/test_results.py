@@ -84,6 +84,8 @@ def test_rating_tables_are_unchanged(directory, tmp_path):
     run_main("tables", get_result_path("poisson", directory), "--output", tmp_path / "tables.csv")
     expected = pd.read_csv(directory / "expected/poisson-tables.csv")
     actual = pd.read_csv(tmp_path / "tables.csv")[expected.columns]
+    if directory in (FORMAT_1, FORMAT_2):  # those releases did not score later periods
+        actual["note"] = actual.note.mask(actual.note == "also for later periods")
     pd.testing.assert_frame_equal(actual, expected, rtol=1e-12)
 
 

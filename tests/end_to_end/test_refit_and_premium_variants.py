@@ -46,15 +46,6 @@ def compute_rate_change(root, total, rate, **options):
     return second.result.changes.rate_change
 
 
-def compute_period_ratio(root, column, labels):
-    """Return actual/expected in the last of `labels`. The last two have twice the others' rate."""
-    frames = [create_rows(seed).assign(**{column: x}) for seed, x in enumerate(labels, 1)]
-    for frame in frames[:-2]:
-        frame["months"] *= 2
-    old_rows = pd.concat(frames[:-1])
-    return refit_delivery(root, f"claims ~ C({column})", old_rows, frames[-1])["ratio"]
-
-
 @pytest.mark.parametrize("share", [0.05, 0.03])
 def test_sparse_column_in_thousands_is_rescaled(tmp_path, share):
     generator, frames = np.random.default_rng(9), [create_rows(1), create_rows(2)]
@@ -84,36 +75,16 @@ def test_count_is_converted_by_the_divisor_of_the_rate(tmp_path, divisor):
     assert change == pytest.approx(0, abs=1e-3)
 
 
-@pytest.mark.parametrize("placeholder", ["unknown", "NaT"])
-def test_text_placeholder_keeps_the_order_of_months(tmp_path, placeholder):
-    labels = [placeholder, "2030-11", "2030-12", "2031-01", "2031-02"]
-    assert compute_period_ratio(tmp_path, "month", labels) == pytest.approx(1, abs=0.15)
-
-
-@pytest.mark.parametrize("placeholder", [-1, 0])
-def test_numeric_placeholder_keeps_the_order_of_weeks(tmp_path, placeholder):
-    labels = [placeholder, 51, 52, 1, 2, 3]
-    assert compute_period_ratio(tmp_path, "week", labels) == pytest.approx(1, abs=0.15)
-
-
 @pytest.mark.parametrize("first_day", [15, 19])
 def test_next_day_first_date_is_added(tmp_path, first_day):
     labels = [f"{first_day + index}012031" for index in range(4)]
     frames = [create_rows(seed).assign(date=x) for seed, x in enumerate(labels, 1)]
     write_rows(tmp_path, "old", pd.concat(frames[:-1]))
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        fit = cluster.client.fit("motor", "claims ~ C(date)")
+        fit = cluster.client.fit("motor", "claims ~ period(date, format='%d%m%Y')")
         write_rows(tmp_path, "new", frames[-1])
         cluster.client.commit_dataset("motor")
         assert len(cluster.client.refit(fit).params) == len(labels)
-
-
-@pytest.mark.parametrize("month_count", [14, 13])
-def test_next_month_of_an_index_from_zero_is_scored(month_count):
-    rows = create_rows().assign(month=np.arange(20_000) % month_count)
-    fit = fewround.fit(rows, "claims ~ C(month)")
-    expected = fit.predict(rows.assign(month=month_count - 1))
-    np.testing.assert_allclose(fit.predict(rows.assign(month=month_count)), expected)
 
 
 @pytest.mark.parametrize("extra_day_count", [1, 0])
@@ -138,9 +109,3 @@ def test_replaced_rate_column_is_converted_to_a_count(tmp_path, dropped_columns)
         cluster.client.commit_dataset("motor")
         second = cluster.client.fit("motor", "claims ~ age", exposure="months", previous=first)
     assert second.result.changes.rate_change == pytest.approx(0, abs=1e-3)
-
-
-@pytest.mark.parametrize("latest", [95, 96])
-def test_period_96_is_the_latest_in_steps_of_24(tmp_path, latest):
-    ratio = compute_period_ratio(tmp_path, "development_month", [24, 48, 72, latest, 120])
-    assert ratio == pytest.approx(1, abs=0.15)

@@ -194,8 +194,6 @@ def test_time_partition_is_compared_as_a_time():
     ("texts", "where"),
     [
         (["31/12/2023", "01/01/2024"], "x >= '2024-01-01'"),
-        (["31/12/2023", "01/01/2024"], "x >= '01/01/2024'"),
-        (["31DEC2023", "01JAN2024"], "x < other"),
         (["open", "closed"], "x < '2024-01-01'"),
     ],
 )
@@ -204,9 +202,8 @@ def test_text_is_never_ordered_against_a_date(texts, where):
     assert "text is used as a date" in str(refusal)
 
 
-def test_iso_text_is_ordered_as_times_and_other_text_by_code_point():
+def test_iso_text_is_ordered_as_times():
     assert count_selected_rows("x <= '2024-02-01'", x=["2024-02-01 00:00", "2024-02-02"]) == 1
-    assert count_selected_rows("x <= 'B'", x=["A", "B", "C"]) == 2
 
 
 def test_predict_takes_any_arrow_stream(monthly_fit):

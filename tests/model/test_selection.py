@@ -57,7 +57,7 @@ def select_rows(where, table=TABLE):
         ("(year > 2019) & ~(region == 'b')", [2]),
         ("region in ['a', 'c']", [0, 2]),
         ("region not in ('a',) and not flag", [1, 3]),
-        ("region > 'a'", [1, 2, 3]),
+        ("code_points(region) > 'a'", [1, 2, 3]),
         ("flag", [0, 2]),
         ("year\xa0>\u202f2020 and region != 'b\xa0'", [2, 3]),
         (" or ".join(["amount > 9"] * 40 + ["year != 2022"]), [0, 1, 2]),

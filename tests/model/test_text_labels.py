@@ -38,7 +38,7 @@ def test_unicode_forms_are_one_level(labels):
         assert (list(bound.design.factors[0].levels), bound.merged_levels) == (COMPOSED, [])
 
 
-@pytest.mark.parametrize("text", ["hash(x)", "x < 'Zv'"])
+@pytest.mark.parametrize("text", ["hash(x)", "code_points(x) < 'Zv'"])
 def test_expression_ignores_the_unicode_form(text):
     assert evaluate_text(text, x=DECOMPOSED) == evaluate_text(text, x=COMPOSED)
 
@@ -136,29 +136,3 @@ def test_added_term_uses_the_order_of_a_column_that_the_fit_does_not_read():
     additions = ["I(x >= 'medium')", "I(x != 'low')"]
     *_, actual, expected = fewround.terms(fewround.fit(frame, "y ~ 1"), frame, additions)["terms"]
     assert actual["deviance_change"] == pytest.approx(expected["deviance_change"])
-
-
-def test_saved_periods_take_an_order_once_code_points_do_not_sort_them():
-    labels, where = [f"2024M{month}" for month in range(1, 11)], "x >= '2024M3'"
-    first = fewround.fit(create_risks(labels[:-1]), "y ~ 1", where=where)
-    second = fewround.fit(create_risks(labels), "y ~ 1", where=where, design_from=first)
-    assert second.result.row_count == 8
-
-
-def test_predict_orders_a_tenth_period_after_the_saved_ones():
-    frame = create_risks([f"2024M{month}" for month in range(1, 10)])
-    ninth, tenth = fewround.fit(frame, "y ~ I(x >= '2024M3')").predict({"x": ["2024M9", "2024M10"]})
-    assert tenth == ninth
-
-
-@pytest.mark.parametrize("separator", ["M", "-W", "-"])
-@pytest.mark.parametrize(("limit", "row_count"), [("2024{}10", 9), ("2024{}03", 2), ("2025", 9)])
-def test_unpadded_periods_compare_with_any_period(separator, limit, row_count):
-    frame = create_risks([f"2024{separator}{number}" for number in range(1, 10)])
-    where = f"x < '{limit.format(separator)}'"
-    assert fewround.describe(frame, where=where)["row_count"] == row_count
-
-
-def test_columns_of_different_unpadded_periods_are_compared():
-    frame = create_risks(["2024M8", "2024M9"]).assign(end=create_risks(["2024M9", "2024M10"]).x)
-    assert fewround.describe(frame, where="x < end")["row_count"] == 2

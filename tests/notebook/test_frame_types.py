@@ -113,7 +113,7 @@ def test_extract_compares_an_ordered_partition_only_if_it_has_periods(tmp_path):
     assert fewround.fit(table, "y ~ 1", where="month >= '2030-12'").nobs == 2
     with pytest.raises(fewround.RefusalError, match="ordered categorical"):
         fewround.fit(table, "y ~ 1", where="risk >= 'medium'")
-    assert fewround.fit(table.replace_schema_metadata(), "y ~ 1", where="risk >= 'm'").nobs == 1
+    assert fewround.fit(table, "y ~ 1", where="code_points(risk) >= 'm'").nobs == 1
 
 
 def test_extract_has_the_types_of_its_partition_schema(tmp_path):

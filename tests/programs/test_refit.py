@@ -9,47 +9,21 @@ import pytest
 
 from fewround import Fit, RefusalError
 from fewround.model.design.saved import load_model
-from fewround.programs.refit.changes import Bounds, _list_level_changes
-from fewround.programs.refit.refit import refit_model
-from fewround.protocol.datasets import Block
-from fewround.protocol.results import FitResult
-from fewround.protocol.saved_fits import extract_saved_fit
+from fewround.programs.refit.changes import _list_level_changes
 from tests.support.fits import (
     MODELS,
-    complete_document,
     create_policies,
     fit_family,
     fit_locally,
     fit_statsmodels,
-    split_frame,
 )
-from tests.support.rows import create_source, run_program
+from tests.support.refits import fit_claims, get_levels, refit_locally
 
 TERMS = "C(area) + fuel + age"
 
 
-def refit_locally(document, frame, new_frame=None, max_rate_change=None, exchanges=None):
-    """Refit to the rows of both frames. Those of `new_frame` are one new block."""
-    sources, new_blocks = split_frame(frame), []
-    if new_frame is not None:
-        sources.append(create_source(new_frame, "new"))
-        new_blocks.append(Block("new", "new.parquet", len(new_frame)))
-    previous = extract_saved_fit(msgspec.convert(document, FitResult))
-    program = refit_model(previous, new_blocks, Bounds(max_rate_change))
-    return complete_document(run_program(program, sources, exchanges))
-
-
-def fit_claims(frame, terms):
-    return fit_locally(frame, f"claims ~ {terms}", exposure="exposure")
-
-
 def list_level_changes(document):
     return [(item["level"], item["change"]) for item in document["changes"]["levels"]]
-
-
-def get_levels(document, index=0):
-    factor = document["design"]["factors"][index]
-    return factor["levels"], factor["levels"][factor["reference_index"]]
 
 
 @pytest.mark.parametrize("family", MODELS)
@@ -87,7 +61,7 @@ def test_refit_is_the_pooled_fit_and_its_changes_are_exact(family):
         ("code", "code", ["2030-11", "2030-12", "2031-01"]),
         ("code", "C(code)", [203011, 203012, 203101]),
         ("code", "code", ["2030Q3", "2030Q4", "2031Q1"]),
-        ("accidentMonth", "C(accidentMonth)", [8, 9, 10]),
+        ("accidentMonth", "period(accidentMonth, cycle=12)", [8, 9, 10]),
         ("start", "C(year(start))", list(pd.to_datetime(["2029-05", "2030-05", "2031-05"]))),
     ],
 )
@@ -202,9 +176,9 @@ def test_knots_stay_when_new_rows_lie_beyond_them(term):
     assert {x["name"]: x["previous"] for x in shifts} == pytest.approx(dict(Fit(previous).params))
 
 
-def test_named_term_is_a_time_factor_by_its_column():
+def test_named_term_can_declare_a_period():
     old = create_policies().eval("accident_month = 1 + policy % 2")
-    settings = {"exposure": "exposure", "terms": {"season": "C(accident_month)"}}
+    settings = {"exposure": "exposure", "terms": {"season": "period(accident_month, cycle=12)"}}
     previous = fit_locally(old, "claims ~ season", **settings)
     document = refit_locally(previous, old, old[:2000].assign(accident_month=3))
     assert list_level_changes(document) == [(3, "added")]

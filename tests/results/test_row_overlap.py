@@ -27,7 +27,7 @@ def read_statement(fit, evaluation):
         ({"where": "policy % 5 != 0"}, "age > 30 and policy % 5 == 0", "Not the fitted rows"),
         ({"where": "policy < 600"}, "policy >= 300", "Between 300 and 600 of these 700 rows"),
         ({"holdout": "policy < 100"}, None, "Not the fitted rows"),
-        ({"holdout": "policy < 100"}, "policy >= 100", "In sample, since all 900 "),
+        ({"holdout": "policy < 100"}, "policy >= 100", "The fitted rows"),
         ({"holdout": "policy < 100 and age > 30"}, None, "Not the fitted rows"),
         ({"holdout": "policy < 100 or area in ['A']"}, None, "Not the fitted rows"),
         ({"where": "age > 30", "holdout": "not (policy < 900)"}, None, "Not the fitted rows"),

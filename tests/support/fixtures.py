@@ -1,7 +1,14 @@
 """What releases stored in each format version; tests/fixtures/record.sh describes each file."""
 
 import json
+from contextlib import contextmanager
 from pathlib import Path
+
+import pytest
+
+from fewround.expressions import operators, syntax
+from fewround.expressions.nodes import Expression
+from fewround.model.formula.parser import parse_model
 
 FORMAT_1 = Path(__file__).parents[1] / "fixtures" / "format-1"
 FORMAT_2 = FORMAT_1.with_name("format-2")
@@ -30,8 +37,22 @@ def convert_to_release(document, release):
     roles["ignores_logical_types"] = False
     if release == "0.5.0":
         roles |= {"legacy_columns": [], "untyped_columns": []}
+    for factor in design["factors"]:
+        del factor["period_formats"], factor["placeholders"], factor["period_horizon"]
     if release <= "0.3.0":
         del roles["column_types"]
     if release == "0.2.0":
         del roles["ignores_logical_types"]
     return document | {"format_version": int(release[2]) - 1}
+
+
+@contextmanager
+def order_by_code_point():
+    """Make `<` in this process compare all text and bands as release 0.4.0 did."""
+    declaration = Expression("code_points", constants=(False,))
+    parse_model.cache_clear()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(syntax, "order_bands", lambda comparison: comparison)
+        patch.setattr(operators, "find_declaration", lambda _: declaration)
+        yield
+    parse_model.cache_clear()

@@ -86,42 +86,7 @@ def test_other_labels_stay_distinct(tmp_path, labels, row_count, options):
 )
 def test_months_that_code_points_misorder_are_refused(tmp_path, cell):
     message = score_cells(tmp_path, MONTHS, "I(x >= '2024-07')", [cell], exit_code=3)
-    assert f"{cell!r} and '2024-07' have another order as text" in message
-
-
-def count_later_rows(labels):
-    frame = pd.DataFrame({"x": labels, "y": 1})
-    return fewround.fit(frame, "y ~ 1", where=f"x >= {labels[0]!r}").nobs
-
-
-@pytest.mark.parametrize(
-    "labels",
-    [
-        ["2024M7", "2024M10"],
-        ["2024-W9", "2024-W10"],
-        ["07-2024", "01-2025"],
-        ["Q3 2024", "Q1 2025"],
-        ["Q3-24", "Q1-25"],
-        ["H2 2024", "H1 2025"],
-        ["Dec-99", "Dec-00"],
-        ["Jan-15", "Feb-14"],
-    ],
-)
-def test_filter_that_would_drop_a_later_period_is_refused(labels):
-    with pytest.raises(fewround.RefusalError, match="another order as text"):
-        count_later_rows(labels)
-
-
-@pytest.mark.parametrize(
-    "labels", [["2024M1", "2024M10", "2023M9"], ["07/2024", "11/2024", "01/2024"]]
-)
-def test_periods_that_code_points_order_are_compared(labels):
-    assert count_later_rows(labels) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=fewround.RefusalError, reason="saved fits compare the text")
-def test_unpadded_months_are_compared_in_time():
-    assert count_later_rows(["2024M7", "2024M10"]) == 2
+    assert "period(x, format='%Y-%m')" in message
 
 
 @pytest.mark.parametrize(
@@ -134,7 +99,7 @@ def test_unpadded_months_are_compared_in_time():
     ],
 )
 def test_sortable_months_and_codes_are_ordered_as_text(tmp_path, labels):
-    score_cells(tmp_path, labels, f"I(x >= {labels[2]!r})", labels)
+    score_cells(tmp_path, labels, f"I(code_points(x) >= {labels[2]!r})", labels)
 
 
 @pytest.mark.parametrize(
@@ -143,7 +108,7 @@ def test_sortable_months_and_codes_are_ordered_as_text(tmp_path, labels):
         ([f"{x} 00:00:00" for x in DATES], "I(x >= '2024-03-01') + I(hash(x) % 1000)"),
         ([f"{x} 10:00:00" for x in DATES[:3]] + ["0000-00-00"], "I(x == '0000-00-00')"),
         (["01/02/2024", "02/02/2024", "03/02/2024", "9999-12-31"], "I(x == '9999-12-31')"),
-        (["01067", "9999", "10115", "80331"], "I(x < '10000')"),
+        (["01067", "9999", "10115", "80331"], "I(code_points(x) < '10000')"),
     ],
 )
 @pytest.mark.parametrize("row_count", [3, 4])
@@ -153,17 +118,7 @@ def test_unchanged_text_stays_text(tmp_path, labels, term, row_count):
 
 def test_ordered_code_without_its_leading_zero_is_refused(tmp_path):
     labels = ["01067", "09111", "10115", "80331"]
-    message = score_cells(tmp_path, labels, "I(x < '10000')", [1067, 10115], exit_code=3)
+    message = score_cells(
+        tmp_path, labels, "I(code_points(x) < '10000')", [1067, 10115], exit_code=3
+    )
     assert "may be the label '01067'" in message
-
-
-def test_two_columns_of_periods_are_compared_by_row():
-    frame = pd.DataFrame({"x": ["2024M1", "2024M10"], "z": ["2024M2", "2024M11"], "y": 1})
-    assert fewround.fit(frame, "y ~ 1", where="x < z").nobs == 2
-    with pytest.raises(fewround.RefusalError, match="another order as text"):
-        fewround.fit(frame.assign(x="2024M9"), "y ~ 1", where="x < z")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such labels may be other codes")
-def test_months_with_a_short_year_are_compared_in_time():
-    assert count_later_rows(["07/24", "01/25"]) == 2

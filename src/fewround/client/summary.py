@@ -3,6 +3,7 @@
 from fewround.client.refit_text import format_changes, format_reads
 from fewround.client.text import escape_text, format_columns, format_count, format_submitter
 from fewround.protocol.limits import describe_held_deliveries
+from fewround.protocol.period_notes import describe_periods
 from fewround.protocol.results import (
     CrossValidation,
     FitResult,
@@ -25,7 +26,7 @@ def format_fit(fit: FitResult) -> str:
         format_model(fit.model),
         format_columns(tabulate_coefficients(fit.coefficients)),
         "\n".join(map(format_merged_level, fit.merged_levels)),
-        "\n".join(map(escape_text, describe_splines(fit.design))),
+        "\n".join(map(escape_text, describe_periods(fit.design) + describe_splines(fit.design))),
         format_penalty(fit, fit.penalty) if fit.penalty else "",
         format_statistics(fit),
         format_validation(fit),

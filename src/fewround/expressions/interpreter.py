@@ -9,6 +9,7 @@ from fewround.columns.operations import is_entirely_null, mark_nan_as_null
 from fewround.expressions.nodes import Expression
 from fewround.expressions.operands import store_booleans
 from fewround.expressions.operators import OPERATORS
+from fewround.expressions.period_formats import find_format_problem
 from fewround.expressions.splines import has_whole_pieces
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column, ColumnKind
@@ -56,7 +57,9 @@ def is_well_formed(expression: Expression) -> bool:
         case "hash":
             has_constants = [type(seed) for seed in constants] == [int]
         case "code_points":
-            has_constants = len(constants) == 1
+            has_constants = [type(flag) for flag in constants] == [bool]
+        case "period":
+            has_constants = bool(constants) and not find_format_problem(constants[0])
         case _:
             has_constants = bool(constants) == (operator == "in")
     has_arguments = len(arguments) == OPERATORS[operator].operand_count or (

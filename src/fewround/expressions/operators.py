@@ -35,9 +35,18 @@ from fewround.expressions.operands import (
     require_exact_values,
     require_kinds,
 )
-from fewround.expressions.orders import ORDERING_OPERATORS, convert_to_ranks, get_common_order
+from fewround.expressions.orders import (
+    ORDER_DECLARATIONS,
+    ORDERING_OPERATORS,
+    check_period_order,
+    find_declaration,
+    find_default_format,
+    get_common_order,
+    has_iso_dates,
+    rank_by_order,
+    rank_periods,
+)
 from fewround.expressions.splines import compute_spline
-from fewround.expressions.text_months import check_month_order
 from fewround.expressions.times import (
     align_times,
     convert_to_local_times,
@@ -134,21 +143,29 @@ def _extract_date_part(expression: Expression, operands: list[Column]) -> Column
 def _compare_operands(
     function: Callable[..., Array], expression: Expression, operands: list[Column]
 ) -> Column:
-    orders_text = expression.operator in ORDERING_OPERATORS and {x.kind for x in operands} == {
-        "string"
-    }
-    if orders_text and (order := get_common_order(expression, operands)):
-        operands = [convert_to_ranks(expression, operand, order) for operand in operands]
-    elif any(operand.kind in TIME_KINDS for operand in operands) or _orders_dates(
-        expression, operands
+    declaration = find_declaration(expression)
+    option, *placeholders = declaration.constants if declaration else (None,)
+    has_only_text = all(operand.kind == "string" for operand in operands)
+    orders_text = has_only_text and expression.operator in ORDERING_OPERATORS
+    has_dates = has_text_dates if declaration else has_iso_dates
+    if declaration and declaration.operator == "period":
+        assert isinstance(option, str | int)
+        operands = [rank_periods(expression, item, option, placeholders) for item in operands]
+    elif orders_text and not declaration and (order := get_common_order(expression, operands)):
+        operands = [rank_by_order(expression, operand, order) for operand in operands]
+    elif any(operand.kind in TIME_KINDS for operand in operands) or (
+        orders_text and option is not False and any(map(has_dates, operands))
     ):
         operands = align_times(expression, operands)
-    elif len({operand.kind == "string" for operand in operands}) > 1:
+    elif not has_only_text and any(operand.kind == "string" for operand in operands):
         problem = "text is compared with a number; quote a value only if its column is text"
         raise EvaluationError(problem, expression)
-    elif operands[0].kind == "string":  # a group can also have numbers as labels
-        if orders_text:
-            check_month_order(function, expression, operands)
+    elif orders_text and not declaration:
+        period_format = find_default_format(expression, operands)
+        operands = [rank_periods(expression, operand, period_format, ()) for operand in operands]
+    elif has_only_text:  # a group can also have numbers as labels
+        if option:
+            check_period_order(function, expression, operands)
         return apply_function("boolean", partial(_compare_texts, function), operands)
 
     def compare(*arrays: Array) -> Array:
@@ -167,15 +184,6 @@ def _compare_texts(function: Callable[..., Array], *arrays: Array) -> Array:
     if all(array.reshape(-1).view(np.uint32).max(initial=0) > _LAST_ASCII_CODE for array in texts):
         texts = [np.vectorize(compose_accents, [str])(array) for array in texts]
     return function(*texts)
-
-
-def _orders_dates(expression: Expression, operands: list[Column]) -> bool:
-    """Return whether text would be ordered against a date that is also written as text."""
-    return (
-        expression.operator not in ("equal", "not_equal")
-        and all(operand.kind == "string" and not operand.time_zone for operand in operands)
-        and any(map(has_text_dates, operands))
-    )
 
 
 def _compare_floats(function: Callable[..., Array], left: Array, right: Array) -> Array:
@@ -327,7 +335,7 @@ OPERATORS: dict[str, Operator] = {
     "greater": Operator(partial(_compare_operands, np.greater), 2, (ast.Gt,)),
     "greater_equal": Operator(partial(_compare_operands, np.greater_equal), 2, (ast.GtE,)),
     **dict.fromkeys(["date", "year", "month"], Operator(_extract_date_part, 1, is_function=True)),
-    "code_points": Operator(lambda _, operands: replace(operands[0], order=()), 1),
+    **dict.fromkeys(ORDER_DECLARATIONS, Operator(lambda _, operands: operands[0], 1)),
     "polynomial": Operator(_compute_polynomial, 1),
     "spline": Operator(compute_spline, 1),
     "not": Operator(_negate_condition, 1, (ast.Not, ast.Invert)),

@@ -16,7 +16,9 @@ from fewround.expressions.orders import (
     ORDER_DECLARATIONS,
     ORDER_PRESERVING_OPERATORS,
     ORDERING_OPERATORS,
+    find_declaration,
 )
+from fewround.expressions.period_formats import find_format_problem
 from fewround.limits import MAXIMUM_LABEL_LENGTH
 from fewround.protocol.aggregate import Label
 
@@ -191,7 +193,8 @@ def read_distinct_labels(nodes: Sequence[ast.expr]) -> list[Label]:
 def translate_node(node: ast.expr, may_declare_order: bool = False) -> Expression:
     match node:
         case ast.Call() if may_declare_order and get_function_name(node) in ORDER_DECLARATIONS:
-            return _translate_code_points(node)
+            is_period = get_function_name(node) == "period"
+            return _translate_period(node) if is_period else _translate_code_points(node)
         case ast.Name(name):
             return create_column(name)
         case ast.Constant() | ast.UnaryOp(ast.USub(), ast.Constant()):
@@ -254,7 +257,8 @@ def order_bands(comparison: Expression) -> Expression:
     """Translate `cut(...) < label` and its like to the list of the bands that it selects."""
     if comparison.operator not in ORDERING_OPERATORS:
         return comparison
-    if any(item.operator in ORDER_DECLARATIONS for item in comparison.arguments):
+    if declaration := find_declaration(comparison):
+        _check_declarations(declaration, comparison.arguments)
         return comparison
     bands, label = sorted(comparison.arguments, key=lambda item: not _find_band_order(item))
     if not (labels := _find_band_order(bands)):
@@ -271,6 +275,14 @@ def order_bands(comparison: Expression) -> Expression:
     )
     test = Expression("in", (bands,), labels[:count] or labels)
     return test if selects_lower == bool(count) else Expression("not", (test,))
+
+
+def _check_declarations(declaration: Expression, operands: Sequence[Expression]) -> None:
+    others = (item for item in operands if item.operator in ORDER_DECLARATIONS)
+    if any(
+        (e.operator, e.constants) != (declaration.operator, declaration.constants) for e in others
+    ):
+        raise UnsupportedSyntaxError("both operands of a comparison must declare the same order")
 
 
 def _list_label_arguments(expression: Expression) -> tuple[Expression, ...]:
@@ -306,7 +318,8 @@ def _translate_call(call: ast.Call) -> Expression:
     if name in _TERM_FUNCTION_NAMES:
         raise UnsupportedSyntaxError(f"{name}() must be a whole term on the right of ~")
     if name in ORDER_DECLARATIONS:
-        raise UnsupportedSyntaxError(f"{name}() must be a whole operand of <, <=, > or >=")
+        term = "a whole factor, or " if name == "period" else ""
+        raise UnsupportedSyntaxError(f"{name}() must be {term}a whole operand of <, <=, > or >=")
     known = sorted([*_FUNCTION_NAMES, *_TRANSLATORS, *_TERM_FUNCTION_NAMES, *ORDER_DECLARATIONS])
     hint = _FUNCTION_HINTS.get(name) or suggest_match(name, known)
     raise UnsupportedSyntaxError(
@@ -397,6 +410,22 @@ def _translate_hash(call: ast.Call) -> Expression:
     if type(seed) is not int:
         raise UnsupportedSyntaxError("seed must be an integer")
     return Expression("hash", (translate_node(arguments["x"]),), (seed,))
+
+
+def _translate_period(call: ast.Call) -> Expression:
+    """Return `period` with the format or the cycle's length, and then the placeholders."""
+    arguments = bind_arguments(call, ["x"], ["format", "cycle", "placeholders"])
+    if ("format" in arguments) == ("cycle" in arguments):
+        raise UnsupportedSyntaxError(
+            "period() needs either format, as in format='%d%m%y', or cycle, as in cycle=12"
+        )
+    is_cycle = "cycle" in arguments
+    option = read_number(arguments["cycle"]) if is_cycle else str(read_literal(arguments["format"]))
+    if problem := find_format_problem(option):
+        raise UnsupportedSyntaxError(problem)
+    nodes = read_items(arguments["placeholders"]) if "placeholders" in arguments else []
+    constants = (option, *read_distinct_labels(nodes))
+    return Expression("period", (translate_node(arguments["x"]),), constants)
 
 
 def _translate_code_points(call: ast.Call) -> Expression:

@@ -35,7 +35,7 @@ def collect_input_labels(
     for name, labels in pairs:
         columns[name].labels.update(label for label in labels if isinstance(label, str))
     for expression in (item.expression for item in (*inputs, *design.factors) if item):
-        for name in find_ordered_columns(expression):
+        for name in find_ordered_columns(expression, includes_declared=True):
             columns[name].is_ordered = True
         for name in find_hashed_columns([expression]):
             columns[name].is_hashed = True

@@ -208,7 +208,7 @@ def _choose_unit(estimates: FloatArray) -> float:
 
 def _describe_level(factor: Factor, level_index: int, is_interaction: bool) -> Iterator[str]:
     suffix = f" of {factor.name}" if is_interaction else ""
-    if factor.periods and level_index == _find_latest_period(factor):
+    if factor.periods and factor.period_formats and level_index == _find_latest_period(factor):
         yield f"also for later periods{suffix}"
         earlier = factor.periods[: factor.periods.index(factor.levels[level_index])]
         if merged := sorted(set(earlier).difference(factor.levels), key=earlier.index):

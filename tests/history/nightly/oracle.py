@@ -8,10 +8,11 @@ import numpy as np
 
 from tests.history.nightly.tables import BANDS, Rows, generate_columns
 
+MONTH = "period(month, cycle=12)"
 # The effects of `BANDS` increase, so all three formulas have the same estimate.
 MODELS = [
     {"formula": f"claims ~ {terms} + age + mileage", "exposure": "exposure"}
-    for terms in ("C(month) + C(band)", "C(month) + increasing(C(band))", "C(month(day)) + band")
+    for terms in (f"{MONTH} + C(band)", f"{MONTH} + increasing(C(band))", "C(month(day)) + band")
 ]
 MAXIMUM_RATE_CHANGE = 0.05
 MAXIMUM_PENDING_CLAIM_COUNT = 10  # expected, in a new period that has none

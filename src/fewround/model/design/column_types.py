@@ -52,7 +52,6 @@ from fewround.model.design.stored_types import (
 from fewround.protocol.rows import UTC_ZONE, Column
 from fewround.protocol.schema import ColumnType, format_type
 
-PERIOD_LABEL = re.compile(r"(19|20|21)\d\d([-/ ]?[QHWM]?\d\d?(\D|$)|$)")
 _COLUMN = create_column("")
 _STORED = ColumnType("stored")
 _INTEGER = re.compile(r"[-+]?0*[0-9]{1,19}(\.0*)?")
@@ -211,10 +210,7 @@ def adapt_column_types(roles: Roles, sources: Mapping[str, ColumnType | None]) -
 
 def _extend_order(kept: ColumnType, other: ColumnType) -> ColumnType:
     labels = set(kept.order or ())
-    if labels:
-        is_extension = tuple(x for x in other.order or () if x in labels) == kept.order
-    else:  # periods save no order while code points sort them, as until 2024M10 follows 2024M9
-        is_extension = other.order is not None and all(map(PERIOD_LABEL.match, other.order))
+    is_extension = labels and tuple(x for x in other.order or () if x in labels) == kept.order
     return replace(kept, order=other.order) if kept.order is None or is_extension else kept
 
 

@@ -51,8 +51,11 @@ class Factor(Struct, frozen=True, kw_only=True):
     expression: Expression = ONE  # gives each row's label
     missing_label: Label = None  # the label of null rows; None refuses them
     fallback_index: int | None = None  # the level of any other label; None refuses those
-    # The labels of a time factor, earliest first (see `periods.py`). Formats 1 and 2 have None.
+    # The periods of a time factor, earliest first, or () if no order is known; see `periods.py`.
     periods: tuple[Label, ...] | None = None
+    period_formats: tuple[str | int, ...] = ()  # those that all periods match; a number is a cycle
+    placeholders: tuple[Label, ...] = ()  # the labels of a time factor that are no periods
+    period_horizon: int | None = None  # how far a running number may exceed the latest period
     # The levels that a monotonic term constrains, in their order. Formats 1 and 2 have None.
     monotonic_levels: tuple[Label, ...] | None = None
     float32_labels: tuple[Label, ...] = ()  # levels that `may_be_rounded`, up to format 4

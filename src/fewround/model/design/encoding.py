@@ -31,7 +31,11 @@ from fewround.expressions.nodes import list_columns
 from fewround.model.design.column_types import find_declared_scale
 from fewround.model.design.deferred_columns import DeferredColumns
 from fewround.model.design.design import Design, EncodedBatch, Factor, Input, Roles
-from fewround.model.design.periods import has_declared_fallback, map_later_periods
+from fewround.model.design.periods import (
+    has_declared_fallback,
+    map_later_periods,
+    suggest_period_declaration,
+)
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.design.text_labels import is_time_label
 from fewround.model.families.families import get_family
@@ -265,7 +269,8 @@ class _FactorEncoder:
             unknown = [label for label in get_used_entries(column) if not is_known[label]]
             problem = (
                 f"{self._factor.name} has no level {abbreviate_names(map(repr, unknown))}."
-                f"{describe_lookalike(unknown, self._factor.levels)} Correct the data,"
+                f"{describe_lookalike(unknown, self._factor.levels)}"
+                f"{suggest_period_declaration(self._factor, unknown)} Correct the data,"
                 " or fit a model that names a fallback level with C(..., fallback='label')."
             )
             selection.add_error("invalid_value", self._factor.name, problem, row_count)

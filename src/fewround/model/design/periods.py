@@ -1,97 +1,128 @@
-"""Time factors: which labels are periods, their order in time, and the level of a later period."""
+"""Time factors: the order of their periods, and the level that scores a later period.
+
+A factor may have several `period_formats`. Only what holds under all of them is known.
+"""
 
 import re
 from collections.abc import Sequence
-from functools import lru_cache
 
 import numpy as np
 from msgspec.structs import replace
 
-from fewround.expressions.month_names import MONTHS
-from fewround.expressions.nodes import list_columns
+from fewround.errors import RefusalError, abbreviate_names
+from fewround.expressions.nodes import Expression
+from fewround.expressions.orders import name_operand
+from fewround.expressions.period_formats import (
+    PeriodFormat,
+    find_automatic_formats,
+    format_option,
+    get_cycle_length,
+    parse_period,
+    suggest_declarations,
+)
 from fewround.model.design.design import Design, Factor, Term
-from fewround.model.design.digit_dates import count_steps, infer_date_format, parse_digit_date
 from fewround.protocol.aggregate import Label
 
-# A year, alone or with a quarter, month, week or day: 2031, 203101, '2031-01-15', '2031Q1'.
-_PERIOD = re.compile(r"(19|20|21)\d\d(\d{1,2}|\d{4}|([-_/. ]?[QHMW]|[-_/.])\d.*)?", re.IGNORECASE)
-_PERIOD_WORDS = frozenset({"year", "quarter", "month", "week", "date", "period"})
-_CYCLE_LENGTHS = {"quarter": 4, "month": 12, "week": 53}
-# How far a running number may exceed the largest fitted one. More is a code, such as 999.
-_MINIMUM_HORIZON = 12
-_NUMERIC_PLACEHOLDER = re.compile(r"(-\d+|0+|9+[6-9]|9999\d+)(\.0)?")
-_TEXT_PLACEHOLDER = re.compile(r"|missing|n/?a[nt]?|none|null|other|unk(nown)?|9999\D.*")
-_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
-_TOKEN = re.compile(r"[0-9]+|[^\W\d_]+")
-_YEAR = re.compile(r"((?:19|20|21)\d\d)(\d{1,4})?")
-# Digits such as 15012031, whose month may be either field.
-_DAY_AND_YEAR = re.compile(r"(?!19|20|21)[0-3]?\d[0-3]\d(19|20|21)\d\d")
 
-# A label's position in time: its year, then its other fields. A label without a year, such as 11,
-# 'Nov' or 'Q4', has the key (0, number), and may recur.
-_Key = tuple[float, ...]
+def bind_periods(factor: Factor, declaration: Expression | None, previous: Factor | None) -> Factor:
+    """Return `factor` with the formats of `declaration`, else of `previous`, else the default."""
+    labels = [label for label in factor.levels if label != factor.missing_label]
+    if declaration:
+        period_format, *placeholders = declaration.constants
+        assert isinstance(period_format, str | int)
+        factor = replace(factor, period_formats=(period_format,), placeholders=tuple(placeholders))
+        _check_declared_labels(factor, [label for label in labels if label not in placeholders])
+    elif previous:
+        names = ("period_formats", "placeholders", "period_horizon")
+        factor = replace(factor, **{name: getattr(previous, name) for name in names})
+    else:
+        formats = [12] if factor.expression.operator == "month" else find_automatic_formats(labels)
+        factor = replace(factor, period_formats=tuple(formats))
+    earlier = (previous.periods or ()) if previous else ()
+    factor = replace(factor, periods=earlier)  # from which `period_horizon` counts
+    periods = select_periods(factor, factor.levels)
+    formats = [key for key in factor.period_formats if None not in _locate(factor, key, periods)]
+    orders = {order_periods(factor, item, periods, earlier) for item in formats}
+    if len(orders) != 1:
+        is_unchanged = set(earlier).issuperset(periods if factor.period_formats else labels)
+        orders = {tuple(label for label in earlier if is_unchanged and label in factor.levels)}
+    return replace(
+        factor, periods=orders.pop(), period_formats=tuple(formats) or factor.period_formats
+    )
+
+
+def _check_declared_labels(factor: Factor, labels: Sequence[Label]) -> None:
+    if others := [label for label in labels if not is_period(factor, label)]:
+        message = (
+            f"The label {abbreviate_names(map(repr, others))} of {factor.name} does not match"
+            f" {format_option(factor.period_formats[0])}. Correct that option, or list the labels"
+            f" that are no periods, as in placeholders=[{others[0]!r}]."
+        )
+        raise RefusalError("invalid_value", message, [factor.name])
+
+
+def order_periods(
+    factor: Factor, period_format: PeriodFormat, labels: Sequence[Label], earlier: Sequence[Label]
+) -> tuple[Label, ...]:
+    """Return `labels` by time, or () if their order is unknown. `earlier` is a previous order.
+
+    A window of a cycle begins after its only gap, else where it began before, else after its
+    longest gap.
+    """
+    positions = np.array(_locate(factor, period_format, labels), float)
+    ascending, indices = np.unique(positions, return_index=True)
+    if not labels or len(ascending) < len(labels):  # two labels name one period
+        return ()
+    if cycle_length := get_cycle_length(period_format):
+        gaps = np.diff(ascending, prepend=ascending[-1] - cycle_length)
+        first = _locate(factor, period_format, earlier[:1])
+        if first and first[0] is not None and np.count_nonzero(gaps > 1) != 1:
+            start = int(np.searchsorted(ascending, first[0]))
+        elif gaps.max() > 1 and np.count_nonzero(gaps == gaps.max()) > 1:
+            return ()
+        else:
+            start = int(gaps.argmax())
+        indices = np.roll(indices, -start)
+    return tuple(labels[index] for index in indices)
+
+
+def _locate(
+    factor: Factor, period_format: PeriodFormat, labels: Sequence[Label]
+) -> list[float | None]:
+    """Return the position of each label, or None if it is no period in `period_format`."""
+    if factor.expression.operator == "cut" and period_format == "%n":
+        bands = factor.expression.constants[3::2]
+        return [bands.index(label) if label in bands else None for label in labels]
+    positions = [parse_period(period_format, label) for label in labels]
+    if not (_has_horizon(factor, period_format) and factor.periods):
+        return positions
+    known = sorted(parse_period(period_format, label) or 0 for label in factor.periods)
+    limit = known[-1] + np.diff(known).max(initial=factor.period_horizon or 0)
+    return [None if position is None or position > limit else position for position in positions]
+
+
+def _has_horizon(factor: Factor, period_format: PeriodFormat) -> bool:
+    return bool(factor.period_horizon) and re.findall("%.", str(period_format)) == ["%n"]
 
 
 def is_period(factor: Factor, label: Label) -> bool:
-    """Return whether `factor` is a time factor of which `label` can be a level."""
-    levels = [level for level in factor.levels if level != factor.missing_label]
-    if levels and all(_PERIOD.fullmatch(str(level)) for level in levels):
-        if pattern := _infer_digit_format(factor.levels, factor.missing_label):
-            return _parse_digits(pattern, label) is not None
-        return bool(_PERIOD.fullmatch(str(label)))
-    return not _PERIOD_WORDS.isdisjoint(_list_words(factor))
+    """Return whether `label` is a period of `factor`. That of null rows needs a year for it."""
+    formats = factor.period_formats
+    if label == factor.missing_label:
+        formats = tuple(item for item in formats if str(item).startswith(("%Y", "%F")))
+    return label not in factor.placeholders and any(
+        _locate(factor, item, [label]) != [None] for item in formats
+    )
 
 
 def select_periods(factor: Factor, labels: Sequence[Label]) -> list[Label]:
-    """Omit placeholders, and the label of null rows unless it is a date."""
-    labels = [x for x in labels if x != factor.missing_label or _PERIOD.fullmatch(str(x))]
-    if not (labels and is_period(factor, labels[0])):
-        return []
-    keys = _parse_labels(factor, [x for x in labels if not _resembles_placeholder(x)])
-    if not keys or 2 * len(keys) <= len(labels) or factor.expression.operator == "cut":
-        return labels
-    return [x for x in labels if not _is_placeholder(factor, x, keys)]
-
-
-def _resembles_placeholder(label: Label) -> bool:
-    text = str(label).lower()
-    return bool(_TEXT_PLACEHOLDER.fullmatch(text) or _NUMERIC_PLACEHOLDER.fullmatch(text))
-
-
-def _is_placeholder(factor: Factor, label: Label, keys: Sequence[_Key]) -> bool:
-    """A number such as 99 or 0 is a period if it continues `keys`."""
-    if not _NUMERIC_PLACEHOLDER.fullmatch(str(label)) or (largest := max(keys))[0]:
-        return _resembles_placeholder(label)
-    if value := float(str(label)):
-        step = np.diff(sorted(key[1] for key in keys)).max(initial=_MINIMUM_HORIZON)
-        return not 0 < value <= largest[1] + step
-    lengths = _list_cycle_lengths(factor)
-    # A cycle that starts at 0 ends one earlier. Most years have no week 53.
-    return all(min(largest[1] + 1, 52) != min(x, 52) for x in lengths or (12, 13))
-
-
-def order_periods(factor: Factor, previous: Factor | None = None) -> tuple[Label, ...]:
-    """Return the periods of `factor`, earliest first, without those whose order is unknown.
-
-    `previous` is the factor in the preceding fit. It shows which labels arrived earlier.
-    """
-    labels = select_periods(factor, factor.levels)
-    earlier = _get_order(previous) if previous else ()
-    if (keys := _parse_labels(factor, labels)) is None:
-        added = set(labels).difference(earlier, previous.levels if previous else ())
-        return (*(x for x in earlier if x in labels), *added) if len(added) <= 1 else ()
-    if previous and earlier:  # 0 was a placeholder until 11 arrived, and is not the latest
-        zeros = [x for x in previous.levels if x in labels and _parse_label(factor, x) == (0, 0)]
-        earlier = (*(x for x in zeros if x not in earlier), *earlier)
-    first = _find_first_key(factor, sorted(keys), _parse_labels(factor, earlier))
-    ranks = {label: (key < first, key) for label, key in zip(labels, keys, strict=True)}
-    return tuple(sorted(labels, key=ranks.__getitem__))
+    return [label for label in labels if is_period(factor, label)] if factor.period_formats else []
 
 
 def find_latest_period(factor: Factor, excluded: Sequence[Label] = ()) -> int | None:
     """Return the level index of the latest period, or None if there is none or it is unknown."""
     levels = set(factor.levels).difference(excluded)
-    periods = [label for label in _get_order(factor) if label in levels]
+    periods = [label for label in factor.periods or () if label in levels]
     return factor.levels.index(periods[-1]) if periods else None
 
 
@@ -102,31 +133,39 @@ def map_later_periods(factor: Factor, labels: Sequence[Label]) -> dict[Label, in
     """
     if has_declared_fallback(factor) or (index := find_latest_period(factor)) is None:
         return {}
-    periods, known = select_periods(factor, factor.levels), {*factor.levels, factor.missing_label}
-    labels = [label for label in labels if label not in known and is_period(factor, label)]
-    if (keys := _parse_labels(factor, periods)) is None:
-        order = [str(x) for x in _get_order(factor)]
-        if len(order) > 1 and all(map(str.isdecimal, order)) and order == sorted(order, key=int):
-            # Release 0.4.0 sorted ambiguous digits, so a smaller one may follow another period.
-            labels = [x for x in labels if str(x).isdecimal() and int(str(x)) >= int(order[-1])]
-        return dict.fromkeys(labels, index)
-    latest, cycle_length = _parse_label(factor, factor.levels[index]), _get_cycle(factor, keys)
-    if len(keys) == cycle_length and any(_parse_label(factor, x) == (0, 0) for x in factor.levels):
-        cycle_length = None  # a running index from 0
+    levels, periods = set(factor.levels), factor.periods or ()
+    fitted = [label for label in periods if label in levels]
+    new = select_periods(factor, [label for label in labels if label not in levels])
+    answers: dict[Label, set[bool]] = {label: set() for label in new}
+    for item in factor.period_formats if new else ():
+        first, latest = _locate(factor, item, [fitted[0], fitted[-1]])
+        for label, position in zip(new, _locate(factor, item, new), strict=True):
+            if position is None or first is None or latest is None:
+                continue
+            is_later = position > latest
+            if _has_horizon(factor, item):
+                is_later &= position <= latest + (factor.period_horizon or 0)
+            elif get_cycle_length(item):  # any position outside the window follows it
+                is_earlier = position < first
+                is_later = is_later or is_earlier if first <= latest else is_later and is_earlier
+            answers[label].add(is_later)
+    later = {*periods, *(label for label in new if answers[label] == {True})} - levels
+    return {label: index for label in labels if label in later}
 
-    def is_later(key: _Key | None) -> bool:
-        if key is None or key in keys or bool(key[0]) != bool(keys[0][0]):
-            return False
-        if cycle_length and not 1 <= key[1] <= cycle_length:
-            return False
-        horizon = max(len(keys), _MINIMUM_HORIZON)
-        if not (cycle_length or key[0]) and count_steps(max(keys)[1], key[1]) > horizon:
-            return False
-        default = max(keys) if cycle_length else None
-        return max((other for other in keys if other < key), default=default) == latest
 
-    merged = set(factor.periods or ())
-    return {x: index for x in labels if x in merged or is_later(_parse_label(factor, x))}
+def suggest_period_declaration(factor: Factor, unknown: Sequence[Label]) -> str:
+    """Return a sentence with the declaration that makes `unknown` labels acceptable, or ""."""
+    operand, formats = name_operand(factor.expression), factor.period_formats
+    others = [label for label in unknown if not is_period(factor, label)]
+    if formats and not others and (len(formats) == 1 or find_automatic_formats(factor.levels)):
+        return ""
+    labels = select_periods(factor, factor.levels) if formats else list(factor.levels)
+    labels = [label for label in (*labels, *unknown) if label != factor.missing_label]
+    if formats and others and not factor.period_horizon:
+        call = f"period({operand}, {format_option(formats[0])}, placeholders=[{others[0]!r}])"
+        return f" If it is no period, fit a model with {call}."
+    calls = labels and suggest_declarations(operand, labels)
+    return f" If the labels are periods, fit a model with {calls}." if calls else ""
 
 
 def has_declared_fallback(factor: Factor) -> bool:
@@ -153,80 +192,3 @@ def add_later_periods(design: Design, factor_index: int, labels: Sequence[Label]
     factors = list(design.factors)
     factors[factor_index] = replace(factor, levels=(*factor.levels, *later), fallback_index=None)
     return replace(design, factors=tuple(factors), terms=tuple(map(extend_term, design.terms)))
-
-
-def _get_order(factor: Factor) -> tuple[Label, ...]:
-    return order_periods(factor) if factor.periods is None else factor.periods
-
-
-def _list_words(factor: Factor) -> list[str]:
-    names = [factor.name, factor.expression.operator, *list_columns(factor.expression)]
-    return [word.lower() for word in _WORD.findall(" ".join(names))]
-
-
-def _parse_labels(factor: Factor, labels: Sequence[Label]) -> list[_Key] | None:
-    """Return None unless every label has a key, and all or none of the keys have a year."""
-    keys = [key for label in labels if (key := _parse_label(factor, label))]
-    return keys if len(keys) == len(labels) and len({not key[0] for key in keys}) == 1 else None
-
-
-def _parse_label(factor: Factor, label: Label) -> _Key | None:
-    if factor.expression.operator == "cut":  # its bands ascend, and do not recur
-        bands = factor.expression.constants[3::2]
-        return (1, bands.index(label)) if label in bands else None
-    if pattern := _infer_digit_format(factor.levels, factor.missing_label):
-        return _parse_digits(pattern, label)
-    if isinstance(label, bool) or _DAY_AND_YEAR.fullmatch(str(label)):
-        return None
-    if isinstance(label, int | float):
-        if not _YEAR.fullmatch(whole := f"{label // 1:.0f}"):
-            return (0, label)
-        return (int(whole[:4]), int(whole[4:] or 0) + label % 1)
-    tokens = [MONTHS.get(token, token) for token in _TOKEN.findall(str(label).lower())]
-    fields = [token for token in tokens if token.isdecimal()]
-    if len(fields) == 2 and not _YEAR.fullmatch(fields[0]):  # such as 'Jan 2031' or 'Q1 2031'
-        fields.reverse()
-    if fields and (year := _YEAR.fullmatch(fields[0])):
-        return tuple(int(field) for field in (*year.groups(), *fields[1:]) if field)
-    return (0, int(fields[0])) if len(fields) == 1 else None
-
-
-def _parse_digits(pattern: str, label: Label) -> _Key | None:
-    day = parse_digit_date(pattern, label)
-    return (day.year, day.month, day.day) if day else None
-
-
-@lru_cache(maxsize=16)
-def _infer_digit_format(levels: tuple[Label, ...], missing_label: Label) -> str | None:
-    """Return the pattern of `levels` if they are digits that do not begin with a full year."""
-    labels = [x for x in levels if x != missing_label and not _resembles_placeholder(x)]
-    return infer_date_format(labels)
-
-
-def _get_cycle(factor: Factor, keys: Sequence[_Key]) -> int | None:
-    """Return the number of periods in a year if `keys` are quarters, months or weeks of a year."""
-    lengths = _list_cycle_lengths(factor)
-    return next((x for x in lengths if all(not k[0] and 1 <= k[1] <= x for k in keys)), None)
-
-
-def _list_cycle_lengths(factor: Factor) -> list[int]:
-    words = _list_words(factor)
-    words += ["month" for label in factor.levels if str(label).lower() in MONTHS]
-    words += ["quarter" for label in factor.levels if re.fullmatch("[Qq][1-4]", str(label))]
-    return [length for word, length in _CYCLE_LENGTHS.items() if word in words]
-
-
-def _find_first_key(factor: Factor, keys: list[_Key], earlier: list[_Key] | None) -> _Key:
-    """Return where the order of the sorted `keys` begins. Smaller keys follow the largest one."""
-    if keys[0][0]:
-        return keys[0]
-    if keys[:2] == [(0, 0), (0, 1)]:  # 0 precedes 1, whether it is a period or a placeholder
-        start = _find_first_key(factor, keys[1:], [key for key in earlier or () if key != keys[0]])
-        return keys[0] if start == keys[1] else start
-    first = earlier[0] if earlier else None
-    if (cycle_length := _get_cycle(factor, keys)) is None:
-        return first or keys[0]
-    cycle_length = min(cycle_length, 52)  # most years have no week 53
-    gaps = np.diff([key[1] for key in keys], prepend=keys[-1][1] - cycle_length)
-    is_consecutive = np.count_nonzero(gaps > 1) == 1
-    return first if first and not is_consecutive else keys[int(gaps.argmax())]

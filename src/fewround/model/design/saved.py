@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError
 from fewround.expressions.interpreter import is_well_formed
 from fewround.expressions.nodes import Expression
+from fewround.expressions.period_formats import find_format_problem
 from fewround.model.design.design import DESIGN_VERSION, Design, Variable, get_coefficient_transform
 from fewround.model.design.selection import list_role_inputs
 from fewround.model.design.upgrade.design import upgrade_design
@@ -123,6 +124,7 @@ def _has_valid_expressions(design: Design) -> bool:
         and all(spline.argument in arguments and spline.knots for spline in splines)
         and all(item.operator == "spline" for spline in splines for item in spline.columns)
         and all(map(is_well_formed, expressions))
+        and not any(find_format_problem(key) for f in design.factors for key in f.period_formats)
         and all(variable.scale for variable in design.variables)
         and all(0 < power.exponent <= _MAXIMUM_EXPONENT for power in powers)
         and all(map(_is_polynomial_basis, design.polynomials.values()))

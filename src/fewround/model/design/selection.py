@@ -29,6 +29,7 @@ from fewround.expressions.nodes import (
     Expression,
     find_columns_by_reading,
     get_column_note,
+    iterate_nodes,
     list_columns,
 )
 from fewround.expressions.operands import KIND_NAMES, EvaluationError
@@ -273,6 +274,8 @@ class Selection:
             problem = (
                 f"{item.name} is undefined, as 0 / 0 or the logarithm of a negative number is."
             )
+            if any(node.operator == "period" for node in iterate_nodes([item.expression])):
+                problem = f"{item.name} compares a placeholder, which has no order."
             self._report_rows(item, problem, int(np.count_nonzero(unexplained)))
 
     def report_infinite(self, item: Input, row_count: int) -> None:

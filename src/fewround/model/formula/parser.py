@@ -71,6 +71,7 @@ class Component:
     fallback: Label = None
     credibility: Credibility = None
     direction: Literal[-1, 0, 1] = 0
+    period: Expression | None = None  # the call of `period` around `expression`
 
 
 @dataclass(frozen=True, slots=True)
@@ -276,6 +277,8 @@ def _parse_node(name: str, node: ast.expr) -> Component:
     match get_function_name(node):
         case "C":
             return _parse_categorical(name, node)
+        case "period":
+            return _parse_categorical(name, ast.Call(ast.Name("C"), [node], []))
         case "poly":
             return _parse_polynomial(name, node)
         case "bs" | "cr":
@@ -310,10 +313,13 @@ def _parse_categorical(name: str, call: ast.Call) -> Component:
     )
     reference = _find_reference(arguments["contrasts"]) if "contrasts" in arguments else None
     uses_exposure = reference is not None and get_function_name(reference) == "most_exposure"
-    levels = arguments.get("levels")
+    levels, data = arguments.get("levels"), arguments["data"]
+    is_period = isinstance(data, ast.Call) and get_function_name(data) == "period"
+    period = translate_node(data, may_declare_order=True) if is_period else None
     return Component(
         name=name,
-        expression=translate_node(arguments["data"]),
+        expression=period.arguments[0] if period else translate_node(data),
+        period=period,
         kind="factor",
         levels=None if levels is None else tuple(read_distinct_labels(read_items(levels))),
         reference=None if reference is None or uses_exposure else read_literal(reference),

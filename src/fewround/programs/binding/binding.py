@@ -263,7 +263,7 @@ def rebind_design(
             design = add_average_level(design, index)
         if design.factors[index].fallback_index is None:
             rows = replace(design, specification=specification, roles=statistics.roles)
-            yield from check_known_labels(rows, observed, design.factors[index].levels)
+            yield from check_known_labels(rows, observed, design.factors[index].levels, factor)
     variables = tuple(
         replace(
             item,

@@ -10,9 +10,9 @@ from fewround.columns.logical_types import CHAR, INT96_TYPES
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
-from fewround.expressions.orders import ORDERING_OPERATORS, find_period_separator
+from fewround.expressions.orders import ORDERING_OPERATORS
+from fewround.expressions.period_formats import find_automatic_formats
 from fewround.model.design.column_types import (
-    PERIOD_LABEL,
     adapt_type,
     add_column_types,
     find_declared_scale,
@@ -236,8 +236,7 @@ def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tupl
             f" < and > need. Declare it, as in {describe_declaration(name, 'low<medium<high')}."
         )
         raise RefusalError("invalid_model", message, [name])
-    has_periods = labels == sorted(labels) and all(map(PERIOD_LABEL.match, labels))
-    return () if has_periods and find_period_separator(tuple(labels)) is None else tuple(labels)
+    return () if labels == sorted(labels) and find_automatic_formats(labels) else tuple(labels)
 
 
 def _check_ascending_order(name: str, definition: ColumnDefinition) -> None:

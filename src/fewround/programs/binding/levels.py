@@ -16,7 +16,7 @@ from fewround.errors import RefusalError, abbreviate_names, describe_lookalike, 
 from fewround.expressions.nodes import list_columns
 from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import Design, Factor, Input
-from fewround.model.design.periods import order_periods
+from fewround.model.design.periods import bind_periods, suggest_period_declaration
 from fewround.model.families.families import get_family
 from fewround.model.formula.parser import Component
 from fewround.passes.binding.levels import (
@@ -119,7 +119,7 @@ def choose_levels(
         if approved and follows_data:
             choice.levels = follow_levels(approved, factor, components[factor.name])
         if components[factor.name].fallback is None:
-            yield from check_known_labels(observed, factor, choice.levels)
+            yield from check_known_labels(observed, factor, choice.levels, approved)
         merged_levels += choice.merge_levels(merges_claim_free, bool(observed.specification.alpha))
         if pending := [item for item in pending_periods if item.factor == factor.name]:
             choice.merge_periods(pending)
@@ -199,11 +199,14 @@ def _find_frozen_factor(
     return matches[0] if matches else None
 
 
-def check_known_labels(design: Design, observed: Factor, levels: Sequence[Label]) -> Steps[None]:
+def check_known_labels(
+    design: Design, observed: Factor, levels: Sequence[Label], saved: Factor | None
+) -> Steps[None]:
     """Refuse labels outside `levels`, after an exchange that finds their files and row counts."""
     known = set(levels)
     if unknown := tuple(label for label in observed.levels if label not in known):
         item, hint = Input(observed.name, observed.expression), describe_lookalike(unknown, levels)
+        hint += suggest_period_declaration(saved, unknown) if saved else ""
         query = InputQuery(item, "factor", True, unknown, unknown_label_hint=hint)
         yield from summarize_inputs(design.specification, design.roles, [query])
         # The exchange found no row only if `unknown` is the `missing` label of null rows.
@@ -325,18 +328,19 @@ class _LevelChoice:
     def create_factor(self) -> Factor:
         fallback, reference = self._fallback, self._choose_reference()
         return replace(
-            self._observed,
+            self._bind_periods(),
             levels=tuple(self.levels),
             reference_index=self._find_level(
                 "reference", fallback if reference in self._merged else reference
             ),
             fallback_index=None if fallback is None else self.levels.index(fallback),
-            periods=self._order_periods(),
         )
 
-    def _order_periods(self) -> tuple[Label, ...]:
-        """Return no periods if the component has `levels` or `fallback`, which cover new labels."""
-        if self._component.levels is not None or self._component.fallback is not None:
-            return ()
-        labels = (*self.levels, *self._merged)
-        return order_periods(replace(self._observed, levels=labels), self._frozen)
+    def _bind_periods(self) -> Factor:
+        """Save no order if the component has `levels` or `fallback`, which cover new labels."""
+        component = self._component
+        is_closed = component.levels is not None or component.fallback is not None
+        labels = [level for level in self.levels if level != component.fallback]
+        factor = replace(self._observed, levels=(*labels, *(() if is_closed else self._merged)))
+        factor = bind_periods(factor, component.period, self._frozen)
+        return replace(factor, periods=()) if is_closed else factor

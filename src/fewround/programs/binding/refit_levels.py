@@ -26,11 +26,12 @@ def follow_levels(saved: Factor, observed: Factor, component: Component) -> list
         return [next(ordered) if level in order else level for level in approved.values()]
     if component.levels is not None:
         return list(saved.levels)
+    stated = (observed.missing_label, *saved.placeholders)
     is_open = observed.expression.operator == "cut" or component.credibility is not None
     return [
         kept.get(label, label)  # 2030 stays an integer if a file stores it as 2030.0
         for label in observed.levels
-        if label in kept or is_open or label == observed.missing_label or is_period(saved, label)
+        if label in kept or is_open or label in stated or is_period(saved, label)
     ]
 
 

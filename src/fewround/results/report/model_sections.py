@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from fewround.protocol.period_notes import describe_periods
 from fewround.protocol.results import EvaluationResult, FitResult, Group
 from fewround.protocol.spline_notes import describe_splines
 from fewround.results.effects import has_fitted_rows
@@ -69,7 +70,8 @@ def describe_terms(fit: FitResult) -> Section:
         cards.append(Card("Merged levels", Table(header, merged, 4)))
     else:
         note += " No level was merged into a fallback."
-    return Section("terms", "Terms", " ".join([note, *describe_splines(fit.design)]), cards)
+    notes = [note, *describe_periods(fit.design), *describe_splines(fit.design)]
+    return Section("terms", "Terms", " ".join(notes), cards)
 
 
 def describe_coefficients(fit: FitResult) -> Section:

@@ -5,6 +5,7 @@ column as those up to 0.4.0 did: text in its stored Unicode form, long decimals 
 float32 widened, and INT96 in UTC.
 """
 
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -19,6 +20,7 @@ from fewround.columns.operations import find_float32_alias
 from fewround.columns.text import compose_accents
 from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
 from fewround.expressions.orders import ORDERING_OPERATORS, list_label_sources
+from fewround.expressions.period_formats import list_formats, parse_period
 from fewround.model.design.design import Design, Factor, Input
 from fewround.model.design.upgrade.inputs import (
     MATCHING_OPERATORS,
@@ -52,12 +54,13 @@ def upgrade_expressions(design: Design, saved_roles: Mapping[str, Any]) -> Desig
     if saved.legacy_columns is not None:
         times = {name for name, item in types.items() if item.kind == "timestamp"}
         names = (names | times) & saved.legacy_columns
-    rewriter = _Rewriter(types, names, saved.new_value_nodes)
+    checks_periods = not saved.ignores_logical_types
+    rewriter = _Rewriter(types, names, saved.new_value_nodes, checks_periods)
     design = map_values(design, rewriter.rewrite_expression)
     factors = (rewriter.rewrite_factor(item, label_names) for item in design.factors)
     design = replace(design, factors=tuple(factors))
     if where := design.roles.where:
-        rewriter = _Rewriter(types, names, saved.new_condition_nodes)
+        rewriter = _Rewriter(types, names, saved.new_condition_nodes, checks_periods)
         where = Input(where.name, rewriter.rewrite_expression(where.expression))
     # The order () stood for code points.
     pairs = tuple((name, replace(item, order=item.order or None)) for name, item in types.items())
@@ -70,12 +73,13 @@ class _Rewriter:
     types: Mapping[str, ColumnType]
     legacy_names: set[str]
     new_nodes: frozenset[Expression]
+    checks_periods: bool  # False for release 0.2.0, which ordered even dates by code point
 
     def rewrite_expression(self, node: Expression) -> Expression:
         arguments = list(map(self.rewrite_expression, node.arguments))
         if depends_on_reading(node) and node not in self.new_nodes:
             arguments = [self._mark_legacy(item) for item in arguments]
-        if _orders_text(node, self.types):
+        if _orders_text(node, self.types) and not (self.checks_periods and _has_date(node)):
             arguments = self._declare_order(arguments)
         return Expression(node.operator, tuple(arguments), node.constants)
 
@@ -93,16 +97,20 @@ class _Rewriter:
         """Return `operands` with the order in which they were compared, unless a type has it."""
         sources = [item for operand in operands for item in list_label_sources(operand)]
         names = [str(item.constants[0]) for item in sources if item.operator == "column"]
-        if any(self.types[name].order for name in names if name in self.types):
-            return operands
+        order = max((self.types[key].order or () for key in names if key in self.types), default=())
+        declaration = Expression("code_points", constants=(self.checks_periods,))
+        if order:
+            if not (period_format := _find_unpadded_format(order)):
+                return operands
+            declaration = Expression("period", constants=(period_format,))
         return [
-            item if item.operator == "constant" else Expression("code_points", (item,), (True,))
+            item if item.operator == "constant" else replace(declaration, arguments=(item,))
             for item in operands
         ]
 
 
 def _orders_text(node: Expression, types: Mapping[str, ColumnType]) -> bool:
-    """Return whether `node` may order text. Beside a constant date, text is read as dates."""
+    """Return whether `node` may order text."""
 
     def may_be_text(source: Expression) -> bool:
         value = source.constants[0] if source.constants else None
@@ -112,12 +120,24 @@ def _orders_text(node: Expression, types: Mapping[str, ColumnType]) -> bool:
             return isinstance(value, str)
         return source.operator in ("cut", "group")
 
-    constants = [item.constants[0] for item in node.arguments if item.operator == "constant"]
-    return (
-        node.operator in ORDERING_OPERATORS
-        and not any(ISO_TIME.fullmatch(str(constant)) for constant in constants)
-        and all(any(map(may_be_text, list_label_sources(item))) for item in node.arguments)
+    return node.operator in ORDERING_OPERATORS and all(
+        any(map(may_be_text, list_label_sources(item))) for item in node.arguments
     )
+
+
+def _has_date(node: Expression) -> bool:
+    constants = (item.constants[0] for item in node.arguments if item.operator == "constant")
+    return any(ISO_TIME.fullmatch(str(constant)) for constant in constants)
+
+
+def _find_unpadded_format(order: tuple[str, ...]) -> str | None:
+    """Return the format of ascending periods such as 2024M9, whose order covered any other one."""
+    for item in map(str, list_formats(order, ["Yn"])):
+        positions = [parse_period(item, label) or 0 for label in order]
+        is_numbered = re.fullmatch("%Y([-/ ]?[MW]|[-/ ])%n", item)
+        if is_numbered and positions == sorted(positions):
+            return item
+    return None
 
 
 def _find_changed_columns(node: Expression, types: Mapping[str, ColumnType]) -> list[str]:
@@ -130,7 +150,9 @@ def _find_changed_columns(node: Expression, types: Mapping[str, ColumnType]) -> 
         if isinstance(value, int | float)
     )
     is_hash = node.operator in ("hash", "remainder")  # `policy_id % 10` also selects a holdout
-    is_changed = is_hash or matches_long_float32 or _orders_text(node, types)
+    is_changed = (
+        is_hash or matches_long_float32 or (_orders_text(node, types) and not _has_date(node))
+    )
     return list_columns(node) if is_changed else []
 
 
@@ -143,9 +165,7 @@ def _find_local_times(design: Design, ignores_zones: bool) -> set[str]:
     untyped = set(list_columns(*expressions)) - types.keys()
     names = {key for key in untyped if any(map(ISO_TIME.fullmatch, list_text_labels(design, key)))}
     for node in iterate_nodes(expressions):
-        constants = [item.constants[0] for item in node.arguments if item.operator == "constant"]
-        has_date = any(item.operator == "date" for item in node.arguments)
-        has_date |= any(ISO_TIME.fullmatch(str(constant)) for constant in constants)
+        has_date = _has_date(node) or any(item.operator == "date" for item in node.arguments)
         if has_date or (node.operator in _TIME_OPERATORS and depends_on_reading(node)):
             names.update(list_columns(node))
     return local | (names & untyped)
