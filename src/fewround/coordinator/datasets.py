@@ -303,9 +303,8 @@ def _check_stated_rows(delivery: Delivery, difference: Difference) -> list[Obsta
 async def _check_content(
     difference: Difference, change: SchemaChange, compare_rows: CompareRows | None
 ) -> RowComparison:
-    is_declared = bool(change.list_changed_types().keys() & difference.request.column_types.keys())
     comparison = RowComparison(
-        _check_resolved_parent(difference, is_declared)
+        _check_resolved_parent(difference, change.has_stated_change)
         or await asyncio.to_thread(list, change.find_obstacles())
     )
     if compare_rows and not comparison.obstacles:
@@ -338,8 +337,7 @@ def _create_outcome(
         (committed_ids or frozenset()).__contains__,
     )
     column_types = change.list_changed_types() if change else {}
-    is_declared = column_types.keys() & request.column_types.keys()
-    if outcome.changes or is_declared or dataset.latest_snapshot is None:
+    if outcome.changes or (change and change.has_stated_change) or dataset.latest_snapshot is None:
         outcome = replace(outcome, status="committed", column_types=column_types)
     outcome = replace(
         add_findings(outcome, candidate.changes), row_identity=comparison.row_identity

@@ -86,11 +86,16 @@ class SchemaChange:
                 if name in self.schema
                 else infer_definition(items)
             )
-        self._apply_table_types()
+        self._table_names = set(self._apply_table_types())
 
     @property
     def is_changed(self) -> bool:
         return self.schema != (self._stored or {})
+
+    @property
+    def has_stated_change(self) -> bool:
+        """Whether a declaration or a table changes a type, which needs no new file."""
+        return bool(self._table_names or self.list_changed_types().keys() & self._declared.keys())
 
     def list_changed_types(self) -> dict[str, str]:
         return compare_column_types(self._stored or {}, self.schema)
@@ -181,14 +186,16 @@ class SchemaChange:
             for name, item in stored.items()
         }
 
-    def _apply_table_types(self) -> None:
-        """A table can change a column's type without a new file."""
+    def _apply_table_types(self) -> Iterator[str]:
+        """Put the present types of the tables into `schema`, and yield each column that changes."""
         inventories = self._difference.replicas.inventories.values()
         contents = {content for item in inventories if item.is_table for content in item.schemas}
         schemas = [decode_schema(content) for content in contents - {b""}]
         for name, definition in self.schema.items() if schemas else ():
             files = [replace(schema[name], stored_type="") for schema in schemas if name in schema]
             self.schema[name] = apply_writer_types(replace(definition, table_type=""), files)
+            if self.schema[name] != definition:
+                yield name
 
     def _receives_first_values(self, name: str, kept: ColumnDefinition) -> bool:
         has_values = any(not item.has_only_nulls for item in self._delivered.get(name, ()))
