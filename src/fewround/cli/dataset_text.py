@@ -57,7 +57,7 @@ def format_commit(outcome: dict[str, Any]) -> str:
         f"{change['kind']:<10} {change['path']} ({format_count(change['row_count'], 'row')})"
         for change in sorted(changes, key=lambda change: change["kind"] == "added")
     ]
-    changed_types = format_column_types(outcome) if outcome["previous_snapshot"] else []
+    types_title = "New or changed columns" if outcome["previous_snapshot"] else "Columns"
     snapshot, size = f"snapshot {outcome['snapshot']} of {dataset}", format_size(outcome)
     difference = f"{outcome['row_count'] - outcome['previous_row_count']:+,} rows"
     name = outcome.get("delivery")  # absent in results before 0.6.0
@@ -74,7 +74,7 @@ def format_commit(outcome: dict[str, Any]) -> str:
                 change_lines,
                 omitted_count=counts.total() - len(changes),
             ),
-            *format_section("New or changed columns", changed_types),
+            *format_section(types_title, format_column_types(outcome), None),
             *format_section("Kept despite --remove, because they exist", outcome["retained"]),
             *format_section(
                 "Left uncommitted", outcome["uncommitted"], omitted_count=omitted["uncommitted"]
