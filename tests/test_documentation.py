@@ -68,6 +68,11 @@ def test_documented_options_exist():
     text = "".join(page.read_text() for page in PAGES if page.name not in excluded_names)
     other_programs_options = {
         "--system",
+        "--backup",
+        "--backup-dir",
+        "--data-binary",
+        "--delete-after",
+        "--exclude",
         "--files-from",
         "--from0",
         "--no-relative",

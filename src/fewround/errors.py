@@ -17,6 +17,7 @@ ReasonCode = Literal[
     "unreadable_block",
     "unreachable_blocks",
     "uncommitted_changes",
+    "expired_snapshot",
     "limit_exceeded",
     "commit_refused",
     "invalid_configuration",

@@ -76,6 +76,17 @@ EXPECTED_ROLES = {
     "POST /v1/datasets/{name}/commits": "administer",
     "DELETE /v1/datasets/{name}/workers/{worker}": "administer",
     "POST /v1/store/confirm": "administer",
+    "PUT /v1/uploads/{digest}": "administer",
+    "GET /v1/datasets/{name}/history": "read",
+    "GET /v1/datasets/{name}/files": "read",
+    "GET /v1/datasets/{name}/diff": "read",
+    "POST /v1/datasets/{name}/block-states": "read",
+    "POST /v1/datasets/{name}/tags": "administer",
+    "DELETE /v1/datasets/{name}/tags/{tag}": "administer",
+    "POST /v1/datasets/{name}/reverts": "administer",
+    "POST /v1/datasets/{name}/vacuum": "administer",
+    "PATCH /v1/datasets/{name}": "administer",
+    "DELETE /v1/datasets/{name}": "administer",
 }
 ROUTES = [(x.method, x.resource.canonical) for x in create_application().router.routes()]
 
@@ -294,7 +305,7 @@ def test_pasted_token_is_not_logged(cluster, padding):
     assert f"/v1/jobs/{padding}[token]" in read_log_text(cluster)
 
 
-@pytest.mark.parametrize(("path", "status_code"), [("/v1/datasets/claims", 405), ("/v1/x", 404)])
+@pytest.mark.parametrize(("path", "status_code"), [("/v1/status", 405), ("/v1/x", 404)])
 def test_write_to_an_unknown_route_is_logged(cluster, path, status_code):
     assert send_request(cluster, path, method="DELETE", token=TOKENS["bob"])[0] == status_code
     assert list_audit_lines(cluster, "request_refused", request=f"DELETE {path}", submitter="bob")
@@ -317,3 +328,25 @@ async def test_reports_take_two_threads_and_none_for_a_closed_connection(monkeyp
     may_finish.set()
     await asyncio.gather(*calls, return_exceptions=True)
     assert render.await_count == 2
+
+
+def test_changes_of_a_history_are_audited(cluster):
+    client, name = create_client(cluster, "operator"), "audited"
+    write_blocks(TABLE, cluster.data_root, name, worker_count=2)
+    client.create_dataset(name, 2)
+    client.commit_dataset(name)
+    client.tag_snapshot(name, "filed")
+    client.delete_tag(name, "filed")
+    client.vacuum_dataset(name, 2, dry_run=True)
+    client.vacuum_dataset(name, 1)
+    client.alter_dataset(name, replica_count=2)
+    client.delete_dataset(name)
+    for event, fields in {
+        "tag_added": {"tag": "filed"},
+        "tag_deleted": {"tag": "filed"},
+        "dataset_vacuumed": {"keep": 1, "erase": []},
+        "dataset_altered": {"replica_count": 2},
+        "dataset_deleted": {},
+    }.items():
+        (line,) = list_audit_lines(cluster, event, dataset=name)
+        assert line.items() >= {"submitter": "operator", **fields}.items()

@@ -91,7 +91,7 @@ def test_a_malformed_change_names_its_line(line, cause):
 @pytest.mark.parametrize(
     ("fields", "cause"),
     [
-        ({"format": 2}, "reads `format` 1, not 2"),
+        ({"format": 2}, "must be the number 1, not 2"),
         ({"name": None}, "needs a `name`"),
         ({"name": "a/b"}, "`name` must have"),
         ({"dataset": "a b"}, "`dataset` must be"),

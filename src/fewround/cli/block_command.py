@@ -1,17 +1,20 @@
-"""`fewround block list` and `split`."""
+"""`fewround block list`, `split` and `vacuum`."""
 
 import re
 from argparse import ArgumentParser, Namespace
 from collections import Counter
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
-from fewround.cli.arguments import UsageError, parse_count
+from fewround.cli.arguments import UsageError, add_client_arguments, create_client, parse_count
+from fewround.cli.dataset_text import format_section
 from fewround.cli.output import print_csv, print_document, print_json
 from fewround.client.text import escape_text, format_count, format_table
 from fewround.errors import RefusalError
+from fewround.producer.vacuum import vacuum_directory
 from fewround.protocol.datasets import FileEntry
 from fewround.storage.scanner import scan_directory
 from fewround.storage.split import split_block
@@ -92,4 +95,30 @@ def run_block_split(arguments: Namespace) -> int:
         "hold them in the dataset's directory; no commit is needed."
     )
     print_document({"pieces": msgspec.to_builtins(pieces)}, text, arguments.json)
+    return 0
+
+
+def add_block_vacuum_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument(
+        "directory", type=Path, metavar="DIRECTORY", help="a copy of the dataset, with _retained/"
+    )
+    parser.add_argument("--dataset", metavar="NAME", help="default: the name of DIRECTORY")
+    parser.add_argument("--dry-run", action="store_true", help="only print what would be deleted")
+    add_client_arguments(parser)
+
+
+def run_block_vacuum(arguments: Namespace) -> int:
+    if not (directory := arguments.directory).is_dir():
+        raise UsageError(f"{directory} is not a directory")
+    dataset = directory.resolve().name if arguments.dataset is None else arguments.dataset
+    classify_blocks = partial(create_client(arguments).classify_blocks, dataset)
+    report = vacuum_directory(directory, classify_blocks, arguments.dry_run)
+    verb = "Dry run: would delete" if arguments.dry_run else "Deleted"
+    lines = [
+        *format_section(verb, report.deleted),
+        *format_section(f"Kept, because no snapshot of {dataset} has had them", report.unknown),
+        f"{verb} {format_count(len(report.deleted), 'file')} ({report.byte_count / 2**20:,.1f} MiB)"
+        f", and left {report.needed_count:,} that kept snapshots need",
+    ]
+    print_document(msgspec.to_builtins(report), "\n".join(lines), arguments.json)
     return 0

@@ -5,7 +5,7 @@ from __future__ import annotations
 from argparse import ArgumentTypeError, Namespace, _ActionsContainer
 
 from fewround import TYPE_CHECKING
-from fewround.cli.arguments import UsageError, parse_row_count
+from fewround.cli.arguments import UsageError, parse_finite_number, parse_row_count
 
 if TYPE_CHECKING:
     from typing import Any, TypeVar
@@ -15,7 +15,7 @@ if TYPE_CHECKING:
 # Each has the name of its argument of `create_commit_request`.
 _PLAIN_OPTIONS = (
     *("delivery", "delivery_name", "previous", "expect_rows", "files", "remove", "reinstate"),
-    *("allow_repeats", "remove_tables", "parent", "base"),
+    *("allow_repeats", "remove_tables", "parent", "base", "availability_timeout"),
 )
 
 
@@ -26,6 +26,12 @@ def add_commit_options(parser: _ActionsContainer) -> None:
         action="extend",
         metavar="FILE",
         help="the producer's delivery file; several for a backlog or for parts",
+    )
+    parser.add_argument(
+        "--availability-timeout",
+        type=parse_finite_number,
+        metavar="SECONDS",
+        help="the wait for a holder of each added file (default: 10)",
     )
     parser.add_argument("--dry-run", action="store_true", help="only print the changes")
     parser.add_argument(
@@ -71,7 +77,7 @@ def add_commit_options(parser: _ActionsContainer) -> None:
         "--base",
         action="append",
         metavar="SNAPSHOT",
-        help="the preceding delivery's snapshot; refuse if a later one shows that this may be late",
+        help="ignored; use --previous",
     )
 
 

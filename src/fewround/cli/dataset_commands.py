@@ -138,7 +138,10 @@ def _write_proposal(outcome: dict[str, Any], path: str) -> None:
     from fewround.protocol.delivery_files import encode_delivery
 
     if outcome.get("proposal") is None:
-        raise OSError(f"cannot write {path}: this dry run proposes no delivery")
+        raise OSError(
+            f"cannot write {path}: this dry run has no proposal, because its name is committed, "
+            "it is refused before the scan, or it has over 300,000 changes"
+        )
     labels = {
         change["previous_id"] or change["id"]: change["previous_path"] or change["path"]
         for change in outcome["changes"]

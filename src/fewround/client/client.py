@@ -11,6 +11,7 @@ from fewround.client.connection import quote_segment
 from fewround.client.datasets import DatasetMethods
 from fewround.client.errors import ClientError
 from fewround.client.frames import Description, Evaluation, TermTests
+from fewround.client.history import HistoryMethods
 from fewround.client.models import ModelMethods
 from fewround.client.submissions import (
     check_setting_names,
@@ -38,7 +39,7 @@ POLL_SECONDS = 0.25  # the interval between progress reports; a result is return
 _QUIET_POLL_SECONDS = 0.75  # without progress reports; below `PENDING_INTERVAL_SECONDS`
 
 
-class Client(DatasetMethods, ModelMethods):
+class Client(DatasetMethods, HistoryMethods, ModelMethods):
     """A connection to the cluster of the file `config`, by default that of FEWROUND_CONFIG.
 
     A request raises `ClientError` after `timeout` seconds without a serving coordinator.

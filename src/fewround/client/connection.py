@@ -55,6 +55,8 @@ class Connection:
         """
         request = dict(body[key] if key else body)
         segments: dict[str, bytes] = {}
+        if request.pop("base", None):
+            self._on_notice("--base is ignored. To order commits, pass --name and --previous.")
         if paths := request.get("delivery_files"):
             request["delivery_files"], segments = _read_delivery_files(paths)
         elif request.get("parent") is None and not request.get("deliveries"):

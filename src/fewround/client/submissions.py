@@ -54,6 +54,7 @@ def create_commit_request(
     column_types: Mapping[str, str] | None = None,
     parent: str | None = None,
     base: str | Iterable[str] | None = None,
+    availability_timeout: float | None = None,
 ) -> Document:
     """Return the request for a commit, in which `delivery_files` has paths until it is sent.
 
@@ -65,6 +66,7 @@ def create_commit_request(
     only the new and replaced ones. `remove`, `reinstate` and `allow_repeats` are globs.
     Without `delivery`, `parent` defaults to the snapshot that is the latest when the call begins.
     `column_types` changes the types of columns, as in `{"zip": "text"}`.
+    `availability_timeout` is the wait for a holder of each added block. `base` is ignored.
     """
     if isinstance(files, str | os.PathLike):
         raise TypeError("files must be a list of paths, or a mapping from paths to hashes")
@@ -83,6 +85,7 @@ def create_commit_request(
         "delivery_files": [os.fspath(path) for path in paths] or None,
         "name": delivery_name,
         "previous": previous,
+        "availability_timeout": availability_timeout,
         "table_versions": dict(table_versions or {}) or None,
         "tables": dict(tables or {}) or None,
         "remove_tables": list_strings(remove_tables) or None,

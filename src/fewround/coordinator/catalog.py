@@ -10,7 +10,7 @@ from fewround.coordinator.manifests.assignments import Assignment, decode_entry,
 from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import convert_to_compact
 from fewround.coordinator.manifests.full import expand_result, insert_blocks
-from fewround.errors import abbreviate_names, suggest_match
+from fewround.errors import RefusalError, abbreviate_names, suggest_match
 from fewround.protocol.api import AnySubmission, JobStatus
 from fewround.protocol.block_table import sort_blocks
 from fewround.protocol.datasets import Block, Snapshot
@@ -40,13 +40,22 @@ def get_job(repository: Repository, job_id: str) -> JobStatus:
 def resolve_snapshot(dataset: DatasetRecord, requested: str | None) -> str:
     """Return the snapshot's id, which is empty if nothing is committed yet.
 
-    `requested` is "latest", a snapshot's id or a delivery's name.
+    `requested` is "latest", a snapshot's id, a tag or a delivery's name.
     """
     if requested is None or requested == "latest":
         return dataset.latest_snapshot or ""
     if requested in dataset.snapshots:
         return requested
-    if delivery := dataset.deliveries.get(requested):
+    delivery = dataset.deliveries.get(requested)
+    if tagged_id := dataset.tags.get(requested):
+        if delivery and delivery.snapshot != tagged_id:
+            raise ApiError(
+                "conflict",
+                f"{requested!r} is both a tag and a delivery. Pass the id of the tag's snapshot, "
+                f"{tagged_id}, or that of the delivery's, {delivery.snapshot}.",
+            )
+        return tagged_id
+    if delivery:
         if delivery.is_superseded:
             raise ApiError(
                 "not_found",
@@ -57,8 +66,22 @@ def resolve_snapshot(dataset: DatasetRecord, requested: str | None) -> str:
     raise ApiError(
         "not_found",
         f"Dataset {dataset.name!r} has no snapshot {requested!r}. "
-        f"`fewround dataset show {dataset.name}` lists its snapshots.",
+        f"`fewround dataset history {dataset.name}` lists its snapshots.",
     )
+
+
+def check_unexpired(dataset: DatasetRecord, snapshot_id: str) -> None:
+    """Refuse a job whose snapshot has expired. A vacuum keeps that of a job that is saved."""
+    if snapshot_id not in dataset.snapshots:
+        message = f"The dataset {dataset.name!r} of snapshot {snapshot_id} was deleted."
+        raise RefusalError("expired_snapshot", message, [snapshot_id])
+    if dataset.is_expired(snapshot_id):
+        raise RefusalError(
+            "expired_snapshot",
+            f"Snapshot {snapshot_id} has expired through `fewround dataset vacuum`, so its files "
+            f"may be deleted. `fewround dataset history {dataset.name}` lists the kept snapshots.",
+            [snapshot_id],
+        )
 
 
 async def load_fits(repository: Repository, submission: AnySubmission) -> dict[str, SavedFit]:

@@ -112,7 +112,7 @@ async def _create_dataset(request: web.Request, leader: Leader) -> web.Response:
         "dataset_created", submitter=get_submitter(request).name, dataset=creation.name
     ):
         await leader.repository.create_dataset(creation)
-    return await _describe_dataset(leader, creation.name)
+    return await create_description_response(leader, creation.name)
 
 
 async def _list_datasets(_: web.Request, leader: Leader) -> web.Response:
@@ -120,7 +120,7 @@ async def _list_datasets(_: web.Request, leader: Leader) -> web.Response:
 
 
 async def _get_dataset(request: web.Request, leader: Leader) -> web.Response:
-    return await _describe_dataset(leader, _get_dataset_name(request, leader))
+    return await create_description_response(leader, get_dataset_name(request, leader))
 
 
 async def _get_latest_snapshot(request: web.Request, leader: Leader) -> web.Response:
@@ -129,7 +129,7 @@ async def _get_latest_snapshot(request: web.Request, leader: Leader) -> web.Resp
 
 
 async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
-    name = _get_dataset_name(request, leader)
+    name = get_dataset_name(request, leader)
     commit: CommitRequest = await read_body(request, CommitRequest, {})
     async with leader.uploads.expand_request(commit) as whole_commit:
         outcome = await run_commit(leader, name, whole_commit, get_submitter(request).name)
@@ -142,7 +142,7 @@ async def _save_upload(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _get_missing_files(request: web.Request, leader: Leader) -> web.Response:
-    name, worker = _get_dataset_name(request, leader), request.match_info["worker"]
+    name, worker = get_dataset_name(request, leader), request.match_info["worker"]
     inventories = await leader.driver.scan_dataset(name)
     if worker not in (workers := {*leader.repository.datasets[name].members, *inventories}):
         message = f"Worker {worker!r} is neither a member of dataset {name!r} nor connected."
@@ -153,7 +153,7 @@ async def _get_missing_files(request: web.Request, leader: Leader) -> web.Respon
 
 
 async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
-    name = _get_dataset_name(request, leader)
+    name = get_dataset_name(request, leader)
     worker = request.match_info["worker"]
     if_silent = read_query(request).if_silent
     try:
@@ -170,7 +170,7 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
             leader.driver.core.get_locations(name).retired_workers.add(worker)
     except KeyError as error:
         raise ApiError("not_found", error.args[0]) from None
-    return await _describe_dataset(leader, name)
+    return await create_description_response(leader, name)
 
 
 async def _get_status(_: web.Request, leader: Leader) -> web.Response:
@@ -183,7 +183,7 @@ async def _confirm_store(request: web.Request, leader: Leader) -> web.Response:
     return create_json_response(leader.describe_cluster())
 
 
-async def _describe_dataset(leader: Leader, name: str) -> web.Response:
+async def create_description_response(leader: Leader, name: str) -> web.Response:
     inventories = await leader.driver.scan_dataset(name)
     for worker, inventory in inventories.items() if leader.is_serving else ():
         await leader.members.record_inventory(name, worker, inventory)
@@ -196,7 +196,7 @@ async def _describe_dataset(leader: Leader, name: str) -> web.Response:
     return create_json_response(description)
 
 
-def _get_dataset_name(request: web.Request, leader: Leader) -> str:
+def get_dataset_name(request: web.Request, leader: Leader) -> str:
     return catalog.get_dataset(leader.repository, request.match_info["name"]).name
 
 

@@ -377,6 +377,8 @@ class JobService:
                 return job
         if earlier is None or earlier.status in ("cancelled", "failed"):
             return None
+        if earlier.snapshot in self._repository.datasets[earlier.dataset].deleted_snapshots:
+            return None
         is_same_request = await self._is_same_request(earlier, submission)
         if earlier.reason:
             is_same_input = is_same_request and earlier.snapshot == status.snapshot
@@ -577,6 +579,7 @@ class JobService:
         if not status.snapshot:
             message = f"Nothing is committed yet. Run `fewround dataset commit {status.dataset}`."
             raise RefusalError("uncommitted_changes", message, [status.dataset])
+        catalog.check_unexpired(self._repository.datasets[status.dataset], status.snapshot)
         return await self._repository.load_snapshot(status.dataset, status.snapshot)
 
     async def _execute_job(

@@ -24,6 +24,7 @@ from fewround.coordinator.core.events import (
 from fewround.coordinator.core.worker_registry import LATE_SECONDS, Liveness
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.history.block_states import BlockStates
 from fewround.coordinator.jobs import JobService
 from fewround.coordinator.members import MemberRecorder
 from fewround.coordinator.runs import RunService
@@ -109,6 +110,8 @@ class Leader:
         self.refused_commits = LruCache[tuple[str, str], CommitOutcome](_REFUSED_COMMIT_COUNT)
         self.accepted_commits = LruCache[tuple[str, str], CommitOutcome](_ACCEPTED_COMMIT_COUNT)
         self.uploads = Uploads()
+        self.block_states = BlockStates(repository)
+        self.listing_lock = asyncio.Lock()  # a list of files can take hundreds of megabytes
         self.members = MemberRecorder(repository)
         self.admission_count = 0
         self._name = name

@@ -120,7 +120,7 @@ async def _load_result(leader: Leader, job_id: str, result_type: type[ResultType
     if (JOB_KINDS[job.kind].result_type, job.status) != (result_type, "complete"):
         message = f"Job {job_id} is a {job.status} {job.kind} job, not a complete {kind} job."
         raise ApiError("conflict", message)
-    summary = leader.repository.datasets[job.dataset].snapshots[job.snapshot].summary
+    summary = leader.repository.datasets[job.dataset].get_snapshot_record(job.snapshot).summary
     is_listed = summary.block_count <= _MAXIMUM_LISTED_BLOCK_COUNT
     content = await leader.jobs.load_result(job_id, "full" if is_listed else "compact")
     return msgspec.json.decode(content, type=result_type)

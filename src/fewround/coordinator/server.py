@@ -13,6 +13,7 @@ from fewround.coordinator import metrics
 from fewround.coordinator.access.tokens import authenticate_worker, list_tokens
 from fewround.coordinator.connection import DirectConnection
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.history_routes import create_history_routes
 from fewround.coordinator.http_api import create_client_routes
 from fewround.coordinator.leader import Access
 from fewround.coordinator.middleware import (
@@ -61,6 +62,7 @@ def create_application() -> web.Application:
     application.add_routes(
         [
             *create_client_routes(),
+            *create_history_routes(),
             *create_review_routes(),
             *create_model_routes(),
             web.get(CONNECT_PATH, _connect_worker),

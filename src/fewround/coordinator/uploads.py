@@ -2,8 +2,10 @@
 
 import asyncio
 import hashlib
+import io
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
+from typing import Any
 
 import zstandard
 from msgspec.structs import replace
@@ -81,6 +83,24 @@ class Uploads:
         return segments
 
 
+class _SegmentStream(io.RawIOBase):
+    """The content of compressed segments. zstandard's own reader never returns from no input."""
+
+    def __init__(self, segments: Iterable[bytes]) -> None:
+        self._contents = map(zstandard.decompress, segments)
+        self._current = io.BytesIO()
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any, /) -> int:
+        while not (byte_count := self._current.readinto(buffer)):
+            if (content := next(self._contents, None)) is None:
+                break
+            self._current = io.BytesIO(content)
+        return byte_count
+
+
 def _compress(digest: str, content: bytes) -> bytes:
     if (actual := hashlib.sha256(content).hexdigest()) != digest:
         raise ApiError("invalid_request", f"The SHA-256 of the upload is {actual}, not {digest}.")
@@ -93,8 +113,7 @@ def _decode_files(
 ) -> tuple[Delivery, ...]:
     deliveries, remaining_count = [], MAXIMUM_DELIVERY_CHANGE_COUNT
     for file, segments in zip(files, contents, strict=True):
-        decompressor = zstandard.ZstdDecompressor()
-        stream = decompressor.stream_reader(b"".join(segments), read_across_frames=True)
+        stream = io.BufferedReader(_SegmentStream(segments))
         delivery = decode_delivery(stream, file.name, remaining_count)
         remaining_count -= len(delivery.additions) + len(delivery.removals)
         deliveries.append(delivery)

@@ -22,7 +22,7 @@ MAXIMUM_PATH_LENGTH = 4096
 _CHANGE_FIELDS = ("additions", "removals", "remove_globs")
 _HEADER_KEYS = (
     "format",
-    *(name for name in Delivery.__struct_fields__ if name not in _CHANGE_FIELDS),
+    *(name for name in Delivery.__struct_fields__ if name not in (*_CHANGE_FIELDS, "reverts")),
     "has_end_line",
 )
 _BLOCK_ID = re.compile(r"[0-9a-fA-F]{32}")
@@ -150,11 +150,11 @@ def parse_path(text: str) -> str:
 
 def _parse_header(line: str) -> tuple[Delivery, bool]:
     """Return the delivery without its changes, and whether the file must have an end line."""
-    fields = msgspec.json.decode(line, type=dict[str, Any])
-    if "format" not in fields:
+    fields = msgspec.json.decode(line)
+    if not isinstance(fields, dict) or "format" not in fields:
         raise ValueError('expected a header such as {"format": 1, "dataset": "d", "name": "n"}')
     if (version := fields.pop("format")) != FORMAT_VERSION:
-        raise ValueError(f"this release reads `format` {FORMAT_VERSION}, not {version!r:.40}")
+        raise ValueError(f"`format` must be the number {FORMAT_VERSION}, not {version!r:.40}")
     for key in fields:
         if key in (*_Change.__struct_fields__, *_CHANGE_FIELDS):
             raise ValueError(f"`{key}` is in the header. Put each change on a line of its own")

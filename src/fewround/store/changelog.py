@@ -121,7 +121,8 @@ def compute_snapshot_id(
     dataset: DatasetRecord, blocks: PackedBlocks[HeldBlock], schema: Schema | None
 ) -> str:
     """The id depends on the whole history, so a restored store cannot reuse it for other blocks."""
-    history = (dataset.name, dataset.latest_snapshot, str(blocks.digest), schema)
+    parent = dataset.latest_snapshot or dataset.deleted_sequence or None
+    history = (dataset.name, parent, str(blocks.digest), schema)
     return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(history, order="deterministic"))
 
 

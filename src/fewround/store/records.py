@@ -139,7 +139,7 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     replica_count: int
     worker_local_paths: bool
     key_columns: tuple[str, ...] = ()  # empty stands for all columns
-    key_version: int = 0  # the number of changes of `key_columns` or `row_identity`
+    key_version: int = 0  # the number of changes of the key, or by `dataset alter`
     row_identity: RowIdentity | None = None  # without `key_columns`; None until it is chosen
     require_deliveries: bool = False
     members: tuple[str, ...] = ()
@@ -153,16 +153,33 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     sequence: int = 0  # of the last log entry; an entry that changes only holders has no snapshot
     checkpoint_sequence: int = 0
     replay_cost: int = 0  # of the log entries after the checkpoint, in blocks
+    tags: dict[str, str] = {}  # the snapshot of each
+    # The snapshots up to this sequence have expired, except for `kept_snapshots`.
+    expired_sequence: int = 0
+    kept_snapshots: frozenset[str] = frozenset()
+    # Deleted datasets of this name have the log up to this sequence. Their jobs' manifests need it.
+    deleted_sequence: int = 0
+    deleted_snapshots: dict[str, SnapshotRecord] = {}
+    is_deleted: bool = False  # the record only keeps that log
     # By worker, the table of the blocks that it held according to the log entries before format 5.
     legacy_tables: dict[str, str] = {}
     # Fields of the formats before 5, which `migration` converts and clears.
     table_versions: dict[str, WorkerTableVersion] = {}
     change_times: dict[str, float] = {}
 
+    def is_expired(self, snapshot_id: str) -> bool:
+        sequence = self.snapshots[snapshot_id].sequence
+        return sequence <= self.expired_sequence and snapshot_id not in self.kept_snapshots
+
+    def get_snapshot_record(self, snapshot_id: str) -> SnapshotRecord:
+        """Return the record of a snapshot, which may be that of a deleted dataset."""
+        return self.snapshots.get(snapshot_id) or self.deleted_snapshots[snapshot_id]
+
     def get_schema(self, snapshot_id: str | None) -> Schema | None:
         """Return None for no snapshot, and for one that a release before 0.4.0 committed."""
+        snapshots = self.snapshots if snapshot_id in self.snapshots else self.deleted_snapshots
         records = dropwhile(
-            lambda x: x.summary.id != snapshot_id, reversed(self.snapshots.values())
+            lambda record: record.summary.id != snapshot_id, reversed(snapshots.values())
         )
         return next((record.schema for record in records if record.schema is not None), None)
 

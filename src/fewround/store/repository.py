@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence, Set
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence, Set
 from contextlib import nullcontext
 from itertools import islice
 from typing import Self
@@ -29,6 +29,7 @@ from fewround.store.changelog import (
     pack_blocks,
     replay_entries,
 )
+from fewround.store.dataset_index import DatasetIndex, create_deleted_record
 from fewround.store.fenced_store import FencedStore, compress_blob
 from fewround.store.identities import IdentitySet
 from fewround.store.interface import (
@@ -45,6 +46,7 @@ from fewround.store.records import (
     COMMIT_PREFIX,
     DATASET_PREFIX,
     DELIVERY_PREFIX,
+    FAILURE_PREFIX,
     IDENTITY_PREFIX,
     JOB_PREFIX,
     REFUSAL_PREFIX,
@@ -73,7 +75,7 @@ class Repository(JobRepository):
     def __init__(self, store: FencedStore, previous: "Repository | None") -> None:
         super().__init__(store)
         self.refusals = RefusalLog({})
-        self._datasets: dict[str, DatasetRecord] = {}
+        self._datasets = DatasetIndex()
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._blocks: dict[str, tuple[int, PackedBlocks[HeldBlock]]] = {}  # with their sequence
         self._committed_ids: dict[str, IdentitySet] = {}
@@ -133,7 +135,8 @@ class Repository(JobRepository):
         """Create a dataset. After its first snapshot, its counts and kind of paths are fixed."""
         layout = {name: getattr(creation, name) for name in _LAYOUT_FIELDS}
         existing = self._datasets.get(creation.name)
-        dataset = replace(existing, **layout) if existing else DatasetRecord(**layout)
+        known = existing or self._datasets.deleted.get(creation.name)
+        dataset = replace(known, **layout, is_deleted=False) if known else DatasetRecord(**layout)
         if creation.key_columns is not None or creation.row_identity:
             key = creation.key_columns or (), creation.row_identity
             dataset = replace(dataset, key_columns=key[0], row_identity=key[1])
@@ -151,7 +154,8 @@ class Repository(JobRepository):
             raise ConflictError(
                 f"Dataset {creation.name!r} exists with worker_count={existing.worker_count}, "
                 f"replica_count={existing.replica_count} and "
-                f"worker_local_paths={existing.worker_local_paths}. Choose another name."
+                f"worker_local_paths={existing.worker_local_paths}. Choose another name, "
+                "or change the counts with `fewround dataset alter`."
             )
         if dataset != existing:
             await self._save_dataset(dataset)
@@ -164,6 +168,28 @@ class Repository(JobRepository):
         await self._save_dataset(dataset := update(self._datasets[name]))
         return dataset
 
+    @serialize_write
+    async def delete_dataset(
+        self, name: str, check: Callable[[DatasetRecord], None], other_prefixes: Sequence[str] = ()
+    ) -> None:
+        """Delete a dataset and the module records `other_prefixes`, unless `check` raises."""
+        check(dataset := self._datasets[name])
+        deleted = create_deleted_record(dataset)
+        prefixes = [f"{key}{name}/" for key in (COMMIT_PREFIX, DELIVERY_PREFIX, FAILURE_PREFIX)]
+        # These locks end the loads that would put the deleted dataset's state in a cache.
+        async with (
+            self._cache_locks[CHANGE_PREFIX + name],
+            self._cache_locks[IDENTITY_PREFIX + name],
+        ):
+            records = _create_dataset_records(deleted)
+            await self.write_records(records, [*prefixes, *other_prefixes], use_reserve=True)
+            self._datasets.deleted[name] = deleted
+            for cache in (self._datasets, self._committed_ids, self._earlier):
+                cache.pop(name, None)
+            self._blocks[name] = (deleted.sequence, NO_BLOCKS)
+        times = self._failure_times.items()
+        self._failure_times = {key: at for key, at in times if not key.startswith(f"{name}/")}
+
     def find_delivery(self, dataset: str, name: str) -> DeliveryRecord | None:
         return self._datasets[dataset].deliveries.get(name)
 
@@ -175,7 +201,7 @@ class Repository(JobRepository):
     async def add_members(self, name: str, workers: Set[str], *, is_new: bool = False) -> None:
         """With `is_new`, the added workers are also `new_members`."""
         dataset = self._datasets[name]
-        if added := workers - set(dataset.members):
+        if not dataset.is_deleted and (added := workers - set(dataset.members)):
             members = tuple(sorted({*dataset.members, *added}))
             new_members = tuple(sorted({*dataset.new_members, *(added if is_new else ())}))
             await self._save_dataset(replace(dataset, members=members, new_members=new_members))
@@ -242,7 +268,7 @@ class Repository(JobRepository):
     async def load_snapshot(self, name: str, snapshot_id: str) -> Snapshot:
         """Return a snapshot: the same object while it is among those used most recently."""
         dataset = self._datasets[name]
-        record = dataset.snapshots[snapshot_id]
+        record = dataset.get_snapshot_record(snapshot_id)
         if snapshot_id == dataset.latest_snapshot:
             return self._cache_snapshot(dataset, snapshot_id, await self.load_blocks(dataset))
         if snapshot := self._snapshots.get_value((name, snapshot_id)):
@@ -259,6 +285,20 @@ class Repository(JobRepository):
             snapshot = _create_snapshot(dataset, snapshot_id, blocks)
             self._replayed.put_value((name, snapshot_id), snapshot)
             return snapshot
+
+    async def iterate_snapshots(
+        self, dataset: DatasetRecord, snapshot_ids: Iterable[str]
+    ) -> AsyncIterator[Snapshot]:
+        """Yield the snapshots, which are in commit order. No log entry is replayed twice."""
+        sequence, blocks = 0, NO_BLOCKS
+        for snapshot_id in snapshot_ids:
+            record = dataset.snapshots[snapshot_id]
+            if sequence < record.checkpoint_sequence:
+                sequence, blocks = record.checkpoint_sequence - 1, NO_BLOCKS
+            blocks = await self._replay_log(dataset.name, sequence + 1, record.sequence, blocks)
+            _check_blocks(dataset, snapshot_id, blocks)
+            sequence = record.sequence
+            yield _create_snapshot(dataset, snapshot_id, blocks)
 
     async def load_committed_ids(self, name: str) -> Set[str]:
         """Return every identity committed so far, as an immutable object."""
@@ -293,6 +333,8 @@ class Repository(JobRepository):
         """
         name, current = expected.name, self._datasets[expected.name]
         is_retired = not set(current.members).issuperset(expected.members)
+        if current.is_deleted:
+            raise ConflictError(f"Dataset {name!r} was deleted during the commit.")
         if is_retired or _get_commit_state(current) != _get_commit_state(expected):
             raise ConflictError(f"Dataset {name!r} changed during the commit. Commit again.")
         if (job := self._jobs.get(request_id or "")) and job.status in FINAL_STATES:
@@ -422,8 +464,14 @@ class Repository(JobRepository):
     async def _load_identity_set(self, name: str) -> IdentitySet:
         async with self._cache_locks[IDENTITY_PREFIX + name]:
             if name not in self._committed_ids:
-                known, _, identities = self._earlier.get(name, (0, None, IdentitySet(b"")))
-                last = self._datasets[name].sequence
+                dataset, earlier = self._datasets[name], self._earlier.get(name)
+                known, identities, last = (
+                    dataset.deleted_sequence,
+                    IdentitySet(b""),
+                    dataset.sequence,
+                )
+                if earlier and earlier[0] > dataset.deleted_sequence:
+                    known, _, identities = earlier
                 content = b"".join(await self._read_log(IDENTITY_PREFIX, name, known + 1, last))
                 self._committed_ids[name] = await asyncio.to_thread(identities.merge_new, content)
             return self._committed_ids[name]
@@ -440,7 +488,7 @@ def _check_blocks(
     dataset: DatasetRecord, snapshot_id: str | None, blocks: PackedBlocks[HeldBlock]
 ) -> None:
     """Compare replayed `blocks` with the counts that the snapshot's commit recorded."""
-    record = dataset.snapshots.get(snapshot_id or "")
+    record = dataset.get_snapshot_record(snapshot_id) if snapshot_id else None
     expected = (record.summary.block_count, record.summary.row_count) if record else (0, 0)
     if (len(blocks), blocks.row_count) != expected:
         cause = f"it does not give the blocks and rows of snapshot {snapshot_id}"
@@ -462,7 +510,7 @@ def _get_commit_state(dataset: DatasetRecord) -> tuple[object, ...]:
     return dataset.sequence, len(dataset.deliveries), dataset.key_version, *settings
 
 
-async def _read_datasets(store: FencedStore) -> dict[str, DatasetRecord]:
+async def _read_datasets(store: FencedStore) -> DatasetIndex:
     """Return the datasets in the current format. Another leader may commit between the reads."""
     datasets = await store.read_records(DATASET_PREFIX, DatasetRecord)
     snapshots, commits, backlogs = await asyncio.gather(
@@ -479,8 +527,9 @@ async def _read_datasets(store: FencedStore) -> dict[str, DatasetRecord]:
             0
         ].snapshot in owner.snapshots:
             owner.deliveries.update((item.name, item) for item in backlog)
-    return datasets
+    return DatasetIndex(datasets)
 
 
 def _create_dataset_records(dataset: DatasetRecord) -> dict[str, object]:
-    return {DATASET_PREFIX + dataset.name: replace(dataset, snapshots={}, deliveries={})}
+    record = replace(dataset, snapshots={}, deliveries={}, deleted_snapshots={})
+    return {DATASET_PREFIX + dataset.name: record}

@@ -79,7 +79,9 @@ def attach_snapshots(
         if key != format_sequence_key("", name, snapshot.sequence):
             raise StoreCorruptionError(SNAPSHOT_PREFIX + key, "it has another sequence")
         if name in datasets and snapshot.sequence <= datasets[name].sequence:
-            datasets[name].snapshots[snapshot.summary.id] = snapshot
+            owner = datasets[name]
+            is_own = snapshot.sequence > owner.deleted_sequence
+            (owner.snapshots if is_own else owner.deleted_snapshots)[snapshot.summary.id] = snapshot
     for name, dataset in datasets.items():
         if dataset.latest_snapshot != next(reversed(dataset.snapshots), None):
             cause = f"its snapshot {dataset.latest_snapshot} is not the last one stored"

@@ -10,6 +10,7 @@ from fewround.protocol.messages import CONNECT_PATH
 
 _ROUTES_WITHOUT_CLIENT_TOKEN = {"/healthz", "/readyz", CONNECT_PATH}
 _SUBMIT_ROUTES = {("POST", "/v1/jobs"), ("POST", "/v1/jobs/{job_id}/cancel")}
+_QUERY_ROUTES = {("POST", "/v1/datasets/{name}/block-states")}  # they read, with a body
 READ_METHODS = ("GET", "HEAD")
 
 _Owner = TypeVar("_Owner")
@@ -33,7 +34,7 @@ UNNAMED_SUBMITTER = Submitter(None, "administer")
 
 def get_required_role(method: str, route: str) -> Role | None:
     """`route` is a path pattern. A new route that writes needs "administer" by default."""
-    if method in READ_METHODS:
+    if method in READ_METHODS or (method, route) in _QUERY_ROUTES:
         return None if route in _ROUTES_WITHOUT_CLIENT_TOKEN else "read"
     return "submit" if (method, route) in _SUBMIT_ROUTES else "administer"
 

@@ -1,0 +1,1 @@
+"""The past of a dataset: its listings, tags, reverts, expiry and deletion."""
