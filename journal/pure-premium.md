@@ -1,5 +1,7 @@
 # What a pure premium compares
 
+Since 0.6.0, the roles are [declared](declared-premium-roles.md), and leaks are checked only on one snapshot.
+
 ## The actual amount
 
 The amount was zero outside the severity model's filter, because that filter usually avoids 0 / 0. But

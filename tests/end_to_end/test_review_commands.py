@@ -45,7 +45,9 @@ def deployment(tmp_path_factory):
         first = cluster.client.fit("policies", f"claims ~ {TERMS}", exposure="exposure")
         write_block(root, "north", "policies", "a.parquet", policies[:1900])
         write_block(root, "south", "policies", "c.parquet", create_policies(3000, seed=3))
-        cluster.client.commit_dataset("policies", expect_rows=len(policies) + 2900)
+        cluster.client.commit_dataset(
+            "policies", remove=["a.parquet"], expect_rows=len(policies) + 2900
+        )
         second = cluster.client.fit("policies", f"claims ~ {TERMS}", exposure="exposure")
         write_block(root, "south", "policies", "old.parquet", policies[:2000])  # keeps it reachable
         yield cluster, first, second

@@ -137,9 +137,10 @@ class Fit:
         """Return the mean response of each row, with the model's exposure and offset columns.
 
         `frame` is a pandas frame, whose index the result keeps, a Polars frame, an Arrow table,
-        a dictionary of columns, or one row. A later period counts as the latest, and any other
-        unknown level without a fallback raises `RefusalError`. The logger `fewround` warns of rows
-        outside the fitted range, and of rows that count as another level. `column_types` declares
+        a dictionary of columns, or one row. A later period counts as the latest, and an unseen
+        level with credibility as the average. Any other unknown level without a fallback raises
+        `RefusalError`. The logger `fewround` warns of rows outside the fitted range, and of rows
+        that count as another level. `column_types` declares
         how `frame` stores a column, as in `{"zip": "text"}`.
         """
         import logging
