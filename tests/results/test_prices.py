@@ -129,7 +129,7 @@ def test_step_at_an_end_of_a_float32_column_has_a_row(term, condition, has_evalu
 @pytest.mark.parametrize("has_evaluation", [False, True])
 @pytest.mark.parametrize(
     ("condition", "end"),
-    [("x >= 39000.3901", 39000.39), ("x * 2 > 78000.78", 39000.39), ("x < 59000.59", 59000.59)],
+    [("x >= 39000.3901", 39000.39), ("x * 2 >= 78000.78", 39000.39), ("x < 59000.59", 59000.59)],
 )
 def test_last_row_has_the_price_of_a_float32_maximum(condition, end, has_evaluation):
     rows = ROWS.assign(x=(1.1 * ROWS.value).clip(upper=end).astype("float32"))
