@@ -80,14 +80,11 @@ def test_removal_and_reinstatement_need_confirmation(cluster, tmp_path):
     assert f"Missing:\n  0.parquet  {block_id}" in text
     assert "at the last commit by w0" in text
     assert "0.parquet" in cluster.run_command("dataset", "commit", "removal", exit_code=3).stdout
-    cluster.run_command("dataset", "commit", "removal", "--remove", "0.*")
+    words = ["dataset", "commit", "removal", "--expect-rows", len(TABLE) - 2000]
+    cluster.run_command(*words, "--remove", "0.*")
     shutil.move(tmp_path / "saved", path)
-    with pytest.raises(RefusalError, match=r"not committed: 0\.parquet"):
-        fit_dataset(cluster, "removal")
-    assert (
-        "omitted_files" in cluster.run_command("dataset", "commit", "removal", exit_code=3).stdout
-    )
-    cluster.run_command("dataset", "commit", "removal", "--expect-rows", len(TABLE) - 2000)
+    assert "delivered again" in cluster.run_command(*words[:3], exit_code=3).stdout
+    cluster.run_command(*words)
     assert_matches_pooled_fit(fit_dataset(cluster, "removal"), TABLE[2000:])
     cluster.run_command("dataset", "commit", "removal", "--reinstate", "0.*")
     assert_matches_pooled_fit(fit_dataset(cluster, "removal"), TABLE)
@@ -100,11 +97,13 @@ def test_file_list_selects_paths_and_checks_hashes(cluster, tmp_path):
     (tmp_path / "list.txt").write_text("".join(lines).replace(changes[0]["id"], "0" * 32))
     assert cluster.run_json(*words, exit_code=3)["status"] == "refused"
     (tmp_path / "list.txt").write_text("".join(lines))
-    assert "unlisted_files" in cluster.run_command(*words, exit_code=3).stdout
+    assert "ambiguous_changes" in cluster.run_command(*words, exit_code=3).stdout
     cluster.run_command(*words, "--remove", "[3-5].parquet")
     assert_matches_pooled_fit(fit_dataset(cluster, "listed", snapshot="latest"), TABLE[:6000])
     (tmp_path / "list.txt").write_text(f"{changes[3]['id']}  {changes[3]['path']}")
-    outcome = cluster.run_json(*words, "--incremental", "--reinstate", "3.parquet")
+    outcome = cluster.run_json(
+        *words, "--incremental", "--reinstate", "3.parquet", "--expect-rows", 8000
+    )
     assert (outcome["status"], outcome["block_count"]) == ("committed", 4)
 
 
@@ -117,7 +116,7 @@ def test_replicas_and_a_retired_worker_do_not_change_the_estimate(cluster):
         assert "Under-replicated" in cluster.run_command("dataset", "show", "replicated").stdout
         assert "w2" in cluster.run_command("dataset", "commit", "replicated", exit_code=3).stdout
         assert cluster.run_json("dataset", "retire", "replicated", "w2")["members"] == ["w0", "w1"]
-        cluster.run_command("dataset", "commit", "replicated")
+        cluster.run_command("dataset", "commit", "replicated", "--expect-rows", len(TABLE))
     finally:
         cluster.recover()
 

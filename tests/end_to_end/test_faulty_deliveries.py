@@ -43,7 +43,7 @@ def test_claim_free_month_in_inner_partitions_breaks_the_delivery_limit(tmp_path
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         fit = cluster.client.fit("motor", "claims ~ age")
         write_months(4, seed=2)
-        cluster.client.commit_dataset("motor")
+        cluster.client.commit_dataset("motor", remove="*/part-*", expect_rows=720_000)
         process = cluster.run_command(
             "refit", fit.job_id, "--max-rate-change", "5%", exit_code=None
         )

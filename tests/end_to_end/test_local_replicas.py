@@ -9,6 +9,7 @@ import xxhash
 
 from fewround import CommitRefusedError
 from tests.support.cluster import run_cluster, run_command
+from tests.support.restoration import run_documented_steps
 
 WORKERS = ("w0", "w1")
 ROW_COUNT = 2000
@@ -69,13 +70,13 @@ def test_unchanged_list_commits_after_one_holder_splits(local_cluster, block_id,
     assert local_cluster.client.commit_dataset("claims", files=files)["row_count"] == ROW_COUNT
 
 
-def test_copy_at_another_path_is_reported_with_a_remedy(local_cluster):
-    source, path = (local_cluster.data_root / worker / "claims/1.parquet" for worker in WORKERS)
-    path = path.rename(path.with_name("replica.parquet"))
-    local_cluster.client.commit_dataset("claims", expect_rows=ROW_COUNT)
-    path.unlink()
-    process = local_cluster.run_command("dataset", "missing", "claims", "w1", exit_code=1)
-    assert process.stdout == "" and "w0:1.parquet" in process.stderr
-    path.write_bytes(source.read_bytes())
-    assert local_cluster.run_command("dataset", "missing", "claims", "w1").stdout == ""
+def test_documented_steps_restore_a_copy_under_its_id(local_cluster, block_id):
+    directory = local_cluster.data_root / "w1/claims"
+    (directory / "1.parquet").unlink()
+    listing = local_cluster.run_command("dataset", "missing", "claims", "w1").stdout
+    assert listing == f"w0\t1.parquet\t{block_id}.parquet\n"
+    words = ["dataset", "missing", "claims", "w1", "--holder", "w0"]
+    assert "--with-targets" in local_cluster.run_command(*words, exit_code=2).stderr
+    run_documented_steps(local_cluster, "w1", directory)
+    assert [path.name for path in directory.iterdir()] == [f"{block_id}.parquet"]
     assert local_cluster.client.commit_dataset("claims")["under_replicated_count"] == 0

@@ -37,7 +37,7 @@ def test_job_on_replaced_files_is_refused_at_once(cluster, tmp_path):
     path = create_dataset(cluster, "replaced")
     fit = fit_dataset(cluster, "replaced")
     write_table(RESTATED, path)
-    cluster.client.commit_dataset("replaced")
+    cluster.client.commit_dataset("replaced", remove=path.name, expect_rows=6000)
 
     words = ["evaluate", fit.job_id]
     refusal = cluster.run_command(*words, exit_code=3, timeout=60)
@@ -59,7 +59,7 @@ def test_job_on_removed_files_waits_for_a_member_until_it_is_retired(cluster):
     path = create_dataset(cluster, "retired")
     snapshot = cluster.client.get_dataset("retired")["snapshot"]
     path.unlink()
-    cluster.client.commit_dataset("retired", remove="first.parquet")
+    cluster.client.commit_dataset("retired", remove=path.name, expect_rows=3000)
     cluster.kill("w1")
     try:
         with pytest.raises(RefusalError, match="No reachable worker"):
@@ -78,7 +78,7 @@ def test_commit_ends_the_delay_of_a_job_whose_file_it_replaces(cluster):
     submission = {"dataset": "delayed", "snapshot": snapshot, "model": {"formula": FORMULA}}
     job_id = cluster.client.submit({"kind": "fit", **submission})["job_id"]
     wait_until(lambda: cluster.client.get_job(job_id)["status"] == "delayed")
-    cluster.client.commit_dataset("delayed")
+    cluster.client.commit_dataset("delayed", remove=path.name, expect_rows=6000)
     wait_until(lambda: cluster.client.get_job(job_id)["status"] == "refused")
 
 

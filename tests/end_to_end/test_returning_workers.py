@@ -8,8 +8,8 @@ import pytest
 from fewround import CommitRefusedError
 from fewround.coordinator.core.worker_registry import BRIEF_SILENCE_SECONDS
 from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, create_table, write_table
-from tests.end_to_end.test_worker_replacement import run_documented_steps
 from tests.support.cluster import is_listening, run_cluster, wait_until
+from tests.support.restoration import run_documented_steps
 
 COORDINATOR = "coordinator-1"
 ROW_COUNT = 4000
@@ -36,8 +36,8 @@ def wait_for_worker(cluster, name):
 
 
 def commit_correction(cluster, **options):
-    """The parent's row count does not waive a silent member, but the new file's hash does."""
-    with pytest.raises(CommitRefusedError, match="did not answer"):
+    """The parent's row count does not state a correction, but the new file's hash does."""
+    with pytest.raises(CommitRefusedError, match=r"--remove does not match|stated count"):
         cluster.client.commit_dataset("claims", expect_rows=2 * ROW_COUNT)
     files = {x["path"]: x["id"] for x in cluster.client.get_dataset("claims")["uncommitted"]}
     cluster.client.commit_dataset("claims", files=files, incremental=True, **options)
@@ -55,7 +55,8 @@ def test_replica_that_returns_with_a_removed_file_refuses_nothing(tmp_path):
         commit_correction(cluster, remove=["m2/run-1.parquet"])
         cluster.recover()
         check_result(cluster, cluster.client.submit(SUBMISSION), 0, 2)
-        assert cluster.client.commit_dataset("claims")["status"] == "unchanged"
+        outcome = cluster.client.commit_dataset("claims", expect_rows=2 * ROW_COUNT)
+        assert outcome["status"] == "unchanged"
 
 
 def test_repair_of_both_replicas_keeps_a_committed_correction(tmp_path):

@@ -2,7 +2,6 @@
 
 import os
 import re
-import shlex
 import shutil
 import subprocess
 from pathlib import Path
@@ -12,24 +11,11 @@ import pytest
 from fewround import ClientError
 from tests.coordinator.processes import TABLE, check_result, submit_fit
 from tests.end_to_end.portfolio import create_table, write_table
-from tests.support.cluster import COMMAND, create_environment, run_cluster
+from tests.support.cluster import run_cluster
 from tests.support.etcd import find_program
+from tests.support.restoration import PAGE, run_documented_steps
 
-PAGE = Path(__file__).parents[2] / "docs" / "monitoring.md"
 NAMES = ["#a", ";b", "-c", " d e ", "f\ng", "h\ti\r", "j\\k", "[l]*?", "é/m n", "$(o)'\""]
-
-
-def run_documented_steps(cluster, worker, destination):
-    script = re.search(r"```sh\n(.*?)```", PAGE.read_text(), re.S)[1].replace("w7", worker)
-    script = script.replace("$holder:/srv/fewround", f"{cluster.data_root}/$holder")
-    script = script.replace("/srv/fewround/claims", str(destination))
-    functions = f'fewround() {{ {shlex.join(COMMAND)} "$@"; }}\n'
-    functions += f'rsync() {{ {find_program("rsync")} "$@"; }}\n'
-    subprocess.run(
-        ["bash", "-e", "-o", "pipefail", "-c", functions + script],
-        env=create_environment(cluster.configuration_path),
-        check=True,
-    )
 
 
 def read_files(directory):
@@ -69,8 +55,9 @@ def test_an_emptied_worker_gets_its_files_back(cluster, is_commit_between):
     assert cluster.run_json("dataset", "missing", "claims", "w0")["files"] == listed
     assert cluster.client.find_missing_files("claims", "w1")["files"] == []
     cluster.recover()
-    if is_commit_between:  # the snapshot then no longer has w0 among the holders
-        assert cluster.client.commit_dataset("claims")["under_replicated_count"] == len(NAMES)
+    if is_commit_between:
+        outcome = cluster.client.commit_dataset("claims", expect_rows=1200 * len(NAMES))
+        assert outcome["under_replicated_count"] == len(NAMES)
     run_documented_steps(cluster, "w0", directory)
     assert read_files(directory) == expected
     assert_is_replicated(cluster)

@@ -283,9 +283,9 @@ async def test_half_of_the_workers_do_not_confirm_an_old_image(tmp_path, has_sta
     async with open_repository(SqliteStore(tmp_path / "store")) as repository:
         await repository.create_dataset(DatasetCreation(name="claims", worker_count=2))
         blocks = {X.block_id: HeldBlock(X.block_id, X.path, X.row_count, ("other", "worker"))}
-        times = {"other": 1.0, "worker": 1.0}
+        members = "other", "worker"
         await repository.commit_snapshot(
-            repository.datasets["claims"], blocks, times, change_times=times
+            repository.datasets["claims"], blocks, members, committed_members=members
         )
         registration = Registration(repository.store_revision, (), has_recent_leader=True)
     shutil.copytree(tmp_path / "store", tmp_path / "image")

@@ -145,6 +145,16 @@ class _ListResolver:
             cause = "These paths have different bytes on different workers"
             self._ambiguities[cause] += (describe_block(block) for _, block in others)
             selected = selected[:1]
+        if replicas.has_local_paths and self._request.expect_rows is None:
+            cause = "These new files lack replicas, and may correct the committed file of that name"
+            kept = [old for old in self._paths.find_blocks(path) if old.id not in self._removed]
+            self._ambiguities[cause] += (
+                describe_block(block)
+                for key, block in others
+                if kept
+                and key not in self._parent
+                and len(block.holders) < replicas.dataset.replica_count
+            )
         for key, block in selected:
             self._add_entry(key, block.id, path)
             if key not in self._parent:
