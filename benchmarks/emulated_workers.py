@@ -211,9 +211,7 @@ class EmulatedWorker:
             await self.state.yield_to_heartbeats()
         count = dataset.initial_count + dataset.night.value
         version = f"{count}/{moved_count}"
-        reply = messages.ScanReply(
-            scan.scan_id, scan.dataset, scan.job_id, time.time(), version, None
-        )
+        reply = messages.ScanReply(scan.scan_id, scan.dataset, scan.job_id, version, None)
         if version != scan.known_version or version != self.version:
             files = dataset.list_files(self.index, self.sent_count, count)
             self.record_files(files, count)

@@ -15,8 +15,8 @@ from fewround.protocol.messages import Heartbeat, InventoryDelta, ScanReply
 from tests.support.stores import run_in_event_loop
 
 FILES = tuple(FileEntry(f"{index:04d}", f"{index:032x}", 1) for index in range(1000))
-LARGE_REPLY = ScanReply(1, "claims", None, 0.0, "large", Inventory(FILES))
-SMALL_REPLY = ScanReply(2, "claims", None, 0.0, "large", None)
+LARGE_REPLY = ScanReply(1, "claims", None, "large", Inventory(FILES))
+SMALL_REPLY = ScanReply(2, "claims", None, "large", None)
 
 
 def start_connection(messages, handle_message):
@@ -48,10 +48,10 @@ async def test_event_loop_runs_between_large_inventories_and_only_heartbeats_ove
 @run_in_event_loop
 async def test_event_loop_runs_between_short_deltas_with_many_changes(added, removed, expected):
     """`expected` is the highest count of deltas in one iteration of the event loop."""
-    first = ScanReply(1, "claims", None, 0.0, "first", Inventory(FILES[:removed]))
+    first = ScanReply(1, "claims", None, "first", Inventory(FILES[:removed]))
     files, paths = FILES[removed : removed + added], tuple(x.path for x in FILES[:removed])
     delta = InventoryDelta("first", paths, compute_files_digest(files))
-    second = ScanReply(2, "claims", None, 0.0, "second", Inventory(files), delta=delta)
+    second = ScanReply(2, "claims", None, "second", Inventory(files), delta=delta)
     queues, received, counts = [asyncio.Queue() for _ in range(5)], [], []
     connections = [DirectConnection(Mock(receive_frame=queue.get)) for queue in queues]
     receiving = [x.receive_messages(lambda reply, _: received.append(reply)) for x in connections]
@@ -72,7 +72,7 @@ async def test_event_loop_runs_between_short_deltas_with_many_changes(added, rem
 @run_in_event_loop
 async def test_nothing_is_delivered_after_a_closure_or_an_invalid_delta():
     delta = InventoryDelta("unknown", (), 0)
-    invalid = ScanReply(1, "claims", None, 0.0, "next", Inventory(FILES), delta=delta)
+    invalid = ScanReply(1, "claims", None, "next", Inventory(FILES), delta=delta)
     received = []
     await start_connection([LARGE_REPLY, None], received.append)
     await start_connection([invalid, SMALL_REPLY], received.append)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fewround.coordinator.core import events, exchange, file_check, work_budget
+from fewround.coordinator.core import events, exchange, work_budget
 from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
 from fewround.coordinator.core.machine import Core
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
@@ -52,9 +52,7 @@ class Scenario:
                     self.scans[worker].append(scan)
                     if worker not in self.paused | self.hashing:
                         inventory = self.inventories[worker]
-                        reply = ScanReply(
-                            scan.scan_id, "claims", scan.job_id, 100.0, "v", inventory
-                        )
+                        reply = ScanReply(scan.scan_id, "claims", scan.job_id, "v", inventory)
                         self.handle_event(events.MessageReceived(worker, reply))
                 case events.Send(worker, Task() as task):
                     self.tasks[worker].append(task)
@@ -68,8 +66,7 @@ class Scenario:
                     self.outputs.append(instruction)
 
     def open_job(self, job_id="job", **fields):
-        defaults = {"committed_ids": set("abcdt"), "priority": 0, "delay_timeout": 60}
-        defaults["snapshot"] = SNAPSHOT
+        defaults = {"priority": 0, "delay_timeout": 60, "snapshot": SNAPSHOT}
         self.handle_event(events.JobOpened(job_id=job_id, submitted_at=0, **defaults | fields))
 
     def start_exchange(self, accepts_quorum=False, job_id="job"):
@@ -236,107 +233,39 @@ def test_corrupt_file_is_refused_as_unreadable_after_the_timeout():
     assert "truncated" in scenario.outputs[0].reason.message
 
 
-@pytest.mark.parametrize(
-    ("block_id", "fields", "is_refused"),
-    [
-        ("n", {}, True),
-        ("t", {}, False),  # a tombstone
-        ("n", {"committed_ids": None}, False),  # an explicit snapshot
-    ],
-)
-def test_uncommitted_file_refuses_the_job(block_id, fields, is_refused):
-    scenario = Scenario(first="abcd", second="")
-    scenario.inventories["second"] = Inventory((FileEntry("new.pq", block_id, 1, changed_at=90),))
-    scenario.open_job(**fields)
-    [output] = scenario.outputs
-    assert isinstance(output, events.RefuseJob if is_refused else events.StartProgram)
-
-
-@pytest.mark.parametrize(("delay_seconds", "is_refused"), [(5, True), (50, False)])
-def test_returning_worker_is_checked_for_files_that_precede_the_job(delay_seconds, is_refused):
-    scenario = Scenario(first="abc")
-    scenario.start_exchange()
-    scenario.advance_time(delay_seconds)
-    scenario.inventories["second"] = Inventory((FileEntry("new.pq", "n", 1, changed_at=90),))
-    scenario.scans["second"] = []
-    scenario.handle_event(events.WorkerConnected("second"))
-    assert bool(scenario.outputs) == is_refused
-
-
-@pytest.mark.parametrize("evidence", [None, "modified_at", "created_at", "file", "problem"])
-def test_returning_worker_is_checked_for_earlier_files_that_have_changed_since(evidence):
-    scenario = Scenario(first="abc", second="abc")
-    files = scenario.inventories["second"].files
-    scenario.inventories["second"] = Inventory(
-        (*files, *[FileEntry("new.pq", "m", 1)] * (evidence == "file")),
-        (FileProblem("new.pq", "It is truncated."),) * (evidence == "problem"),
-    )
-    scenario.open_job(job_id="earlier", committed_ids=None)
-    scenario.handle_event(events.WorkerDisconnected("second"))
-    scenario.open_job()
-    del scenario.inventories["second"]
-    scenario.advance_time(50)
-    times = {x: 40 if x == evidence else 90 for x in ("changed_at", "modified_at", "created_at")}
-    scenario.inventories["second"] = Inventory((*files, FileEntry("new.pq", "n", 1, **times)))
-    scenario.handle_event(events.WorkerConnected("second"))
-    assert any(isinstance(x, events.RefuseJob) for x in scenario.outputs) == bool(evidence)
-
-
-@pytest.mark.parametrize(
-    ("block_ids", "seconds", "expected"),
-    [
-        ("abcd", 1, []),
-        ("abcd", 30, [events.ResumeProgram]),
-        ("ab", 30, []),
-        ("ab", 90, [events.RefuseJob]),
-    ],
-)
-def test_job_waits_for_the_scan_of_a_contributor_that_pauses(block_ids, seconds, expected):
-    scenario = Scenario(first=block_ids, second="cd")
-    scenario.open_job("earlier")
-    scenario.hashing.add("second")
-    scenario.start_exchange()
-    for worker in ("first", "second"):
-        scenario.complete_task(worker)
-    scenario.paused.add("second")
-    scenario.advance_time(seconds)
-    assert list(map(type, scenario.outputs[:1])) == expected
-
-
-@pytest.mark.parametrize("has_scanned_replica", [False, True])
-def test_job_waits_for_the_scan_of_a_contributor_that_disconnects(has_scanned_replica):
-    scenario = Scenario(first="abcd" if has_scanned_replica else "ab", second="cd")
-    scenario.open_job("earlier")
-    scenario.hashing.add("second")
-    scenario.start_exchange()
-    for worker in ("first", "second"):
-        scenario.complete_task(worker)
-    scenario.handle_event(events.WorkerDisconnected("second"))
-    assert list(map(type, scenario.outputs)) == [events.ResumeProgram] * has_scanned_replica
-    scenario.hashing.clear()
-    scenario.handle_event(events.WorkerConnected("second"))
-    assert list(map(type, scenario.outputs)) == [events.ResumeProgram]
-
-
-LATE_REPLY = pytest.mark.xfail(
-    strict=True, reason="a late reply does not show the worker's time at submission"
-)
-
-
-@pytest.mark.parametrize(
-    ("changed_at", "is_refused"), [(40, True), pytest.param(90, False, marks=LATE_REPLY)]
-)
-def test_paused_worker_is_not_checked_for_files_that_follow_the_job(changed_at, is_refused):
+@pytest.mark.parametrize("fault", ["paused", "disconnected"])
+def test_file_on_a_returning_worker_never_refuses_an_accepted_job(fault):
     scenario = Scenario(first="abc", second="d")
     scenario.paused.add("second")
+    if fault == "disconnected":
+        scenario.handle_event(events.WorkerDisconnected("second"))
     scenario.start_exchange()
     scenario.advance_time(50)
-    files = (*scenario.inventories["second"].files, FileEntry("new.pq", "n", 1, changed_at))
-    scan = scenario.scans["second"][-1]
-    reply = ScanReply(scan.scan_id, "claims", scan.job_id, 100.0, "v", Inventory(files))
+    scenario.inventories["second"] = create_inventory("dn")
     scenario.paused.clear()
+    if fault == "disconnected":
+        scenario.handle_event(events.WorkerConnected("second"))
+    scenario.advance_time(11)
+    scenario.start_exchange()
+    for worker in ("first", "second"):
+        scenario.complete_task(worker)
+    assert sorted(entry[1] for entry in scenario.get_coverage()) == list("abcd")
+
+
+def test_check_of_a_submission_waits_for_a_hashing_worker_but_not_for_a_paused_one():
+    scenario = Scenario(first="ab", second="cd", third="ab")
+    scenario.hashing, scenario.paused = {"second"}, {"third"}
+    scenario.handle_event(
+        events.InventoriesRequested("check", "claims", waits_for_late_workers=False)
+    )
+    scenario.advance_time(1)
+    assert not scenario.outputs
+    scan_id = scenario.scans["second"][-1].scan_id
+    reply = ScanReply(scan_id, "claims", None, "v", scenario.inventories["second"])
     scenario.handle_event(events.MessageReceived("second", reply))
-    assert any(isinstance(output, events.RefuseJob) for output in scenario.outputs) == is_refused
+    assert list(scenario.outputs[0].inventories) == ["first", "second"]
+    scenario.open_job(scanned_workers=frozenset(["first", "second"]))
+    assert [len(scans) for scans in scenario.scans.values()] == [1, 1, 2]
 
 
 def test_delay_reason_names_a_replaced_file_and_not_its_running_worker():
@@ -362,29 +291,13 @@ def test_later_job_reuses_the_assignment_until_the_block_locations_change():
     scenario = Scenario(first="ab", second="cd")
     scenario.start_exchange(job_id="1")
     scenario.paused = {"first", "second"}  # no scan replaces their inventories
-    scenario.open_job("2", committed_ids=None)
+    scenario.open_job("2")
     scenario.start_exchange(job_id="2")
     assert scenario.tasks["first"][0].ranges is scenario.tasks["first"][1].ranges
     scenario.paused.clear()
     scenario.inventories = {"first": create_inventory("a"), "second": create_inventory("bcd")}
     scenario.start_exchange(job_id="3")
     assert list(scenario.tasks["first"][2].ranges) == [("a", 0, ROW_COUNT)]
-
-
-def test_file_that_arrives_after_a_clean_scan_refuses_the_next_job():
-    scenario = Scenario(only="abcd")
-    scenario.open_job("1")
-    scenario.inventories["only"] = create_inventory("abcdn")
-    scenario.hashing = {"only"}
-    scenario.open_job("2")
-    assert scenario.outputs[-1] == events.StartProgram("2")  # with the holders of the first scan
-    scenario.start_exchange(job_id="2")
-    scenario.complete_task("only")
-    assert not scenario.outputs
-    scenario.hashing = set()
-    scenario.advance_time(11)  # the scan is requested again
-    [refusal] = scenario.outputs
-    assert refusal.reason.terms == ("n.pq",)
 
 
 def test_block_that_only_the_pending_scan_finds_does_not_refuse_the_job():
@@ -394,9 +307,9 @@ def test_block_that_only_the_pending_scan_finds_does_not_refuse_the_job():
     scenario.open_job("2", delay_timeout=0)
     scenario.start_exchange(job_id="2")
     scenario.complete_task("only")
-    scenario.advance_time(1)
+    scenario.advance_time(0.4)
     scan_id = scenario.scans["only"][-1].scan_id
-    reply = ScanReply(scan_id, "claims", None, 100.0, "w", scenario.inventories["only"])
+    reply = ScanReply(scan_id, "claims", None, "w", scenario.inventories["only"])
     scenario.handle_event(events.MessageReceived("only", reply))
     scenario.advance_time(0.3)
     scenario.complete_task("only")
@@ -441,20 +354,6 @@ def test_high_priority_job_starts_before_queued_jobs():
     scenario.open_job("nightly", priority=1)
     expected = [*map(str, range(MAXIMUM_RUNNING_JOB_COUNT)), "nightly"]
     assert [output.job_id for output in scenario.outputs] == expected
-
-
-def test_slow_scan_still_finds_a_file_delivered_just_before_the_submission():
-    scenario = Scenario(only="abcd")
-    scenario.hashing.add("only")
-    scenario.open_job()
-    scenario.advance_time(35)
-    first_scan, *retransmissions = scenario.scans["only"]
-    assert retransmissions
-    files = (*scenario.inventories["only"].files, FileEntry("new.pq", "n", 1, changed_at=98))
-    reply = ScanReply(first_scan.scan_id, "claims", None, 100.0, "v", Inventory(files))
-    scenario.handle_event(events.MessageReceived("only", reply))
-    [refusal] = scenario.outputs
-    assert refusal.reason.code == "uncommitted_changes"
 
 
 def test_task_that_fails_slowly_on_every_holder_fails_the_job():
@@ -505,7 +404,7 @@ def test_state_of_replaced_blocks_is_freed():
     core.handle_event(events.InventoriesRequested("request", "claims"))
     for night in range(100):
         block_ids = tuple(f"{night}-{index}" for index in range(10))
-        reply = ScanReply(night, "claims", None, 0.0, "v", create_inventory(block_ids))
+        reply = ScanReply(night, "claims", None, "v", create_inventory(block_ids))
         core.handle_event(events.WorkerConnected("only", block_ids))
         core.handle_event(events.MessageReceived("only", reply))
     all_ids = [f"{night}-{index}" for night in range(100) for index in range(10)]
@@ -531,25 +430,12 @@ def test_job_after_a_commit_scans_only_the_workers_that_the_commit_missed():
     scenario.inventories["second"] = create_inventory("d")
     scenario.scans["second"], scenario.tasks["second"] = [], []
     scenario.handle_event(events.WorkerConnected("second"))
-    scenario.open_job(committed_ids=None, is_scanned=True)
+    scenario.open_job(is_scanned=True)
     assert [len(scans) for scans in scenario.scans.values()] == [1, 1]
     scenario.start_exchange()
     scenario.complete_task("first")
     scenario.complete_task("second")
     assert scenario.outputs[0].scanned_workers == ["first", "second"]
-
-
-@pytest.mark.parametrize("search_count", [0, 32])
-@pytest.mark.parametrize(("path", "is_refused"), [("a.pq", False), ("a.p", True)])
-def test_unreadable_file_refuses_the_job_only_at_a_new_path(
-    monkeypatch, search_count, path, is_refused
-):
-    monkeypatch.setattr(file_check, "_MAXIMUM_PATH_SEARCH_COUNT", search_count)
-    scenario = Scenario(first="abcd", second="")
-    scenario.inventories["second"] = Inventory(problems=(FileProblem(path, "It is truncated."),))
-    scenario.open_job()
-    [output] = scenario.outputs
-    assert isinstance(output, events.RefuseJob if is_refused else events.StartProgram)
 
 
 @pytest.mark.parametrize("is_lost_before_plan", [False, True])
@@ -558,7 +444,7 @@ def test_loss_of_all_workers_is_handled_in_bounded_steps(monkeypatch, is_lost_be
     block_ids = {f"w{index}": [f"{index}-{x}" for x in range(10)] for index in range(10)}
     blocks = [Block(x, f"{x}.pq", ROW_COUNT) for ids in block_ids.values() for x in ids]
     scenario = Scenario(**block_ids)
-    scenario.open_job(snapshot=Snapshot("claims", "1", tuple(blocks)), committed_ids=None)
+    scenario.open_job(snapshot=Snapshot("claims", "1", tuple(blocks)))
     if not is_lost_before_plan:
         scenario.start_exchange()
         scenario.advance_time(3)

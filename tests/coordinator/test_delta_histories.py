@@ -4,10 +4,10 @@ import math
 from pprint import pformat
 
 import pytest
+from fewround.coordinator.core.file_check import FileCheck
 from msgspec.structs import replace
 
 from fewround.coordinator.core.block_locations import BlockLocations
-from fewround.coordinator.core.file_check import FileCheck
 from fewround.coordinator.core.work_budget import WorkBudget
 from fewround.coordinator.datasets import commit_dataset
 from fewround.protocol.api import CommitRequest
@@ -59,7 +59,7 @@ class HistoryChecker:
         )
         for worker in self.history.directories:
             inventory = self.history.create_inventory(worker)
-            locations.record_scan(worker, ScanReply(1, "claims", None, 0.0, "v", inventory))
+            locations.record_scan(worker, ScanReply(1, "claims", None, "v", inventory))
         for worker, inventory in locations.inventories.items():
             commit_time = record.get_commit_time(worker)
             check.add_inventory(worker, inventory, committed_ids, commit_time, math.inf)

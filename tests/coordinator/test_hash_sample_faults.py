@@ -61,7 +61,7 @@ class FakeWorkers:
         )
         for name in names:
             self.driver.handle_event(WorkerConnected(name))
-            reply = ScanReply(0, "claims", None, 0.0, "version", inventory)
+            reply = ScanReply(0, "claims", None, "version", inventory)
             self.driver.core.get_locations("claims").record_scan(name, reply)
 
     @property
@@ -95,7 +95,7 @@ class FakeWorkers:
     def create_reply(self, name, message):
         if isinstance(message, Scan):
             version = str(message.scan_id)
-            return ScanReply(message.scan_id, "claims", None, 0.0, version, self.inventories[name])
+            return ScanReply(message.scan_id, "claims", None, version, self.inventories[name])
         if not isinstance(message, Task) or (name == "faulty" and self.is_hung):
             return Heartbeat()
         block_ids = {rows[0] for rows in message.ranges}

@@ -4,7 +4,7 @@ import asyncio
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -15,6 +15,7 @@ from fewround.coordinator.datasets import commit_dataset
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.standby import DatasetCaches
+from fewround.coordinator.submission_check import CheckResult
 from fewround.errors import RefusalError
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
@@ -50,8 +51,11 @@ async def commit_files(repository, *paths):
 
 
 @asynccontextmanager
-async def run_leader(store):
-    """Yield a leader with one worker and one committed file, and the worker's connection."""
+async def run_leader(store, checks_submissions=False):
+    """Yield a leader with one worker and one committed file, and the worker's connection.
+
+    With `checks_submissions`, a submission waits until the test has answered its scan.
+    """
     async with open_repository(store) as repository, AsyncExitStack() as stack:
         await repository.create_dataset(DatasetCreation(name="claims", worker_count=1))
         await commit_files(repository, "a")
@@ -59,6 +63,8 @@ async def run_leader(store):
         connections = {"worker": connection}
         caches = DatasetCaches(Path(stack.enter_context(TemporaryDirectory())), connections)
         leader = Leader("leader", repository, connections, 0.0, Mock(latest=None), caches)
+        if not checks_submissions:
+            leader.jobs._submission_check.check_dataset = AsyncMock(return_value=CheckResult())
         task = asyncio.create_task(leader.run())
         leader.handle_message(connection, Registration(None, ()), 0)
         while not leader._is_confirmed:
@@ -74,7 +80,7 @@ async def run_leader(store):
 
 def answer_scan(leader, connection, scan, *paths):
     inventory = Inventory(tuple(map(create_file, paths)))
-    reply = ScanReply(scan.scan_id, "claims", scan.job_id, 9, "v", inventory)
+    reply = ScanReply(scan.scan_id, "claims", scan.job_id, "v", inventory)
     leader.handle_message(connection, reply, 0)
 
 
@@ -83,28 +89,33 @@ def answer_scan(leader, connection, scan, *paths):
 async def test_concurrent_commit_never_yields_the_earlier_snapshots_answer(
     tmp_path, is_committed_first
 ):
-    async with run_leader(SqliteStore(tmp_path)) as (leader, connection):
-        async with leader.repository._write_lock if is_committed_first else asyncio.Lock():
-            if is_committed_first:  # its write precedes the job's, whose snapshot is chosen
-                commit = asyncio.create_task(commit_files(leader.repository, "a", "b"))
-                await asyncio.sleep(0.05)
-            submission = asyncio.create_task(leader.jobs.submit_job(SUBMISSION))
-            await asyncio.sleep(0.05)
+    async with run_leader(SqliteStore(tmp_path), True) as (leader, connection):
+        submission = asyncio.create_task(leader.jobs.submit_job(SUBMISSION))
         scan = await connection.scans.get()
-        await (commit if is_committed_first else commit_files(leader.repository, "a", "b"))
+        async with leader.repository._write_lock:
+            commit = asyncio.create_task(commit_files(leader.repository, "a", "b"))
+            await asyncio.sleep(0.05)
+            if not is_committed_first:  # the check ends while the commit's write is pending
+                answer_scan(leader, connection, scan, "a", "b")
+                await asyncio.sleep(0.05)
+        await commit
         answer_scan(leader, connection, scan, "a", "b")
-        status = await leader.jobs.wait_for_job((await submission).job_id, 10)
-        assert (status.status, status.reason.terms) == ("refused", ("b",))
+        status = await submission
+        if status.status == "refused":
+            assert (is_committed_first, status.reason.terms) == (False, ("b",))
+        else:
+            assert status.snapshot == leader.repository.datasets["claims"].latest_snapshot
 
 
 @run_in_event_loop
 async def test_refusal_that_names_40000_paths_fits_in_etcd(tmp_path):
     paths = [f"year=2026/part-{index:05d}-{'0' * 36}.parquet" for index in range(40_000)]
     with run_etcd(tmp_path) as etcd:
-        async with run_leader(EtcdStore(etcd.endpoints)) as (leader, connection):
-            job_id = (await leader.jobs.submit_job(SUBMISSION)).job_id
+        async with run_leader(EtcdStore(etcd.endpoints), True) as (leader, connection):
+            submission = asyncio.create_task(leader.jobs.submit_job(SUBMISSION))
             answer_scan(leader, connection, await connection.scans.get(), "a", *paths)
-            status = await leader.jobs.wait_for_job(job_id, 60)
+            status = await submission
+            job_id = status.job_id
             assert status.reason.terms == tuple(paths[:100])
             document = msgspec.json.decode(await leader.jobs.load_result(job_id))
             assert document["reason"]["terms"] == paths
@@ -157,11 +168,17 @@ async def test_key_finds_its_job_although_the_leaders_clocks_disagree(tmp_path):
 
 @run_in_event_loop
 async def test_fast_clock_of_a_new_leader_does_not_hide_an_uncommitted_file(tmp_path, monkeypatch):
-    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
-        job_id = (await leader.jobs.submit_job(SUBMISSION)).job_id
+    async with run_leader(SqliteStore(tmp_path), True) as (leader, connection):
+        submission = asyncio.create_task(leader.jobs.submit_job(SUBMISSION))
+        await connection.scans.get()
+    with pytest.raises(ApiError, match="leadership has ended"):  # so the client submits it again
+        await submission
     monkeypatch.setattr(jobs, "time", Mock(time=lambda: 2.0**40))
-    async with run_leader(SqliteStore(tmp_path)) as (leader, connection):
+    async with run_leader(SqliteStore(tmp_path), True) as (leader, connection):
+        assert not leader.repository.jobs
+        submission = asyncio.create_task(leader.jobs.submit_job(SUBMISSION))
         answer_scan(leader, connection, await connection.scans.get(), "a", "b")
+        job_id = (await submission).job_id
         assert (await leader.jobs.wait_for_job(job_id, 10)).reason.terms == ("b",)
 
 

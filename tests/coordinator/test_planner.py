@@ -65,7 +65,7 @@ class Cluster:
 
     def report_files(self, worker, files):
         self.scan_id += 1
-        reply = ScanReply(self.scan_id, "claims", None, 0, str(self.scan_id), Inventory(files))
+        reply = ScanReply(self.scan_id, "claims", None, str(self.scan_id), Inventory(files))
         self.locations.record_scan(worker, reply)
 
     def create_plan(self, snapshot, between_steps=lambda: None):

@@ -420,17 +420,3 @@ def test_wait_for_a_worker_begins_at_the_first_connection():
     assert registry.is_recently_heard("second")
     registry.advance_clock(2 * BRIEF_SILENCE_SECONDS)
     assert not registry.is_recently_heard("second")
-
-
-@run_in_event_loop
-async def test_each_resumed_job_asks_a_late_worker_for_its_first_inventory(tmp_path):
-    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
-        job_ids = {(await leader.jobs.submit_job(SUBMISSION)).job_id for _ in range(3)}
-    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
-        runs = leader.driver.core.jobs
-        await wait_until(lambda: runs.keys() == job_ids)
-        connection = connect_worker(leader, "late")
-        scans = [connection.scans.get_nowait() for _ in job_ids]
-        assert {scan.job_id for scan in scans if scan.needs_first_inventory} == job_ids
-        answer_scan(leader, connection, scans[0])
-        assert sum("late" in run.scan.pending for run in runs.values()) == 2

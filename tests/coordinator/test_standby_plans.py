@@ -36,7 +36,7 @@ class Followers:
         for name in WORKERS:
             files = tuple(create_file(x) for x, names in self.holders.items() if name in names)
             self.leader.report_files(name, files)
-            reply = ScanReply(-1, "claims", None, 0, self.snapshot.id, Inventory(files))
+            reply = ScanReply(-1, "claims", None, self.snapshot.id, Inventory(files))
             self.standby.record_scan(name, reply, self.snapshot)
 
     def run_job(self):

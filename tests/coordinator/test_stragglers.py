@@ -42,7 +42,7 @@ class Cluster:
         for instruction in self.core.handle_event(event):
             match instruction:
                 case events.Send(worker, Scan() as scan) if worker not in self.paused:
-                    self.send(worker, ScanReply(scan.scan_id, "claims", None, 0.0, "v", INVENTORY))
+                    self.send(worker, ScanReply(scan.scan_id, "claims", None, "v", INVENTORY))
                 case events.Send(worker, HeartbeatRequest(sent_at)):
                     self.probes.append((worker, sent_at))
                 case events.Send(worker, message):
@@ -53,11 +53,10 @@ class Cluster:
     def send(self, worker, message):
         self.handle_event(events.MessageReceived(worker, message))
 
-    def start_exchange(self, job_id="job", quorum_share=None, committed_ids=None):
+    def start_exchange(self, job_id="job", quorum_share=None):
         if job_id not in self.core.jobs:
             snapshot = Snapshot("claims", "1", BLOCKS)
             fields = {"priority": 0, "submitted_at": 0, "delay_timeout": 60}
-            fields["committed_ids"] = committed_ids
             self.handle_event(events.JobOpened(job_id=job_id, snapshot=snapshot, **fields))
         fields = {"request": b"", "digest": "", "reply_shape": (0, 0)}
         fields |= {"accepts_quorum": bool(quorum_share), "quorum_share": quorum_share or 1.0}
@@ -232,7 +231,7 @@ def test_suspect_delays_no_quorum_and_is_hedged_at_once_in_the_round(cluster):
     cluster.start_exchange("earlier")
     cluster.handle_event(events.JobClosed("earlier"))
     cluster.paused.add("slow")
-    tasks = cluster.start_exchange(quorum_share=0.6, committed_ids={x.id for x in BLOCKS})
+    tasks = cluster.start_exchange(quorum_share=0.6)
     for worker in WORKERS[:2]:
         cluster.complete_task(worker, tasks[worker])
     cluster.advance_time(0.15)
@@ -243,7 +242,7 @@ def test_suspect_delays_no_quorum_and_is_hedged_at_once_in_the_round(cluster):
     for entry in list(cluster.core.jobs["job"].exchange.outstanding.values()):
         if entry.worker != "slow":
             cluster.complete_task(entry.worker, entry.task)
-    assert not cluster.outputs  # the suspect may have uncommitted files
+    assert not cluster.outputs  # the suspect may still report its files
     cluster.advance_time(0.4)
     assert cluster.outputs[0].scanned_workers == ["fast", "other"]
     assert cluster.list_counted_workers() == {"fast", "other"}
@@ -375,17 +374,3 @@ def test_pause_does_not_lower_the_speed_of_a_worker(cluster):
     cluster.send("slow", reply)
     assert len(cluster.outputs) == 2
     assert cluster.core.registry.speeds == {"fast": 1.0, "other": 1.0}
-
-
-def test_scan_of_a_returning_worker_delays_a_job_only_once_it_is_overdue(cluster):
-    cluster.start_exchange("first")
-    cluster.handle_event(events.WorkerDisconnected("slow"))
-    cluster.start_exchange(committed_ids={x.id for x in BLOCKS})
-    cluster.advance_time(5)
-    cluster.paused.add("slow")
-    cluster.handle_event(events.WorkerConnected("slow"))
-    cluster.paused.clear()  # it answers probes, but not that scan
-    cluster.advance_time(3.5)
-    assert cluster.core.jobs["job"].delay_reason is None
-    cluster.advance_time(1)
-    assert "slow" in cluster.core.jobs["job"].delay_reason.message

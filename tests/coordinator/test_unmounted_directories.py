@@ -30,7 +30,7 @@ from tests.support.blocks import DATASET, DataDirectory
 def test_block_is_lost_unless_its_directory_may_be_a_mount_point(
     tmp_path, holder, name, modified_at, expected
 ):
-    block = HeldBlock("0" * 32, "archive/month=1/a", 1, (holder,), modified_at=100.0)
+    block = HeldBlock("0" * 32, "archive/month=1/a", 1, (holder,))
     data, registry, locations = DataDirectory(tmp_path), WorkerRegistry(), BlockLocations()
     (data.directory / name).mkdir()
     os.utime(data.directory / name, (modified_at, modified_at))
@@ -38,12 +38,13 @@ def test_block_is_lost_unless_its_directory_may_be_a_mount_point(
     scan = InventoryScan(DATASET, "job", registry, locations, itertools.count())
     check = RemovalCheck(
         Snapshot(DATASET, "1", OrderedBlocks(pack_blocks({block.id: block}))),
+        100.0,
         scan,
         registry,
         locations,
     )
     check.record_unreachable_rows([(block.id, 0, 1)], LatestCommit(["worker"], {}))
-    reply = ScanReply(9, DATASET, "job", 0.0, "v", data.scanner.scan_dataset(DATASET))
+    reply = ScanReply(9, DATASET, "job", "v", data.scanner.scan_dataset(DATASET))
     locations.record_scan("worker", reply)
     check.record_scan("worker", reply)
     for is_lost in expected:

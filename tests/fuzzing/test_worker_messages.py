@@ -47,8 +47,8 @@ def create_reports(inventory):
     reports = {
         "ranges": messages.OwnRanges("claims", ranges[:2], ranges[2:3]),
         "heartbeat": messages.Heartbeat((), True, 1.0),
-        "first": messages.ScanReply(0, "claims", None, 0.0, "first", inventory),
-        "next": messages.ScanReply(0, "claims", None, 0.0, "next", added, delta=delta),
+        "first": messages.ScanReply(0, "claims", None, "first", inventory),
+        "next": messages.ScanReply(0, "claims", None, "next", added, delta=delta),
     }
     return msgspec.msgpack.decode(encode_value(reports))
 

@@ -67,8 +67,8 @@ def samples():
         "worker": [
             messages.Registration(None, ("0" * 32,)),
             messages.Contribution(TOKEN, 0, 10, 0.1, aggregate),
-            messages.ScanReply(1, "claims", None, 0.0, "version", inventory),
-            messages.ScanReply(1, "claims", None, 0.0, "version", inventory, delta=delta),
+            messages.ScanReply(1, "claims", None, "version", inventory),
+            messages.ScanReply(1, "claims", None, "version", inventory, delta=delta),
             messages.OwnRanges("claims", ranges, ranges),
             messages.TaskFailure(TOKEN, 0, None, "cause"),
             messages.Heartbeat((messages.TaskProgress("job", 1, 0, 0.5, 3),), True, 1.0),

@@ -66,7 +66,7 @@ def test_extended_packing_selects_the_keys_of_a_new_one(monkeypatch):
 def test_delta_that_yields_other_files_than_its_digest_is_rejected():
     generator, sender, receiver = random.Random(5), InventoryDeltas(), InventoryDeltas()
     files = tuple(replace(draw_file(generator), path=path) for path in "abc")
-    reply = ScanReply(1, "claims", None, 0.0, "first", Inventory(files))
+    reply = ScanReply(1, "claims", None, "first", Inventory(files))
     receiver.unpack_reply(sender.pack_reply(reply))
     packed = sender.pack_reply(replace(reply, version="second", inventory=Inventory(files[1:])))
     with pytest.raises(ValueError, match="digest"):

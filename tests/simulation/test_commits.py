@@ -36,7 +36,7 @@ class CommitWorld(World):
         return replace(
             job,
             snapshot=replace(self.snapshot, id=job_id, blocks=tuple(blocks)),
-            committed_ids=None,
+            scanned_workers=None,
             priority=2**31,
             delay_timeout=DELAY_TIMEOUT_SECONDS,
             get_latest_commit=None,
@@ -58,7 +58,8 @@ class CommitWorld(World):
         self.statistics["refused commit"] += 1
 
     def _execute(self, leader, instruction):
-        if not isinstance(instruction, events.ReportInventories):
+        is_report = isinstance(instruction, events.ReportInventories)
+        if not (is_report and self.jobs[instruction.request_id].is_commit):
             super()._execute(leader, instruction)
             return
         is_whole = instruction.inventories.keys() == self.workers_by_name.keys()

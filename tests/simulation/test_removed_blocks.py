@@ -54,7 +54,7 @@ class RemovalWorld(World):
         self.schedule(self.random.uniform(0, 2 * self.fault_seconds), self._commit_removal)
 
     def create_job(self, job_id):
-        return replace(super().create_job(job_id), committed_ids=None, delay_timeout=1800)
+        return replace(super().create_job(job_id), scanned_workers=None, delay_timeout=1800)
 
     def check_refusal(self, job, reason):
         require(self.is_committed, "removal: a block of the latest snapshot was not waited for")

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.coordinator.core import work_budget
+from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.core.row_coverage import RowCoverage
 from tests.simulation import faults, promises
@@ -27,7 +28,7 @@ def test_promises_hold_when_plans_and_hedges_take_several_ticks(monkeypatch):
 
 class WorldWithoutRefusals(World):
     def create_job(self, job_id):
-        return replace(super().create_job(job_id), committed_ids=None, delay_timeout=1800)
+        return replace(super().create_job(job_id), scanned_workers=None, delay_timeout=1800)
 
 
 def test_promises_hold_with_a_thousand_workers():
@@ -82,10 +83,11 @@ def ignore_released_ranges(coverage, part, parts, divide_part=RowCoverage.divide
         (Store, "is_current", lambda store, epoch: True, "promise 3"),
         (RowCoverage, "divide_part", ignore_released_ranges, "promise 4"),
         (JobRun, "_is_waiting_for_scans", lambda run: not run.scan.answered, "scan"),
+        (InventoryScan, "is_complete", lambda scan: bool(scan.answered), "scan"),
     ],
     ids=[
         *("token", "epoch fencing", "overlap", "last range", "last row", "parts"),
-        *("store fencing", "released ranges", "scan"),
+        *("store fencing", "released ranges", "scan", "check"),
     ],
 )
 def test_removing_a_guard_is_caught(monkeypatch, owner, guard, replacement, promise):

@@ -86,11 +86,11 @@ class SimulatedWorker:
         self.files = files
         self.disk_version += 1
 
-    def answer_scan(self, scan, now):
+    def answer_scan(self, scan):
         version = f"{self.name}/{self.disk_version}"
         files = (*self.files, *self.uncommitted_files)
         inventory = None if version == scan.known_version else self.disk_fault or Inventory(files)
-        return ScanReply(scan.scan_id, scan.dataset, scan.job_id, now, version, inventory)
+        return ScanReply(scan.scan_id, scan.dataset, scan.job_id, version, inventory)
 
     def answer_task(self, running):
         task, ranges = running.task, running.ranges

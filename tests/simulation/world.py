@@ -11,6 +11,8 @@ from collections import Counter
 from dataclasses import dataclass, field
 from types import SimpleNamespace
 
+from msgspec.structs import replace
+
 from fewround.coordinator.core import events
 from fewround.coordinator.core.machine import Core
 from fewround.protocol.datasets import Block, Snapshot
@@ -131,6 +133,9 @@ class World:
     def handle_event(self, leader, event):
         if leader not in self.leaders:
             return
+        if isinstance(event, events.JobOpened) and event.scanned_workers == frozenset():
+            dataset = event.snapshot.dataset
+            event = events.InventoriesRequested(event.job_id, dataset, waits_for_late_workers=False)
         self.statistics["events"] += 1
         for instruction in leader.core.handle_event(event):
             self._execute(leader, instruction)
@@ -153,12 +158,25 @@ class World:
         worker.add_uncommitted_file(UNCOMMITTED_PATH)
         self._delivery = worker.name, self.now
 
+    def _accept_job(self, leader, job, inventories):
+        """Refuse or open a job whose check has ended. The client repeats it for a later leader."""
+        self._check_scanned_workers(job, inventories)
+        files = (file for inventory in inventories.values() for file in inventory.files)
+        if any(file.path == UNCOMMITTED_PATH for file in files):
+            self.statistics["uncommitted"] += 1
+            self.schedule(0.01, self._save_result, leader, job.job_id, "refused")
+            return
+        if self._delivery:
+            name, delivered_at = self._delivery
+            is_ignored = name in inventories and delivered_at < job.submitted_at
+            require(not is_ignored, "scan: an uncommitted file did not refuse the job")
+        if self.store.is_current(leader.core.epoch):
+            self.jobs[job.job_id] = replace(job, scanned_workers=None)  # a resumed job is pinned
+            accepted = replace(job, scanned_workers=frozenset(inventories) or None)
+            self.schedule(0.001, self.handle_event, leader, accepted)
+
     def _check_scanned_workers(self, job, scanned_workers):
         """An exchange may start before the job's scan has ended, but must not close."""
-        if job.committed_ids is not None and self._delivery:
-            name, delivered_at = self._delivery
-            is_ignored = name in scanned_workers and delivered_at < job.submitted_at
-            require(not is_ignored, "scan: an uncommitted file did not refuse the job")
         is_healthy = not (self.statistics["faults"] or self.loss_rate or self.delay_rate)
         if is_healthy and job.submitted_at > CONNECTION_SECONDS:
             is_whole = len(scanned_workers) == len(self.workers)
@@ -168,7 +186,7 @@ class World:
         return events.JobOpened(
             job_id=job_id,
             snapshot=self.snapshot,
-            committed_ids=self.random.choice([None, {block.id for block in self.snapshot.blocks}]),
+            scanned_workers=self.random.choice([None, frozenset()]),  # empty until its check
             priority=self.random.randint(0, 1),
             submitted_at=self.now,
             delay_timeout=self.random.choice([0.5, 1800, 1800, 1800]),
@@ -191,6 +209,8 @@ class World:
                     self._check_new_blocks(message)
                 worker = self.workers_by_name[name]
                 self._transmit(self._deliver_to_worker, leader, worker, worker.incarnation, message)
+            case events.ReportInventories(job_id, inventories):
+                self._accept_job(leader, self.jobs[job_id], inventories)
             case events.StartProgram(job_id):
                 self.schedule(0.001, self._request_exchange, leader, job_id, 0)
             case events.ResumeProgram(job_id, token, contributions, _, discarded, scanned_workers):
@@ -205,11 +225,6 @@ class World:
                 else:
                     self.schedule(0, self.handle_event, leader, events.JobClosed(job_id))
                     self.schedule(0.01, self._save_result, leader, job_id, "complete")
-            case events.RefuseJob(job_id, reason) if reason.code == "uncommitted_changes":
-                require(self._delivery and list(reason.terms) == [UNCOMMITTED_PATH], "no cause")
-                require(self.jobs[job_id].committed_ids is not None, "the job named its snapshot")
-                self.statistics["uncommitted"] += 1
-                self.schedule(0.01, self._save_result, leader, job_id, "refused")
             case events.RefuseJob(job_id, reason):
                 require(reason.code == "unreachable_blocks" and reason.terms, "no stated reason")
                 self.check_refusal(self.jobs[job_id], reason)
@@ -269,7 +284,7 @@ class World:
             delay = resumes_at - self.now + 1e-6
             self.schedule(delay, self._deliver_to_worker, leader, worker, incarnation, message)
         elif isinstance(message, Scan):
-            self._send_to_leader(leader, worker, worker.answer_scan(message, self.now))
+            self._send_to_leader(leader, worker, worker.answer_scan(message))
         elif isinstance(message, HeartbeatRequest):
             progress = tuple(
                 running.describe_progress()

@@ -216,7 +216,7 @@ def test_reply_that_the_coordinator_would_reject_is_replaced():
     infinite = replace(REPLY, aggregate=Aggregate(sums=np.array([np.inf])))
     assert isinstance(decode_worker_message(encode_message(infinite)), TaskFailure)
     inventory = Inventory(temporary_paths=("donn\udce9es",))
-    reply = decode_worker_message(encode_message(ScanReply(1, "claims", None, 0.0, "v", inventory)))
+    reply = decode_worker_message(encode_message(ScanReply(1, "claims", None, "v", inventory)))
     assert "UnicodeEncodeError" in reply.inventory.problems[0].message
 
 

@@ -12,7 +12,7 @@ from fewround import passes
 from fewround.passes.registry import AnyRequest, compute_protocol_version
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
-from fewround.protocol.datasets import FileEntry, Inventory, Piece, StoreRevision
+from fewround.protocol.datasets import FileEntry, Inventory, Piece, StoreRevision, TableFiles
 from fewround.protocol.exchange import Request
 from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
@@ -93,7 +93,7 @@ def test_inventories_arrive_intact_and_cost_only_their_changes():
         files[path] = FileEntry(path, f"{generator.getrandbits(128):032x}", step)
         del files[generator.choice(list(files))]
         inventory = Inventory(tuple(files[path] for path in sorted(files, reverse=step == 10)))
-        reply = ScanReply(step, "claims", None, 0.0, str(step), inventory)
+        reply = ScanReply(step, "claims", None, str(step), inventory)
         content = session.encode_message(sender.pack_reply(reply))
         assert receiver.unpack_reply(decode_worker_message(content)) == reply
         sizes.append(len(content))
@@ -108,22 +108,22 @@ def test_oversized_reply_is_replaced_by_its_reason(monkeypatch):
     content = session.encode_message(Contribution(Token(1, "job", 0, ""), 0, 1, 0.0, aggregate))
     assert decode_worker_message(content).aggregate.errors[0].code == "limit_exceeded"
     inventory = Inventory((FileEntry("a", "0" * 32, 1),) * 100)
-    content = session.encode_message(ScanReply(1, "claims", None, 0.0, "v", inventory))
+    content = session.encode_message(ScanReply(1, "claims", None, "v", inventory))
     assert "fewer files" in decode_worker_message(content).inventory.problems[0].message
 
 
-def test_version_names_one_inventory_after_an_oversized_first_inventory(monkeypatch):
+def test_version_names_one_inventory_after_an_oversized_table_version(monkeypatch):
     monkeypatch.setattr(session, "MAXIMUM_MESSAGE_BYTES", 1000)
     monkeypatch.setattr("fewround.protocol.inventory_deltas.MAXIMUM_MESSAGE_BYTES", 1000)
     sender, receiver = InventoryDeltas(), InventoryDeltas()
     files = tuple(FileEntry(f"{index:03d}", f"{index:032x}", 1) for index in range(100))
 
-    def transfer_reply(*fields):
-        reply = sender.pack_reply(ScanReply(1, "claims", "job", 0.0, *fields))
+    def transfer_reply(*fields, **options):
+        reply = sender.pack_reply(ScanReply(1, "claims", "job", *fields, **options))
         return receiver.unpack_reply(decode_worker_message(session.encode_message(reply)))
 
     transfer_reply("first", Inventory(files[:2]))
-    substitute = transfer_reply("first", None, Inventory(files))
+    substitute = transfer_reply("first", None, stated_version=TableFiles(None, files))
     # Without the first two files, a task's bit for the third would select the first.
     assert transfer_reply("second", Inventory(files[:3])).inventory == Inventory(files[:3])
     assert substitute.inventory.problems

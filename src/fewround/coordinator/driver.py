@@ -89,6 +89,7 @@ class Driver:
         dataset: str,
         awaited_workers: frozenset[str] = frozenset(),
         table_versions: Mapping[str, int] | None = None,
+        waits_for_late_workers: bool = True,
     ) -> dict[str, Inventory]:
         """Return a fresh inventory of each worker that is not silent."""
         self._check_leadership()
@@ -96,7 +97,9 @@ class Driver:
         self._scans[request_id] = asyncio.get_running_loop().create_future()
         scan = self._scans[request_id]
         self.handle_event(
-            InventoriesRequested(request_id, dataset, awaited_workers, table_versions or {})
+            InventoriesRequested(
+                request_id, dataset, awaited_workers, table_versions or {}, waits_for_late_workers
+            )
         )
         return await asyncio.shield(scan)
 

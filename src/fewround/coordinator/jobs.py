@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Container, Coroutine, Set
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import AbstractContextManager, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -32,6 +32,7 @@ from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import create_stored_result
 from fewround.coordinator.models import decisions, records
 from fewround.coordinator.models.lineage import Lineage
+from fewround.coordinator.submission_check import CheckResult, SubmissionCheck
 from fewround.errors import Reason, RefusalError, abbreviate_names, create_reason
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
 from fewround.node import defer_cancellation
@@ -89,6 +90,7 @@ class _ActiveJob:
     finished: asyncio.Event = field(default_factory=asyncio.Event)
     may_resume: asyncio.Event = field(default_factory=asyncio.Event)
     age: float = 0.0  # see `JobOpened`
+    scanned_workers: frozenset[str] | None = None  # see `JobOpened`
     execution: Execution | None = None
     store_problem: Reason | None = None
     commit_delay: Reason | None = None
@@ -96,17 +98,6 @@ class _ActiveJob:
     commit: CommitOutcome | None = None
     # Of `start_early_job`: its snapshot, and its status once the store has it.
     candidate: tuple[Snapshot, asyncio.Future[JobStatus]] | None = None
-
-
-@dataclass(frozen=True, slots=True)
-class _SetDifference:
-    """A view, because `included` can have millions of identities."""
-
-    included: Set[str]
-    excluded: Set[str]
-
-    def __contains__(self, identity: object) -> bool:
-        return identity in self.included and identity not in self.excluded
 
 
 class _JobLock:
@@ -140,6 +131,7 @@ class JobService:
         self._driver = driver
         self._create_task = create_task
         self._run_commit = run_commit
+        self._submission_check = SubmissionCheck(repository, driver)
         self._levels = LevelsCache()
         self._latest_commits: dict[str, LatestCommit] = {}  # by dataset
         self._submission_lock = _JobLock()
@@ -179,6 +171,7 @@ class JobService:
         if _get_commit(submission):
             submitter.check_role("administer", "A job that commits")
         refused = await self._find_repeated_refusal(submission, submitter)
+        check = await self._check_submission(submission, submitter)
         async with self._submission_lock.acquire(get_job_kind(submission).name):
             dataset = catalog.get_dataset(self._repository, submission.dataset)
             snapshot_id = catalog.resolve_snapshot(dataset, submission.snapshot)
@@ -211,13 +204,18 @@ class JobService:
                 [x.usage for x in self.active.values()],
             )
             check_quotas(usage, usages, MAXIMUM_UNFINISHED_JOB_COUNT)
+            if check.refusal:
+                status = replace(status, status="refused", reason=check.refusal)
+                await self._save_final_status(status, encode_unsuccessful_job(status, None))
+                self._job_ids_by_key[_get_scoped_key(status)] = status.job_id
+                return self.get_status(status.job_id)
             with _audit_job_event("job_accepted", status, submitter.name):
                 await self._repository.save_job(status, submission)
             self._job_ids_by_key[_get_scoped_key(status)] = status.job_id
             if (job := self.active.get(status.job_id)) and job.candidate:
                 job.candidate[1].set_result(status)
             else:
-                self._start_job(status, submission, usage)
+                self._start_job(status, submission, usage).scanned_workers = check.scanned_workers
             return status
 
     def start_early_job(
@@ -342,6 +340,18 @@ class JobService:
             return True  # a deleted job has no content to compare
         fits = await catalog.load_fits(self._repository, submission)
         return earlier.fits_digest in ("", compute_fits_digest(fits))  # empty before 0.5.0
+
+    async def _check_submission(
+        self, submission: AnySubmission, submitter: Submitter
+    ) -> CheckResult:
+        """Look for a forgotten commit, unless the job has a snapshot or its key has a job."""
+        dataset = catalog.get_dataset(self._repository, submission.dataset)
+        if submission.snapshot or _get_commit(submission):
+            return CheckResult()
+        status = _create_status(submission, dataset.latest_snapshot or "", submitter)
+        if await self._find_equivalent_job(status, submission):
+            return CheckResult()
+        return await self._submission_check.check_dataset(dataset.name, submission.delay_timeout)
 
     async def _find_repeated_refusal(
         self, submission: AnySubmission, submitter: Submitter
@@ -607,20 +617,19 @@ class JobService:
             is_early = is_committed and not is_committed.is_set()
             return candidate if is_early else self._get_latest_commit(status.dataset)
 
-        is_pinned, dataset = has_commit or submission.snapshot, repository.datasets[status.dataset]
+        record = repository.datasets[status.dataset].snapshots.get(snapshot.id)
         job = JobOpened(
             job_id=status.job_id,
             snapshot=snapshot,
-            committed_ids=None if is_pinned else await self._load_known_ids(snapshot),
+            committed_at=record.summary.committed_at if record else 0.0,
             is_scanned=has_commit or is_committed is not None,
+            scanned_workers=self.active[status.job_id].scanned_workers,
             priority=status.priority,
             submitted_at=status.submitted_at,
             delay_timeout=submission.delay_timeout,
             age=self.active[status.job_id].age,
             client=submission.client,
             expected_share=estimate_work_share(submission, fits, new_blocks, snapshot.row_count),
-            change_times=repository.datasets[status.dataset].change_times,
-            has_local_paths=dataset.worker_local_paths,
             get_latest_commit=get_latest_commit,
         )
         program = create_program(submission, fits, new_blocks, deliveries)
@@ -637,17 +646,6 @@ class JobService:
         if known is None or known.blocks is not blocks or known.members is not members:
             known = self._latest_commits[dataset] = LatestCommit(members, blocks)
         return known
-
-    async def _load_known_ids(self, snapshot: Snapshot) -> Container[str]:
-        """Return the blocks of `snapshot` and the tombstones."""
-        committed_ids = await self._repository.load_committed_ids(snapshot.dataset)
-        latest_id = self._repository.datasets[snapshot.dataset].latest_snapshot
-        if latest_id is None or latest_id == snapshot.id:
-            return committed_ids
-        # A later commit must not hide files that were uncommitted at submission.
-        latest = await self._repository.load_snapshot(snapshot.dataset, latest_id)
-        added = (await asyncio.to_thread(latest.compare_blocks, snapshot)).added
-        return _SetDifference(committed_ids, {x.id for x in added if not snapshot.has_block(x.id)})
 
     async def _save_final_status(
         self,

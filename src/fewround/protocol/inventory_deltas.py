@@ -23,7 +23,7 @@ class InventoryDeltas:
 
     def pack_reply(self, reply: ScanReply) -> ScanReply:
         if reply.inventory is None:
-            if reply.first_inventory and not _is_within_limit(reply):
+            if reply.stated_version and not _is_within_limit(reply):
                 self._sent.pop(reply.dataset, None)
             return reply
         files = reply.inventory.files

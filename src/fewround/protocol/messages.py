@@ -61,7 +61,6 @@ class Scan(_Message, frozen=True):
     dataset: DatasetName
     known_version: str | None
     job_id: str | None
-    needs_first_inventory: bool = False
     leader_state: LeaderState | None = None  # replaces a separate `LeaderState` message
     table_version: int | None = None  # of a Delta table, whose files the reply must have too
 
@@ -157,11 +156,8 @@ class ScanReply(_Message, frozen=True):
     scan_id: int
     dataset: DatasetName
     job_id: str | None
-    received_at: float  # Unix seconds, by the worker's clock
     version: str
     inventory: Inventory | None  # None if `version` is the scan's `known_version`
-    # On request: what the job's first scan found, under any leader, unless that is still current.
-    first_inventory: Inventory | None = None
     delta: InventoryDelta | None = None  # on the wire: `inventory` has only the added files
     stated_version: TableFiles | None = None  # for `Scan.table_version`
 

@@ -3,9 +3,7 @@
 import asyncio
 import itertools
 import secrets
-import time
 from collections import defaultdict
-from collections.abc import Set
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -48,12 +46,11 @@ class InventoryService:
         self._scanner = scanner
         self._queue = queue
         self._states: defaultdict[str, _ScanState] = defaultdict(_ScanState)
-        self._first_inventories: dict[str, Inventory] = {}  # by job id
         self._sequence = itertools.count()
         self._reservation: asyncio.Task[object] | None = None
 
     async def answer_scan(self, scan: Scan) -> ScanReply:
-        received_at, request_sequence = time.time(), next(self._sequence)
+        request_sequence = next(self._sequence)
         state = self._states[scan.dataset]
         async with state.lock:
             while state.sequence < request_sequence:
@@ -72,13 +69,7 @@ class InventoryService:
                 # A fit that follows a commit at once would otherwise compete with the reservation.
                 await asyncio.shield(self._reservation)
         changed = None if state.version == scan.known_version else state.inventory
-        first = state.inventory
-        if scan.job_id and first and not first.stall_reason:
-            first = self._first_inventories.setdefault(scan.job_id, first)
-        earlier = first if scan.needs_first_inventory and first is not state.inventory else None
-        reply = ScanReply(
-            scan.scan_id, scan.dataset, scan.job_id, received_at, state.version, changed, earlier
-        )
+        reply = ScanReply(scan.scan_id, scan.dataset, scan.job_id, state.version, changed)
         if scan.table_version is None:
             return reply
         return replace(reply, stated_version=await self._list_version_files(scan, state))
@@ -94,10 +85,6 @@ class InventoryService:
         """Return None unless `version` is the latest."""
         state = self._states[dataset]
         return state.inventory if state.version == version else None
-
-    def retain_jobs(self, job_ids: Set[str]) -> None:
-        for job_id in self._first_inventories.keys() - job_ids:
-            del self._first_inventories[job_id]
 
     async def _list_version_files(self, scan: Scan, state: _ScanState) -> TableFiles:
         assert scan.table_version is not None

@@ -151,7 +151,6 @@ class Session:
         worker.leader_session = self
         worker.engine.retain_jobs(leader_state.active_job_ids)
         worker.preparation.retain_jobs(leader_state.active_job_ids)
-        worker.inventories.retain_jobs(leader_state.active_job_ids)
 
     async def _start_task(self, task: Task) -> None:
         if packed := task.packed_ranges:
@@ -258,7 +257,6 @@ def _replace_inventory(reply: ScanReply, problem: str) -> ScanReply:
         reply,
         version="",  # a version must name the same files on both ends
         inventory=Inventory(problems=(FileProblem(".", problem),)),
-        first_inventory=None,
         delta=None,
         stated_version=None,
     )

@@ -1,6 +1,6 @@
 """The inputs and outputs of the coordinator core."""
 
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -10,7 +10,7 @@ from fewround.coordinator.core.parts import Part
 from fewround.errors import Reason
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.block_table import PackedBlocks
-from fewround.protocol.datasets import Inventory, Snapshot, TableVersion
+from fewround.protocol.datasets import Inventory, Snapshot
 from fewround.protocol.messages import (
     Cancellation,
     Contribution,
@@ -72,22 +72,20 @@ class LatestCommit:
 class JobOpened(Struct, frozen=True, kw_only=True):
     job_id: str
     snapshot: Snapshot
-    committed_ids: Container[str] | None  # any other file refuses the job; None ignores them
     priority: int
     submitted_at: float
     delay_timeout: float
     client: str = ""  # the clients of a priority get equal shares of the cluster
     expected_share: float = 1.0  # of the work of a fit of `snapshot`
     age: float = 0.0  # of a resumed job: about the fits that each client has had since submission
-    change_times: Mapping[str, float] = {}  # `DatasetRecord.change_times`
-    table_versions: Mapping[str, TableVersion] = {}  # empty unless `snapshot` is the latest
-    has_local_paths: bool = False  # `DatasetRecord.worker_local_paths`
+    committed_at: float = 0.0  # of `snapshot`, in Unix seconds
     # A function, since a later commit may remove the job's blocks. None if no commit can follow.
     get_latest_commit: Callable[[], LatestCommit] | None = None
     # True for the exchange of a commit. `snapshot` has only the blocks to read, and a scan has
     # just found their holders.
     is_commit: bool = False
     is_scanned: bool = False  # a commit's scan has just ended, so the job needs none
+    scanned_workers: frozenset[str] | None = None  # by the check before its acceptance, if any
 
 
 class ExchangeRequested(Struct, frozen=True, kw_only=True):
@@ -114,6 +112,7 @@ class InventoriesRequested(Struct, frozen=True):
     dataset: str
     awaited_workers: frozenset[str] = frozenset()  # even while briefly silent or disconnected
     table_versions: Mapping[str, int] = {}  # by worker, its `Scan.table_version`
+    waits_for_late_workers: bool = True
 
 
 class SnapshotCommitted(Struct, frozen=True):
@@ -166,7 +165,7 @@ class ResumeProgram(Struct, frozen=True):
     contributions: list[AcceptedContribution]
     row_count: int
     discarded: dict[str, int]
-    scanned_workers: list[str]  # those whose files were checked before the first exchange closed
+    scanned_workers: list[str]  # those that were scanned before the first exchange closed
 
 
 class RefuseJob(Struct, frozen=True):

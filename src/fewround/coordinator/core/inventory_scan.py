@@ -26,6 +26,7 @@ class InventoryScan:
         scan_ids: Iterator[int],
         awaited_workers: Set[str] = frozenset(),
         table_versions: Mapping[str, int] | None = None,
+        waits_for_late_workers: bool = True,
     ) -> None:
         self.dataset = dataset
         self.pending: dict[str, float] = {}  # by worker, when its scan was first requested
@@ -36,6 +37,7 @@ class InventoryScan:
         self._scan_ids = scan_ids
         self._first_scan_id = next(scan_ids)
         self._awaited_workers = awaited_workers
+        self._awaited_states = (Liveness.READY, *[Liveness.LATE] * waits_for_late_workers)
         self._table_versions = table_versions or {}
         self._version_scan_ids: set[int] = set()  # of the requests that have a `table_version`
         self._stated_versions: dict[str, TableFiles | None] = {}  # by worker
@@ -49,10 +51,9 @@ class InventoryScan:
     def request_scan(self, worker: str) -> Send:
         self.expect_reply(worker)
         version = self._locations.versions.get(worker)
-        scan_id, is_pending = next(self._scan_ids), worker in self.pending
-        scan = Scan(scan_id, self.dataset, version, self._job_id, is_pending)
+        scan = Scan(next(self._scan_ids), self.dataset, version, self._job_id)
         if worker in self._table_versions:
-            self._version_scan_ids.add(scan_id)
+            self._version_scan_ids.add(scan.scan_id)
         return Send(worker, replace(scan, table_version=self._table_versions.get(worker)))
 
     def needs_own_request(self, worker: str) -> bool:
@@ -70,21 +71,21 @@ class InventoryScan:
     def request_all_scans(self) -> list[Send]:
         return [self.request_scan(worker) for worker in self._registry.list_workers(*Liveness)]
 
-    def record_reply(self, worker: str, reply: ScanReply) -> float | None:
-        """Return when the scan was requested, if `reply` is the worker's first fresh one.
+    def record_reply(self, worker: str, reply: ScanReply) -> None:
+        """Count the worker as answered, if `reply` is a fresh one.
 
         A reply counts as lost unless `locations` has its version of the inventory.
         """
         is_fresh = reply.dataset == self.dataset and reply.scan_id > self._first_scan_id
         is_known = reply.version == self._locations.versions.get(worker)
         if not (is_fresh and is_known and worker in self.pending):
-            return None
+            return
         if worker in self._table_versions:
             if reply.scan_id not in self._version_scan_ids:
-                return None
+                return
             self._stated_versions[worker] = reply.stated_version
         self.answered.add(worker)
-        return self.pending.pop(worker)
+        del self.pending[worker]
 
     def check_timeouts(self) -> list[Send]:
         for worker, requested_at in self.pending.items():
@@ -96,18 +97,10 @@ class InventoryScan:
 
     def is_complete(self) -> bool:
         """Return whether only silent workers have not answered, and no awaited one may return."""
-        if self.is_waiting_for(Liveness.READY, Liveness.LATE):
+        if self.is_waiting_for(*self._awaited_states):
             return False
         return self._registry.now - self._created_at > _MAXIMUM_WAIT_SECONDS or not any(
             map(self._registry.is_recently_heard, self._awaited_workers - self.answered)
-        )
-
-    def has_overdue_reply(self, timeout: float) -> bool:
-        """Return whether a worker has owed its reply for `timeout` seconds while it was ready."""
-        since = self._registry.now - timeout
-        return any(
-            requested_at < since and self._registry.is_ready_since(worker, since)
-            for worker, requested_at in self.pending.items()
         )
 
     def is_waiting_for(self, *states: Liveness) -> bool:

@@ -1,8 +1,7 @@
 """One job in progress: its inventory scan, its current exchange and its delay."""
 
-import math
 from collections import Counter
-from collections.abc import Iterator, Set
+from collections.abc import Set
 
 from msgspec.structs import replace
 
@@ -19,14 +18,11 @@ from fewround.coordinator.core.events import (
     StartProgram,
 )
 from fewround.coordinator.core.exchange import ExchangeRun
-from fewround.coordinator.core.file_check import FileCheck
 from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.parts import merge_parts
 from fewround.coordinator.core.planner import AssignmentPlan, AssignmentPlanner
 from fewround.coordinator.core.reasons import (
-    describe_pending_scans,
     describe_removed_blocks,
-    describe_uncommitted_paths,
     describe_unreachable_rows,
 )
 from fewround.coordinator.core.removed_blocks import RemovalCheck
@@ -44,8 +40,6 @@ from fewround.protocol.messages import Contribution, ScanReply, TaskFailure, Tok
 
 _RESCAN_SECONDS = 1.0
 _SAMPLED_RANGE_COUNT = 8  # of the unreachable ones; it bounds the cost of each event
-# Files changed this soon after submission count as present at submission.
-_SUBMISSION_MARGIN_SECONDS = 1.0
 
 
 class JobRun:
@@ -74,7 +68,8 @@ class JobRun:
         self._has_shared_delay = False
         self._described_ranges: object = None
         self._scanned_workers: list[str] | None = None  # once the job's scan has ended
-        self._unscanned_workers: set[str] = set()  # those that disconnected with a pending scan
+        if job.scanned_workers is not None:
+            self._scanned_workers = sorted(job.scanned_workers)
         self._can_start_early = bool(job.snapshot.row_count) and all(
             name in locations.inventories for name in registry.list_workers(Liveness.READY)
         )
@@ -84,14 +79,9 @@ class JobRun:
         self._first_tasks: list[Send] = []
         self._covers_snapshot = True  # of the current exchange
         self._discarded: Counter[Discard] = Counter()
-        self._file_check = FileCheck(
-            job.snapshot,
-            locations,
-            job.table_versions,
-            job.has_local_paths,
-            is_pinned=job.committed_ids is None,
+        self._removal_check = RemovalCheck(
+            job.snapshot, job.committed_at, scan, registry, locations
         )
-        self._removal_check = RemovalCheck(job.snapshot, scan, registry, locations)
         # Removed by a later commit, and on no worker.
         self._removed_block_ids: Set[str] = frozenset()
 
@@ -109,32 +99,9 @@ class JobRun:
         instructions, self._planning, self._first_tasks = self._first_tasks, None, []
         return instructions
 
-    def needs_own_scan(self, worker: str) -> bool:
-        """Only the reply to a resumed job's own scan has the inventory of its submission."""
-        is_resumed = self.job.age > 0
-        return is_resumed and self.job.committed_ids is not None and worker in self.scan.pending
-
     def record_scan(self, worker: str, reply: ScanReply) -> None:
-        """Check a worker's first scan for the files that were uncommitted at submission.
-
-        A resumed job counts as submitted now, since the clocks of two leaders may disagree,
-        unless the worker still has the inventory that it sent to the earlier leader.
-        """
         self._removal_check.record_scan(worker, reply)
-        if reply.job_id != self.job.job_id and self.needs_own_scan(worker):
-            return
-        requested_at = self.scan.record_reply(worker, reply)
-        if requested_at is None or self.job.committed_ids is None:
-            return
-        age = requested_at - self._opened_at - _SUBMISSION_MARGIN_SECONDS
-        cutoff = reply.received_at - age if age > 0 else math.inf
-        inventory = self._locations.inventories[worker]
-        if reply.first_inventory and reply.job_id == self.job.job_id:
-            inventory = reply.first_inventory
-        committed_time = self.job.change_times.get(worker, math.inf)
-        self._file_check.add_inventory(
-            worker, inventory, self.job.committed_ids, committed_time, cutoff
-        )
+        self.scan.record_reply(worker, reply)
 
     def record_contribution(self, worker: str, message: Contribution) -> None:
         discard: Discard | None = Discard.STALE
@@ -149,8 +116,7 @@ class JobRun:
         return [self.scan.request_scan(worker)]
 
     def drop_worker(self, worker: str) -> None:
-        if self.scan.pending.pop(worker, None) is not None:
-            self._unscanned_workers.add(worker)
+        self.scan.pending.pop(worker, None)
         self._removal_check.drop_worker(worker)
         if self.exchange:
             self.exchange.drop_worker(worker)
@@ -190,13 +156,8 @@ class JobRun:
             return [RefuseJob(job_id, reason)]
         if self.delay_reason and self._is_delay_over:
             return [RefuseJob(job_id, self.delay_reason)]
-        if not self._file_check.run_checks(self._budget) or self._is_blocked_by_scans():
+        if self._is_blocked_by_scans():
             return self._start_program() if self._can_start_early and is_admitted else []
-        if paths := self._file_check.uncommitted_paths:
-            reason = describe_uncommitted_paths(
-                self.job.snapshot, paths, self._locations.inventories
-            )
-            return [RefuseJob(job_id, reason)]
         if not is_admitted:  # delayed jobs that resume together are admitted again in order
             return []
         if self._scanned_workers is None and not self._is_waiting_for_scans():
@@ -271,33 +232,10 @@ class JobRun:
         return not all(names for _, names in holders)
 
     def _is_waiting_for_scans(self) -> bool:
-        """A responsive worker may be hashing the files that must refuse the job."""
-        is_required = self.job.committed_ids is not None or self._scanned_workers is None
-        if self.job.committed_ids is None and self._registry.now - self._opened_at > LATE_SECONDS:
-            is_required = False
-        return is_required and (
-            self.scan.is_waiting_for(Liveness.READY) or any(self._list_unchecked_contributors())
-        )
-
-    def _list_unchecked_contributors(self, includes_late: bool = True) -> Iterator[str]:
-        """Yield each unresponsive worker that has rows in the exchange and owes its scan.
-
-        Once it is silent or disconnected, the scan of another holder of those rows suffices.
-        """
-        answered = self.scan.answered
-        if self.job.committed_ids is None or not self.exchange:
-            return
-        if not self.scan.pending and self._unscanned_workers <= answered:
-            return
-        for entry in self.exchange.accepted.values():
-            if entry.worker not in answered:
-                liveness = self._registry.get_liveness(entry.worker)
-                if liveness is Liveness.LATE and includes_late:
-                    yield entry.worker
-                elif liveness not in (Liveness.READY, Liveness.LATE):
-                    sample = entry.ranges[:: len(entry.ranges) // _SAMPLED_RANGE_COUNT + 1]
-                    if any(answered.isdisjoint(x) for _, x in self._locations.find_holders(sample)):
-                        yield entry.worker
+        """Return whether a responsive worker may still report holders for the first exchange."""
+        is_recent = self._registry.now - self._opened_at <= LATE_SECONDS
+        is_first = is_recent and self._scanned_workers is None
+        return is_first and self.scan.is_waiting_for(Liveness.READY)
 
     def _is_blocked_by_scans(self) -> bool:
         """A quorum's exchange is never a job's last, so a later one can wait for a suspect."""
@@ -308,8 +246,7 @@ class JobRun:
         return self._is_waiting_for_scans()
 
     def _update_delay_reason(self) -> None:
-        is_first_scan = self._scanned_workers is None and self._is_waiting_for_scans()
-        if self.exchange and self.exchange.unreachable and not is_first_scan:
+        if self.exchange and self.exchange.unreachable and not self._is_waiting_for_scans():
             if self.exchange.unreachable is not self._described_ranges:
                 self._described_ranges = self.exchange.unreachable
                 self.delay_reason = describe_unreachable_rows(
@@ -318,12 +255,6 @@ class JobRun:
                     self._locations,
                     self.exchange.failure_messages,
                 )
-        elif (self.scan.has_overdue_reply(SILENT_SECONDS) and self._is_waiting_for_scans()) or (
-            not self.scan.is_waiting_for(Liveness.READY)
-            and any(self._list_unchecked_contributors(includes_late=False))
-        ):
-            workers = {*self.scan.pending, *self._list_unchecked_contributors()}
-            self.delay_reason = describe_pending_scans(self.job.snapshot, sorted(workers))
         else:
             self.delay_reason = self.shared_delay_reason
             self._has_shared_delay = self.delay_reason is not None

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -95,8 +95,7 @@ class Core:
                 for scan in self._list_scans():
                     scan.expect_reply(worker)
                 by_dataset = {scan.dataset: scan for scan in self._list_scans()}
-                scans = [run.scan for run in self.jobs.values() if run.needs_own_scan(worker)]
-                scans += [scan for scan in self._scans.values() if scan.needs_own_request(worker)]
+                scans = [scan for scan in self._scans.values() if scan.needs_own_request(worker)]
                 scans += [scan for scan in by_dataset.values() if scan not in scans]
                 instructions += [scan.request_scan(worker) for scan in scans]
             case WorkerDisconnected(worker):
@@ -107,13 +106,17 @@ class Core:
                     run.drop_worker(worker)
             case JobOpened():
                 dataset = event.snapshot.dataset
-                scan = self._create_scan(dataset, event.job_id)
                 locations = self._locations[dataset]
+                scan = InventoryScan(
+                    dataset, event.job_id, self.registry, locations, self._scan_ids
+                )
                 self.jobs[event.job_id] = JobRun(
                     event, scan, self.registry, locations, self._budget
                 )
                 self._admission.add_job(self.jobs[event.job_id])
-                if event.is_scanned:
+                if event.scanned_workers is not None:
+                    scan.answered.update(event.scanned_workers)
+                elif event.is_scanned:
                     connected = self.registry.list_workers(Liveness.READY, Liveness.LATE)
                     scan.answered.update(locations.inventories.keys() & connected)
                 if not event.is_commit:
@@ -128,8 +131,16 @@ class Core:
             case JobClosed(job_id) if job_id in self.jobs:
                 instructions += self._close_job(job_id)
             case InventoriesRequested(request_id, dataset, awaited_workers, table_versions):
-                scan = self._create_scan(dataset, None, awaited_workers, table_versions)
-                self._scans[request_id] = scan
+                self._scans[request_id] = InventoryScan(
+                    dataset,
+                    None,
+                    self.registry,
+                    self._locations[dataset],
+                    self._scan_ids,
+                    awaited_workers,
+                    table_versions,
+                    event.waits_for_late_workers,
+                )
                 instructions += self._scans[request_id].request_all_scans()
             case SnapshotCommitted(snapshot):
                 locations = self._locations[snapshot.dataset]
@@ -208,24 +219,6 @@ class Core:
                 del self._scans[request_id]
                 instructions.append(ReportInventories(request_id, scan.list_inventories()))
         return instructions
-
-    def _create_scan(
-        self,
-        dataset: str,
-        job_id: str | None,
-        awaited_workers: Set[str] = frozenset(),
-        table_versions: Mapping[str, int] | None = None,
-    ) -> InventoryScan:
-        locations = self._locations[dataset]
-        return InventoryScan(
-            dataset,
-            job_id,
-            self.registry,
-            locations,
-            self._scan_ids,
-            awaited_workers,
-            table_versions,
-        )
 
     def _list_scans(self) -> list[InventoryScan]:
         return [*self._scans.values(), *(run.scan for run in self.jobs.values())]

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.errors import Reason, abbreviate_names, create_reason
-from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.protocol.datasets import Snapshot
 from fewround.protocol.file_table import find_file
 from fewround.protocol.messages import RowRange, count_rows
 
@@ -13,33 +13,6 @@ _MAXIMUM_EXAMINED_PATH_COUNT = 16  # each is looked up in every worker's invento
 
 def list_block_paths(snapshot: Snapshot, block_ids: Iterable[str]) -> list[str]:
     return sorted(block.path for block in map(snapshot.get_block, block_ids) if block)
-
-
-def describe_uncommitted_paths(
-    snapshot: Snapshot, paths: Mapping[str, list[str]], inventories: Mapping[str, Inventory]
-) -> Reason:
-    """`paths` has each worker's uncommitted paths."""
-    readable, unreadable = [], []
-    for worker in sorted(paths):
-        problems = {problem.path: problem.message for problem in inventories[worker].problems}
-        for path in paths[worker]:
-            if path in problems:
-                unreadable.append(f"{path} on {worker} ({problems[path].rstrip('.')})")
-            else:
-                file = find_file(inventories[worker].files, path)
-                is_removed = file is not None and file.is_live is False
-                readable.append(f"{'the removal of ' * is_removed}{path} on {worker}")
-    message = f"Dataset {snapshot.dataset!r} has files that are not committed"
-    if readable:
-        message += (
-            f": {abbreviate_names(readable)}. Run `fewround dataset commit {snapshot.dataset}` to "
-            "include them"
-        )
-    if unreadable:
-        message += f". No commit can include {abbreviate_names(unreadable, limit=3)}. Correct them"
-    message += f", or pass `--snapshot {snapshot.id}` to fit without them."
-    terms = sorted({path for worker_paths in paths.values() for path in worker_paths})
-    return create_reason("uncommitted_changes", message, terms)
 
 
 def describe_unreachable_rows(
@@ -97,12 +70,3 @@ def describe_removed_blocks(snapshot: Snapshot, block_ids: Iterable[str]) -> Rea
         "worker, or run the job on the current rows with `--snapshot latest`."
     )
     return create_reason("unreachable_blocks", message, paths)
-
-
-def describe_pending_scans(snapshot: Snapshot, workers: Sequence[str]) -> Reason:
-    message = (
-        f"Workers {abbreviate_names(workers)} are still listing and hashing the files of dataset "
-        f"{snapshot.dataset!r}. Check their disks, or pass `--snapshot {snapshot.id}` to fit "
-        "without the check for uncommitted files."
-    )
-    return create_reason("unreachable_blocks", message, workers)

@@ -26,12 +26,14 @@ class RemovalCheck:
     def __init__(
         self,
         snapshot: Snapshot,
+        committed_at: float,
         scan: InventoryScan,
         registry: WorkerRegistry,
         locations: BlockLocations,
     ) -> None:
         self._scan = scan
         self._snapshot = snapshot
+        self._committed_at = committed_at
         self._registry = registry
         self._locations = locations
         self._unreachable: Sequence[RowRange] = ()
@@ -102,14 +104,14 @@ class RemovalCheck:
         """Return whether an empty directory above a removed block may be a mount point.
 
         Deleting a file updates its directory's modification time, so a directory that is older than
-        the block never had it. A later one may be a new mount point, so it counts briefly.
+        the snapshot never had it. A later one may be a new mount point, so it counts briefly.
         So does an old one of a worker that is no holder: the block may have moved away from it.
         """
         is_recent = self._registry.now - self._grown_at <= BRIEF_SILENCE_SECONDS
         entries = self._snapshot.table.entries.create_view(HeldBlock)
         blocks = map(entries.get, self._block_ids if empty_directories else ())
         return any(
-            is_recent or (worker in block.holders and empty_directories[path] < block.modified_at)
+            is_recent or (worker in block.holders and empty_directories[path] < self._committed_at)
             for block in filter(None, blocks)
             for path in empty_directories.keys() & map(str, PurePosixPath(block.path).parents)
         )

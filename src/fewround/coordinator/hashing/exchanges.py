@@ -116,7 +116,6 @@ class HashExchanges:
             JobOpened(
                 job_id=job_id,
                 snapshot=Snapshot(self._dataset, job_id, hashed),
-                committed_ids=None,
                 priority=self._priority,
                 submitted_at=time.time(),
                 delay_timeout=self._delay_timeout,

@@ -1,0 +1,100 @@
+"""The check for a forgotten commit, which precedes the acceptance of a job."""
+
+import asyncio
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from fewround.coordinator.core.worker_registry import SILENT_SECONDS
+from fewround.coordinator.driver import Driver
+from fewround.datasets.uncommitted import (
+    Uncommitted,
+    describe_uncommitted,
+    find_plain_changes,
+    find_table_changes,
+    has_other_logs,
+)
+from fewround.errors import Reason, create_reason
+from fewround.protocol.datasets import FileEntry, Inventory, Snapshot
+from fewround.protocol.messages import MAXIMUM_RECONNECT_SECONDS
+from fewround.store.repository import Repository
+
+_RECONNECTION_SECONDS = MAXIMUM_RECONNECT_SECONDS + 0.25
+_POLL_SECONDS = 0.02
+_EXAMINED_FILE_COUNT = 4096  # between two steps of the event loop
+
+
+@dataclass(frozen=True, slots=True)
+class CheckResult:
+    scanned_workers: frozenset[str] | None = None  # None if no check was needed
+    refusal: Reason | None = None
+
+
+class SubmissionCheck:
+    """It covers the workers that answer. An accepted job has its snapshot, whatever follows."""
+
+    def __init__(self, repository: Repository, driver: Driver) -> None:
+        self._repository, self._driver = repository, driver
+        self._created_at = time.monotonic()
+
+    async def check_dataset(self, name: str, delay_timeout: float) -> CheckResult:
+        """Return a refusal if a worker has a new file, or a later version of a table."""
+        dataset = self._repository.datasets[name]
+        if dataset.require_deliveries or dataset.latest_snapshot is None:
+            return CheckResult()
+        await self._wait_for_reconnections(set(dataset.members))
+        try:
+            async with asyncio.timeout(SILENT_SECONDS + delay_timeout):
+                scanned = await self._driver.scan_dataset(name, waits_for_late_workers=False)
+        except TimeoutError:
+            message = (
+                f"Workers are still listing and hashing the files of dataset {name!r}. Check their "
+                f"disks, or pass `--snapshot {dataset.latest_snapshot}` to fit without the check "
+                "for uncommitted files."
+            )
+            return CheckResult(refusal=create_reason("unreachable_blocks", message, [name]))
+        inventories = {worker: item for worker, item in scanned.items() if not item.stall_reason}
+        return CheckResult(frozenset(inventories), await self._find_changes(name, inventories))
+
+    async def _wait_for_reconnections(self, members: set[str]) -> None:
+        """A running worker connects to a restarted coordinator within `_RECONNECTION_SECONDS`."""
+        registry = self._driver.core.registry
+        while time.monotonic() - self._created_at < _RECONNECTION_SECONDS:
+            if members <= registry.list_known_workers():
+                return
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _find_changes(self, name: str, inventories: Mapping[str, Inventory]) -> Reason | None:
+        dataset = self._repository.datasets[name]
+        snapshot = await self._repository.load_snapshot(name, dataset.latest_snapshot or "")
+        candidates = await self._list_candidates(snapshot, inventories)
+        has_new_logs = has_other_logs(dataset.table_state, inventories)
+        if not (candidates or has_new_logs or any(item.problems for item in inventories.values())):
+            return None
+        dataset = self._repository.datasets[name]  # a commit may have ended in the meantime
+        blocks = await self._repository.load_blocks(dataset)
+        committed_ids = await self._repository.load_committed_ids(name)
+
+        def list_changes() -> list[Uncommitted]:
+            changes = find_plain_changes(dataset, blocks, committed_ids, inventories, candidates)
+            return changes + (
+                find_table_changes(dataset, blocks, inventories) if has_new_logs else []
+            )
+
+        changes = await asyncio.to_thread(list_changes)
+        return describe_uncommitted(dataset, changes) if changes else None
+
+    async def _list_candidates(
+        self, snapshot: Snapshot, inventories: Mapping[str, Inventory]
+    ) -> dict[str, list[FileEntry]]:
+        """Return by worker the plain files whose blocks `snapshot` lacks."""
+        locations = self._driver.core.get_locations(snapshot.dataset)
+        candidates, total_count = {}, 0
+        for worker in (name for name, inventory in inventories.items() if not inventory.is_table):
+            files, examined_count = locations.list_other_files(worker, snapshot)
+            if files:
+                candidates[worker] = files
+            if (total_count := total_count + examined_count) > _EXAMINED_FILE_COUNT:
+                total_count = 0
+                await asyncio.sleep(0)
+        return candidates
