@@ -171,8 +171,9 @@ async def test_fast_clock_of_a_new_leader_does_not_hide_an_uncommitted_file(tmp_
     async with run_leader(SqliteStore(tmp_path), True) as (leader, connection):
         submission = asyncio.create_task(leader.jobs.submit_job(SUBMISSION))
         await connection.scans.get()
-    with pytest.raises(ApiError, match="leadership has ended"):  # so the client submits it again
-        await submission
+        leader.driver.abort_scans()
+        with pytest.raises(ApiError, match="leadership has ended"):  # the client submits it again
+            await submission
     monkeypatch.setattr(jobs, "time", Mock(time=lambda: 2.0**40))
     async with run_leader(SqliteStore(tmp_path), True) as (leader, connection):
         assert not leader.repository.jobs
