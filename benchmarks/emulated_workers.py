@@ -127,7 +127,7 @@ def create_samples(ranges, maximum_hash, generator):
     for rows, row, count in zip(ranges, hashes, counts, strict=True):
         arrays, digest = (row[:count].tobytes(), b"\1" * count), int(rows[0][:15], 16)
         lowest = tuple(row[:LOWEST_HASH_COUNT].tolist())
-        sample = HashSample(maximum_hash, *arrays, digest, HASH_LIMIT - 1, True, lowest)
+        sample = HashSample(maximum_hash, *arrays, digest, HASH_LIMIT - 1, lowest)
         samples.append((rows, sample))
     return samples
 
