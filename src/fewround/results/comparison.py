@@ -20,7 +20,7 @@ from numpy.polynomial import Polynomial
 from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
-from fewround.model.design.average_levels import AVERAGE_LEVEL, has_average_level
+from fewround.model.average_levels import AVERAGE_LEVEL, has_average_level
 from fewround.model.design.design import Design, Factor, Term, Variable
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import Label

@@ -13,7 +13,7 @@ from fewround.columns.operations import shorten_float32
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import EvaluationError
-from fewround.model.design.average_levels import AVERAGE_LEVEL, find_open_factors, has_average_level
+from fewround.model.average_levels import AVERAGE_LEVEL, find_open_factors, has_average_level
 from fewround.model.design.design import Design, Factor, Term, Variable
 from fewround.model.design.periods import map_later_periods
 from fewround.model.design.saved import load_model

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from fewround.model.design.average_levels import find_open_factors, has_average_level
+from fewround.model.average_levels import find_open_factors, has_average_level
 from fewround.model.design.design import Design, Factor, Term
 from fewround.model.design.periods import has_declared_fallback, map_later_periods
 from fewround.protocol.aggregate import Label

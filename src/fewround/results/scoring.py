@@ -19,7 +19,7 @@ from fewround.columns.operations import (
 )
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
-from fewround.model.design.average_levels import add_average_level, find_open_factors
+from fewround.model.average_levels import add_average_level, find_open_factors
 from fewround.model.design.column_types import adapt_column_types
 from fewround.model.design.design import Design, EncodedBatch, Factor, Roles
 from fewround.model.design.encoding import Encoder, create_scoring_design

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.nodes import Expression, create_column, find_innermost_argument
-from fewround.model.design.average_levels import add_average_level
+from fewround.model.average_levels import add_average_level
 from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles, Term, Variable
 from fewround.model.design.periods import add_later_periods, map_later_periods

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from fewround.model.design.average_levels import add_average_level, has_average_level
+from fewround.model.average_levels import add_average_level, has_average_level
 from fewround.model.design.design import Design, Factor
 from fewround.model.design.periods import find_latest_period, is_period
 from fewround.model.formula.parser import Component

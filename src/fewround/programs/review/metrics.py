@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import create_column, list_columns, resolve_alternatives
-from fewround.model.design.average_levels import AVERAGE_LEVEL, find_open_factors
+from fewround.model.average_levels import AVERAGE_LEVEL, find_open_factors
 from fewround.model.design.design import Design, Input, Variable
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.selection import create_selection_roles
