@@ -39,7 +39,6 @@ from fewround.storage.scanner import Scanner
 from fewround.tls import create_worker_context
 from fewround.worker.runner import TaskRunner
 
-_START_TIME = 1.7e9
 _REPORT_DELAY_SECONDS = 2.0  # from a worker's last task to the report of its own ranges
 _NO_FILES = np.zeros(0, np.int64)
 
@@ -72,7 +71,7 @@ class EmulatedDataset:
         rows = self.initial_file_rows if index < self.initial_count else self.delivered_file_rows
         directory = "archive/" if index < self.moved_count.value else ""
         path = f"{directory}night-{index:05}/part-{owner:04}.parquet"
-        return FileEntry(path, block_id, rows, _START_TIME + index, None, _START_TIME + index)
+        return FileEntry(path, block_id, rows)
 
     def check_presence(self, worker_index):
         if worker_index in range(0, 2 * self.absent_count.value, 2):

@@ -64,8 +64,7 @@ class SimulatedCluster:
             self.generator.randbytes(16).hex(),
             self.generator.randrange(9, 54_000),
         )
-        modified_at = time.time() + self.generator.random()
-        return HeldBlock(block_id, path, row_count, tuple(sorted(holders)), (), (), modified_at)
+        return HeldBlock(block_id, path, row_count, tuple(sorted(holders)))
 
     def deliver_files(self, night):
         restated = self.generator.sample(self.delivery, RESTATED_FILE_COUNT) if night else []

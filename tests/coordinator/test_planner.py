@@ -53,7 +53,7 @@ def run_steps(work, between_steps=lambda: None):
 
 def create_file(block, copy_index=0, piece=None):
     row_count = piece.stop - piece.start if piece else block.row_count
-    return FileEntry(f"{block.path}.{copy_index}", block.id, row_count, 0, piece)
+    return FileEntry(f"{block.path}.{copy_index}", block.id, row_count, piece)
 
 
 class Cluster:

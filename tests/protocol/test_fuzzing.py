@@ -61,7 +61,7 @@ def samples():
         errors=[DataError("null_value", "x", "problem")],
         samples=[(ranges[0], sample)],
     )
-    inventory = Inventory((FileEntry("a", "0" * 32, 5, 1.0, is_live=True),), schemas=(b"\x80",))
+    inventory = Inventory((FileEntry("a", "0" * 32, 5, is_live=True),), schemas=(b"\x80",))
     delta = messages.InventoryDelta("earlier", ("b",), 1)
     return {
         "worker": [

@@ -15,8 +15,8 @@ from fewround.protocol.messages import ScanReply
 
 
 def draw_file(generator):
-    block_id, changed_at = f"{generator.getrandbits(128):032x}", generator.random()
-    return FileEntry(f"{generator.randrange(600):03d}", block_id, 1, changed_at)
+    block_id = f"{generator.getrandbits(128):032x}"
+    return FileEntry(f"{generator.randrange(600):03d}", block_id, 1)
 
 
 def test_file_table_matches_its_files_after_any_changes():
@@ -31,14 +31,11 @@ def test_file_table_matches_its_files_after_any_changes():
         whole = FileTable(files.values())
         assert list(table) == [files[path] for path in sorted(files)]
         assert (len(table), table.digest) == (len(files), whole.digest)
-        assert table.latest_change_time == whole.latest_change_time
         for path in (f"{generator.randrange(600):03d}" for _ in range(20)):
             assert find_file(table, path) == files.get(path)
         for prefix in ("", "1", "25", "307", "7"):
             matches = [file for file in table if file.path.startswith(prefix)]
             assert table.list_prefixed_files(prefix) == matches
-        for time in {file.changed_at for file in drawn[:2]}:
-            assert table.list_changed_files(time) == [x for x in table if x.changed_at > time]
         for other, known in (versions[-1], generator.choice(versions)):
             changes = compare_files(other, table)
             assert (known - set(changes.removed)) | set(changes.added) == set(table)

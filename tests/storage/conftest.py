@@ -1,6 +1,6 @@
 import pytest
 
-from fewround.storage import scanner as inventory
+from fewround.storage import scan_records
 from tests.support.blocks import DataDirectory
 
 
@@ -12,12 +12,12 @@ def data(tmp_path):
 @pytest.fixture
 def inspected_paths(monkeypatch):
     """The paths that scans have hashed. New files count as old, so no test waits for a clock."""
-    paths, inspect_file = [], inventory.inspect_file
+    paths, inspect_file = [], scan_records.inspect_file
 
     def record_inspection(directory, path, *arguments):
         paths.append(path)
         return inspect_file(directory, path, *arguments)
 
-    monkeypatch.setattr(inventory, "inspect_file", record_inspection)
-    monkeypatch.setattr(inventory, "is_timestamp_recent", lambda status: False)
+    monkeypatch.setattr(scan_records, "inspect_file", record_inspection)
+    monkeypatch.setattr(scan_records, "is_timestamp_recent", lambda status: False)
     return paths

@@ -1,7 +1,6 @@
 """Scans of Delta tables whose log is compacted, truncated, damaged or behind its data files."""
 
 import json
-import os
 import shutil
 import uuid
 
@@ -11,31 +10,19 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from fewround.protocol.schema import decode_schema
-from tests.storage.test_delta_tables import (
+from tests.support.blocks import DATASET, DataDirectory
+from tests.support.delta_logs import (
     ROWS,
     append_actions,
+    append_months,
     append_rows,
     create_add_action,
     create_protocol_action,
+    get_log_path,
+    read_actions,
     read_live_values,
+    write_actions,
 )
-from tests.support.blocks import DATASET, DataDirectory
-
-
-def get_log_path(data, version, suffix=".json"):
-    return data.directory / f"_delta_log/{version:020}{suffix}"
-
-
-def read_actions(path):
-    return list(map(json.loads, path.read_text().splitlines()))
-
-
-def write_actions(path, actions):
-    path.write_text("".join(f"{json.dumps(action)}\n" for action in actions))
-
-
-def append_months(data, *months):
-    append_rows(data, pa.table({"x": months, "month": months}), partition_by=["month"])
 
 
 def test_compaction_file_is_ignored(data):
@@ -102,28 +89,23 @@ def test_damaged_partition_value_in_a_checkpoint_is_a_problem(data, has_expired)
     assert "checkpoint" in data.scan_problems()["."]
 
 
-def test_data_file_is_temporary_only_while_it_is_newer_than_the_log(data):
+def test_data_file_that_the_log_lacks_is_counted(data):
     for month in (1, 2):
         append_months(data, month)
+    assert data.scanner.scan_dataset(DATASET).table_log.unlisted_count == 0
     get_log_path(data, 1).unlink()
-    (orphan,) = data.directory.glob("month=2/*")
-    os.utime(get_log_path(data, 0), (1, 1))
-    os.utime(orphan, (2, 2))
-    assert data.scanner.scan_dataset(DATASET).temporary_paths == (f"month=2/{orphan.name}",)
-    append_months(data, 2)
-    assert data.scanner.scan_dataset(DATASET).temporary_paths == ()
+    inventory = data.scanner.scan_dataset(DATASET)
+    assert (inventory.table_log.unlisted_count, read_live_values(data)) == (1, [1])
 
 
-def test_file_that_only_a_checkpoint_removes_is_not_temporary(data):
+def test_file_that_only_a_checkpoint_removes_is_not_unlisted(data):
     append_months(data, 1)
     DeltaTable(data.directory).delete()
     append_months(data, 2)
     DeltaTable(data.directory).create_checkpoint()
     for version in range(2):
         get_log_path(data, version).unlink()
-    for path in data.directory.glob("_delta_log/*"):
-        os.utime(path, (1, 1))
-    assert data.scanner.scan_dataset(DATASET).temporary_paths == ()
+    assert data.scanner.scan_dataset(DATASET).table_log.unlisted_count == 0
 
 
 @pytest.mark.parametrize("lost", ["state", "versions"])
@@ -174,3 +156,103 @@ def test_removed_file_keeps_its_values_after_a_scan_without_the_volume(data, tmp
     assert data.scan_files() == {}
     volume.rename(data.directory)
     assert data.scan_files()["Xy/a"].block_id == block_id
+
+
+VECTOR_TYPE = {
+    "type": "udt",
+    "class": "org.apache.spark.ml.linalg.VectorUDT",
+    "sqlType": {"type": "array", "elementType": "double", "containsNull": False},
+}
+
+
+def declare_type(data, table_type, feature=None):
+    """Give the column `other` a type that `deltalake` cannot write, in version 0."""
+    actions = read_actions(path := get_log_path(data, 0))
+    (metadata,) = (action["metaData"] for action in actions if "metaData" in action)
+    schema = json.loads(metadata["schemaString"])
+    next(field for field in schema["fields"] if field["name"] == "other")["type"] = table_type
+    metadata["schemaString"] = json.dumps(schema)
+    if feature:
+        actions = [item for item in actions if "protocol" not in item]
+        actions.append(create_protocol_action(feature))
+    write_actions(path, actions)
+    return metadata
+
+
+def get_table_type(data, name):
+    inventory = data.scanner.scan_dataset(DATASET)
+    return decode_schema(inventory.schemas[inventory.files[0].schema_index])[name].table_type
+
+
+@pytest.mark.parametrize(
+    ("table_type", "feature"),
+    [
+        (VECTOR_TYPE, None),
+        ({"type": "array", "elementType": VECTOR_TYPE, "containsNull": True}, None),
+        ("geometry(OGC:CRS84)", "geospatial"),
+        *[(name, None) for name in ("time(6)", "interval", "interval day to second", "future")],
+    ],
+)
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_column_of_any_type_refuses_no_table(data, table_type, feature, has_expired):
+    append_rows(
+        data, pa.table({"x": [1, 2], "month": [1, 2], "other": [3, 4]}), partition_by="month"
+    )
+    DeltaTable(data.directory).delete("month = 1")
+    block_ids = {path: file.block_id for path, file in data.scan_files().items()}
+    if has_expired:
+        DeltaTable(data.directory).create_checkpoint()
+    metadata = declare_type(data, table_type, feature)
+    if has_expired:
+        checkpoint = pq.read_table(path := get_log_path(data, 1, ".checkpoint.parquet"))
+        rows = checkpoint.to_pylist()
+        next(filter(None, (row["metaData"] for row in rows)))["schemaString"] = metadata[
+            "schemaString"
+        ]
+        pq.write_table(pa.Table.from_pylist(rows, checkpoint.schema), path)
+        get_log_path(data, 0).unlink()
+    assert (data.scan_problems(), read_live_values(data, "month")) == ({}, [2])
+    assert {path: file.block_id for path, file in data.scan_files().items()} == block_ids
+    assert data.scanner.scan_dataset(DATASET).table_log.version == 1
+    assert get_table_type(data, "other") == (table_type if isinstance(table_type, str) else "")
+
+
+@pytest.mark.parametrize("table_type", ["char(3)", "time(6)"])
+def test_partition_column_of_another_type_has_its_text(data, table_type):
+    append_rows(data, pa.table({"x": [1], "other": ["010"]}), partition_by="other")
+    declare_type(data, table_type)
+    assert read_live_values(data, "other") == ["010"]
+    assert get_table_type(data, "other")
+
+
+@pytest.mark.parametrize("feature", ["catalogManaged", "redirectReaderWriter-preview", "future"])
+def test_feature_that_deltalake_cannot_open_is_named_with_its_remedy(data, feature):
+    append_rows(data)
+    append_actions(data, create_protocol_action(feature))
+    (problem,) = data.scanner.scan_dataset(DATASET).problems
+    assert problem.message == (
+        f"It is a Delta table with the reader feature {feature}, which fewround does not read. "
+        "Write its rows to a table without it."
+    )
+    assert problem.is_content_invalid
+
+
+def test_earlier_version_has_its_own_live_files(data):
+    append_months(data, 1, 2)
+    DeltaTable(data.directory).delete("month = 1")
+    append_months(data, 3)
+    DeltaTable(data.directory).create_checkpoint()
+    data.scan_files()
+
+    def list_months(version):
+        listed = data.scanner.list_version_files(DATASET, version)
+        assert (listed.log.version, listed.problems) == (version, ())
+        return [data.read_values(file, "month")[0] for file in listed.files]
+
+    assert list(map(list_months, range(3))) == [[1, 2], [2], [2, 3]]
+    assert "ends at version 2" in data.scanner.list_version_files(DATASET, 3).problems[0].message
+    DeltaTable(data.directory).vacuum(0, dry_run=False, enforce_retention_duration=False)
+    data.scan_files()
+    assert "VACUUM" in data.scanner.list_version_files(DATASET, 0).problems[0].message
+    get_log_path(data, 0).unlink()
+    assert "expired" in data.scanner.list_version_files(DATASET, 1).problems[0].message

@@ -1,6 +1,5 @@
 """Scans of Delta tables. A test appends log entries for what `deltalake` does not write."""
 
-import json
 import shutil
 import subprocess
 import sys
@@ -19,38 +18,18 @@ from fewround.storage import delta_log
 from fewround.storage.scanner import Scanner, scan_directory
 from fewround.storage.split import split_block
 from tests.support.blocks import DATASET, DataDirectory, expand_column
+from tests.support.delta_logs import (
+    ROWS,
+    append_actions,
+    append_rows,
+    create_add_action,
+    create_protocol_action,
+    list_live_files,
+    read_live_values,
+)
 
-ROWS = pa.table({"x": [1, 2, 3]})
 INSTANT = datetime(2030, 1, 2, 3, 4, 5, 6, UTC)
 MICROSECONDS = 1893553445000006
-
-
-def append_rows(data, table=ROWS, **options):
-    write_deltalake(data.directory, table, mode="append", **options)
-
-
-def append_actions(data, *actions):
-    log_directory = data.directory / "_delta_log"
-    version = max(int(path.stem) for path in log_directory.glob("*.json")) + 1
-    (log_directory / f"{version:020}.json").write_text("\n".join(map(json.dumps, actions)))
-
-
-def create_add_action(path, size, **fields):
-    defaults = {"partitionValues": {}, "modificationTime": 1, "dataChange": True}
-    return {"add": {"path": path, "size": size, **defaults, **fields}}
-
-
-def create_protocol_action(feature):
-    features = {"readerFeatures": [feature], "writerFeatures": [feature]}
-    return {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features}}
-
-
-def list_live_files(data):
-    return [file for file in data.scan_files().values() if file.is_live]
-
-
-def read_live_values(data, name="x"):
-    return sorted(x for file in list_live_files(data) for x in data.read_values(file, name))
 
 
 def test_only_files_of_the_latest_version_are_live(data):

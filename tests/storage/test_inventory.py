@@ -9,8 +9,7 @@ import pytest
 import xxhash
 
 from fewround.protocol.datasets import Inventory
-from fewround.storage import records
-from fewround.storage import scanner as inventory
+from fewround.storage import records, scan_records
 from fewround.storage.reader import BlockUnavailableError
 from fewround.storage.scanner import scan_directory
 from tests.support.blocks import DATASET, DataDirectory, expand_column
@@ -223,7 +222,7 @@ def test_file_hashed_within_the_timestamp_resolution_is_hashed_again(
     data, inspected_paths, monkeypatch
 ):
     changed_at = data.write_file("a", ROWS).stat().st_ctime_ns
-    monkeypatch.setattr(inventory, "is_timestamp_recent", records.is_timestamp_recent)
+    monkeypatch.setattr(scan_records, "is_timestamp_recent", records.is_timestamp_recent)
     for age_ns, expected_count in ((10**6, 1), (10**10, 2), (10**11, 2)):
         clock = SimpleNamespace(time_ns=lambda age_ns=age_ns: changed_at + age_ns)
         monkeypatch.setattr(records, "time", clock)

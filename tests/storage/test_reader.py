@@ -9,8 +9,16 @@ import numpy as np
 import pytest
 
 from fewround.columns import memory
-from fewround.storage import cache, checksums, decoder, directories, reader, records, reservation
-from fewround.storage import scanner as inventory
+from fewround.storage import (
+    cache,
+    checksums,
+    decoder,
+    directories,
+    reader,
+    records,
+    reservation,
+    scan_records,
+)
 from fewround.storage.reader import BlockUnavailableError
 from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DataDirectory
@@ -34,7 +42,7 @@ def decoded_ranges(monkeypatch):
 @pytest.fixture
 def silent_changes(monkeypatch, inspected_paths):
     """Changes leave no trace in the status of a file, as with bit rot."""
-    for module in (directories, inventory, reader, records):
+    for module in (directories, scan_records, reader, records):
         monkeypatch.setattr(module, "get_signature", lambda status: (0, 0, status.st_size, 0, 0))
 
 
@@ -109,7 +117,7 @@ def test_cached_block_is_held_under_any_name_but_not_without_a_file(data, decode
 
 @pytest.mark.parametrize("is_recent", [False, True])
 def test_undecodable_file_is_a_problem_until_it_changes(data, monkeypatch, is_recent):
-    monkeypatch.setattr(inventory, "is_timestamp_recent", lambda status: is_recent)
+    monkeypatch.setattr(scan_records, "is_timestamp_recent", lambda status: is_recent)
     file = data.write_file("a", {"x": VALUES}, compression="zstd")
     content = file.read_bytes()
     file.write_bytes(content[:4] + bytes(100) + content[104:])

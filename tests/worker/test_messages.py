@@ -45,7 +45,7 @@ def test_dataset_name_cannot_leave_the_data_directory(name):
 
 def test_damaged_messages_raise_only_decoding_errors():
     generator = random.Random(0)
-    inventory = Inventory((FileEntry("a", "0" * 32, 5, 1.0, Piece(9, 0, 5)),))
+    inventory = Inventory((FileEntry("a", "0" * 32, 5, Piece(9, 0, 5)),))
     messages = [create_contribution(1.0), ScanReply(1, "claims", None, "v", inventory)]
     rejected_count = 0
     for content in map(encode_value, messages):

@@ -62,7 +62,7 @@ async def test_scan_that_raises_is_reported_as_a_problem():
 
 def test_packed_ranges_take_one_bit_per_file_and_name_each_row_once():
     files = [FileEntry(str(index), f"{index:032x}", 10) for index in range(4000)]
-    files += [FileEntry("copy", files[0].block_id, 10), FileEntry("p", "p", 5, 0, Piece(9, 2, 7))]
+    files += [FileEntry("copy", files[0].block_id, 10), FileEntry("p", "p", 5, Piece(9, 2, 7))]
     ranges = [(file.block_id, 0, 10) for file in files[:4000:2]]
     ranges += [("p", 2, 7), (files[1].block_id, 3, 10)]
     file_keys = np.sort(hash_ranges(map(get_file_range, files)))

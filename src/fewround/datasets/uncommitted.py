@@ -49,6 +49,7 @@ def find_plain_changes(
         for worker, inventory in sorted(inventories.items())
         for problem in inventory.problems
         if problem.path == "." or not inventory.is_table
+        if columns.issuperset(list_staged_columns(problem.path))
     ]
     has_tables = (changes or problems) and dataset.table_state.tables
     if has_tables and all(block.table for block in blocks.iterate_blocks()):  # only logs add files

@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from functools import cached_property
 from typing import Annotated, NamedTuple
 
-import xxhash
 from msgspec import Meta, Struct
 from msgspec.structs import force_setattr
 
@@ -20,10 +19,6 @@ RowRange = tuple[str, int, int]  # block id, start, stop
 UNCONVERTED_PREFIX = "./"
 
 
-def hash_removed_path(path: str) -> int:
-    return xxhash.xxh3_64_intdigest(path.encode())
-
-
 class Piece(Struct, frozen=True, array_like=True, gc=False):
     """The rows of a parent block that a file written by `block split` holds."""
 
@@ -36,34 +31,18 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
             raise ValueError("a piece's rows must lie within its parent")
 
 
-class DirectoryMove(Struct, frozen=True, array_like=True, gc=False):
-    """A change of a directory that none of its files explains, and that may be its rename."""
-
-    moved_at: float
-    last_write_time: float  # the latest status change time of the files below it
-
-
 class FileEntry(Struct, frozen=True, array_like=True, gc=False):
     """A readable file. For a piece, `block_id` is the parent's identity."""
 
     path: str  # relative to the dataset's directory, with forward slashes
     block_id: BlockId
     row_count: RowCount
-    changed_at: float = 0.0  # status change time in Unix seconds, by the worker's clock
     piece: Piece | None = None
-    modified_at: float = 0.0  # modification time in Unix seconds, which a copy may preserve
     schema_index: Annotated[int, Meta(ge=0)] = 0  # in `Inventory.schemas`
     # True if the latest version of its Delta table has the file, and None for a plain file. With
     # False, as below `_retained/` or any hidden name, it holds its block, and no resolver adds it.
     is_live: bool | None = None
-    move: DirectoryMove | None = None  # with which it may have arrived after `changed_at`
-    created_at: float | None = None  # an upper bound, if its path is older than its last write
-    replaced_id: BlockId | None = None  # the last other block that a scan found at its path
-    is_removed: bool = False  # the log of its Delta table lists it as removed
-
-    @property
-    def latest_arrival_time(self) -> float:
-        return max(self.changed_at, self.move.moved_at) if self.move else self.changed_at
+    is_removed: bool = False  # its Delta log has removed it, or has respelled its partition values
 
 
 class FileProblem(Struct, frozen=True, array_like=True):
@@ -71,10 +50,7 @@ class FileProblem(Struct, frozen=True, array_like=True):
 
     path: str
     message: str
-    changed_at: float = 0.0
     is_content_invalid: bool = False  # it was read in full, so it hides no block
-    modified_at: float | None = None  # of a regular file
-    created_at: float | None = None  # as in `FileEntry`
 
     def __post_init__(self) -> None:
         """Escape the bytes of a file name that are not UTF-8, which no message can hold."""
@@ -83,48 +59,9 @@ class FileProblem(Struct, frozen=True, array_like=True):
             force_setattr(self, name, content.decode(errors="backslashreplace"))
 
 
-class TableVersion(Struct, frozen=True, array_like=True):
-    """A version of a Delta table. Copies of a table keep its id, even if they diverge."""
-
-    table_id: str
-    created_at: float  # of the table, in Unix seconds; 0 if its log has no time
-    version: int
-    # Of the log's last files, ending with that of `version`. Earlier ones may have expired.
-    checksums: tuple[int, ...] = ()
-    paths_digest: int = 0  # of the live files
-    dropped_columns: tuple[str, ...] = ()  # those of live files that the table's schema lacks
-    # Only saved versions have these. With either flag, the snapshot has another version.
-    is_partial: bool = False  # a delete that only some copies had; commits no longer set it
-    is_rolled_back: bool = False  # a commit has undone it, and its worker may still have it
-    current_worker: str = ""  # with `is_rolled_back`, a worker whose saved version replaces it
-    last_deletion_version: int | None = None  # if known; all later ones only append or compact
-    # Only in a saved version: the `id_hash` of the last tables that rebuilds have replaced with it.
-    replaced_ids: tuple[int, ...] = ()
-    # The number and checksum of the last version that adds or removes a file, if the log has it.
-    last_change: tuple[int, int] | None = None
-    # Of the first such version; 0 if it has expired. Shards of one empty table differ in it.
-    origin_checksum: int = 0
-    # Only saved versions have the remaining fields.
-    replaced_origins: tuple[int, ...] = ()  # the `origin_checksum` for each of `replaced_ids`
-    # `hash_removed_path` of the id of each block that a log has removed and the snapshot keeps on
-    # workers without a log. One of a dataset's saved versions has all of them.
-    retained_hashes: tuple[int, ...] = ()
-    # The `content_id` of an earlier committed table with another id, which this worker still has.
-    lagging_content_id: tuple[int, int] | None = None
-
-    @property
-    def content_id(self) -> tuple[int, int]:
-        return self.id_hash, self.paths_digest
-
-    @property
-    def id_hash(self) -> int:
-        return xxhash.xxh32_intdigest(self.table_id.encode())
-
-
 class IncompleteJob(Struct, frozen=True, order=True, array_like=True):
     """A writer's marker that lists parts which its directory lacks on this worker."""
 
-    changed_at: float
     absent_paths: tuple[str, ...]
     present_paths: tuple[str, ...]
 
@@ -145,25 +82,15 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
     stall_reason: str = ""  # set if the scan makes no progress, so the files are unknown
     temporary_paths: tuple[str, ...] = ()  # of a writer that has not finished
     schemas: tuple[bytes, ...] = ()  # each distinct `Schema` of the files, encoded
-    table: TableVersion | None = None  # of a Delta table whose log is readable
-    # For each of `table.checksums`, when it was written; None if it adds and removes no file.
-    version_times: tuple[float | None, ...] = ()
     linked_paths: tuple[tuple[str, ...], ...] = ()  # of each inode that is several blocks
     incomplete_jobs: tuple[IncompleteJob, ...] = ()
     # Each column and exact value of a Delta table's decimal partitions. Blocks round fractions.
     decimal_partitions: tuple[tuple[str, _DecimalText], ...] = ()
-    utc_columns: tuple[str, ...] = ()  # instants in the Delta table, but without a zone in a file
-    # `hash_removed_path` of each file that a log or a marker has removed, and that `files` lacks.
-    removed_path_hashes: frozenset[int] = frozenset()
-    empty_directories: tuple[tuple[str, float], ...] = ()  # each path with its modification time
-    latest_rename_time: float = 0.0  # a directory's change; a later scan may give it to its files
-    # By temporary path that may hide rows, an upper bound of its last file's creation time.
-    temporary_times: dict[str, float] = {}
-    earliest_temporary_times: dict[str, float] = {}  # the minimum of all times of its files
+    # Each with its modification time. They may be mount points, for which a job waits.
+    empty_directories: tuple[tuple[str, float], ...] = ()
     is_table: bool = False  # the directory has a Delta log
     table_log: TableLog | None = None  # its latest version, if the log is readable
     stated_version: TableFiles | None = None  # only a commit's scan for an earlier version has it
-    has_lossy_conversion: bool = False  # a Delta log and a directory name have unequal values
 
     def __post_init__(self) -> None:
         if isinstance(self.files, list):

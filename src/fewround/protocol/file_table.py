@@ -13,7 +13,7 @@ import xxhash
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from fewround.protocol.datasets import DirectoryMove, FileEntry, Piece
+from fewround.protocol.datasets import FileEntry, Piece
 
 _CHUNK_SIZE = 32  # files; a chunk has fewer than twice as many
 
@@ -28,7 +28,6 @@ class FileChanges(NamedTuple):
 class _Chunk(Struct, frozen=True, gc=False):
     first_path: str
     content: bytes  # the encoded `_Columns`
-    latest_change_time: float
 
 
 class _Columns(Struct, array_like=True, gc=False):
@@ -38,14 +37,9 @@ class _Columns(Struct, array_like=True, gc=False):
     paths: list[str]
     block_ids: bytes
     row_counts: list[int]
-    change_times: list[float]
     pieces: list[Piece | None]
-    modification_times: list[float]
     schema_indices: list[int]
     live_flags: list[bool | None]
-    moves: list[DirectoryMove | None]
-    creation_times: list[float | None]
-    replaced_ids: list[str | None]
     removal_flags: list[bool]
 
 
@@ -53,7 +47,6 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode_columns = msgspec.msgpack.Decoder(_Columns).decode
 _get_path = attrgetter("path")
 _get_first_path = attrgetter("first_path")
-_get_change_time = attrgetter("latest_arrival_time")
 
 
 class FileTable(Sequence[FileEntry]):
@@ -67,7 +60,6 @@ class FileTable(Sequence[FileEntry]):
         self._chunks = _create_chunks(ordered)
         self._file_count = len(ordered)
         self.digest = compute_files_digest(ordered)
-        self.latest_change_time = max(map(_get_change_time, ordered), default=0.0)
         self._version = object()
         self._last_changes: tuple[object, FileChanges] | None = None  # with the version before
 
@@ -105,18 +97,9 @@ class FileTable(Sequence[FileEntry]):
         table.digest = (
             self.digest - compute_files_digest(removed) + compute_files_digest(added)
         ) % 2**64
-        kept_time = self.latest_change_time
-        if removed:
-            kept_time = max((chunk.latest_change_time for chunk in chunks), default=0.0)
-        table.latest_change_time = max([kept_time, *map(_get_change_time, added)])
         if len(removed) + len(added) <= 2 * _CHUNK_SIZE:  # more would take too much memory
             table._last_changes = self._version, FileChanges(removed, added)
         return table
-
-    def list_changed_files(self, time: float) -> list[FileEntry]:
-        """Return the files whose `latest_arrival_time` is after `time`."""
-        chunks = (chunk for chunk in self._chunks if chunk.latest_change_time > time)
-        return [x for chunk in chunks for x in _decode_chunk(chunk) if x.latest_arrival_time > time]
 
     def estimate_prefix_count(self, prefix: str) -> int:
         """Return about how many paths start with `prefix`, without decoding any."""
@@ -140,13 +123,6 @@ def find_file(files: Sequence[FileEntry], path: str) -> FileEntry | None:
         return _find_in_chunk(files._chunks[files._find_chunk(path)], path)
     index = bisect_left(files, path, key=_get_path)
     return files[index] if index < len(files) and files[index].path == path else None
-
-
-def list_changed_files(files: Sequence[FileEntry], time: float) -> list[FileEntry]:
-    """Return the files whose `latest_arrival_time` is after `time`."""
-    if isinstance(files, FileTable):
-        return files.list_changed_files(time) if files.latest_change_time > time else []
-    return [file for file in files if file.latest_arrival_time > time]
 
 
 def compare_files(previous: Sequence[FileEntry], files: Sequence[FileEntry]) -> FileChanges:
@@ -189,13 +165,13 @@ def _create_chunks(files: Sequence[FileEntry]) -> list[_Chunk]:
 
 
 def _create_chunk(files: Sequence[FileEntry]) -> _Chunk:
-    paths, block_ids, row_counts, change_times, *others = zip(*map(astuple, files), strict=True)
+    paths, block_ids, *others = zip(*map(astuple, files), strict=True)
     prefix = commonprefix([paths[0], paths[-1]])  # noqa: RUF071, any common characters will do
     suffixes = [path[len(prefix) :] for path in paths]
     packed_ids = bytes.fromhex("".join(block_ids))
-    content = _encode((prefix, suffixes, packed_ids, row_counts, change_times, *others))
+    content = _encode((prefix, suffixes, packed_ids, *others))
     # A copy, because the encoder leaves spare capacity in its result.
-    return _Chunk(paths[0], bytes(memoryview(content)), max(map(_get_change_time, files)))
+    return _Chunk(paths[0], bytes(memoryview(content)))
 
 
 def _find_in_chunk(chunk: _Chunk, path: str) -> FileEntry | None:

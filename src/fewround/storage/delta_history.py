@@ -20,6 +20,8 @@ from fewround.storage.path_encoding import decode_path
 
 _CHECKSUM_COUNT = 2**16  # 45 days of a table with a version for each minute
 _CHECKPOINT_NAME = re.compile(r"(\d{20})\.checkpoint\..*")
+_TABLE_ACTIONS = ["protocol", "metaData"]
+_ACTION_FILE_NAME = re.compile(r"\d{20}\.(json|checkpoint\.(.*\.)?(json|parquet))")
 # Those of `deltalake`, whose counts of added files may include change data files.
 _ADDED_METRICS = ("num_added_files", "num_target_files_added", "numFilesAdded", "numRestoredFile")
 _REMOVED_METRICS = (
@@ -34,7 +36,6 @@ class FileAction(Struct, rename="camel", gc=False):
     path: str  # a URI
     partition_values: dict[str, str | None] | None = None
     stats: str | None = None
-    data_change: bool | None = None  # False in a compaction
 
 
 class TableMetadata(Struct, rename="camel", frozen=True):
@@ -76,8 +77,6 @@ class History:
     restore_version: int = -1  # as in `TableLog`
     # The checksum of each version that adds or removes a file.
     changed_versions: dict[int, int] = field(default_factory=dict)
-    added_versions: dict[str, int] = field(default_factory=dict)  # the latest that adds its rows
-    last_deletion_version: int | None = None  # as in `TableVersion`
     is_complete: bool = False  # whether it begins with version 0
 
 
@@ -93,7 +92,7 @@ def read_history(
     checkpoint_version = max(
         (number for number in versions if number <= latest_version), default=-1
     )
-    history, later_actions = History(last_deletion_version=latest_version), list[_Action]()
+    history, later_actions = History(), list[_Action]()
     removed_uris: list[str] = []  # those without an entry in `history.metadata`
     for version in range(latest_version, -1, -1):
         if (name := f"{version:020}.json") not in sizes:
@@ -120,13 +119,8 @@ def read_history(
                 removed_uris.append(file.path)
             history.is_live.setdefault(file.path, is_live)
             history.changed_versions[version] = checksum
-            if is_live and file.data_change is not False:
-                history.added_versions.setdefault(file.path, version)
             if file.partition_values:
                 history.partition_values.setdefault(file.path, file.partition_values)
-        has_deletion = any(x.remove and x.remove.data_change is not False for x in actions)
-        if history.last_deletion_version == version and not has_deletion:
-            history.last_deletion_version = version - 1
         if len(history.checksums) < _CHECKSUM_COUNT:
             history.checksums.append(checksum)
         if any((action.commit_info or {}).get("operation") == "RESTORE" for action in actions):
@@ -139,6 +133,25 @@ def read_history(
             with suppress(ValueError, OSError, pa.ArrowException):
                 history.checkpoint_removals += _iterate_removals(directory / name)
     return history
+
+
+def read_latest_actions(
+    directory: Path, sizes: Mapping[str, int]
+) -> tuple[int, dict[str, Any], dict[str, Any]]:
+    """Return the latest version, and its `protocol` and `metaData`, or raise `ValueError`."""
+    names = [name for name in sizes if _ACTION_FILE_NAME.fullmatch(name)]
+    found: dict[str, dict[str, Any]] = {}
+    for name in sorted(names, reverse=True):
+        if name.endswith(".json"):
+            rows = msgspec.json.Decoder(dict).decode_lines((directory / name).read_bytes())
+        else:
+            with pq.ParquetFile(decode_path(directory / name)) as file:
+                table = file.read(_TABLE_ACTIONS)
+            rows = table.to_pylist(maps_as_pydicts="lossy")
+        found = {key: row[key] for row in rows for key in _TABLE_ACTIONS if row.get(key)} | found
+        if len(found) == len(_TABLE_ACTIONS):
+            return int(max(names)[:20]), found["protocol"], found["metaData"]
+    raise ValueError("it has no protocol or no metaData")
 
 
 def _iterate_removals(checkpoint: Path) -> Iterator[str]:

@@ -3,10 +3,8 @@
 import os
 import re
 import stat
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
-from itertools import chain
 from pathlib import Path
 
 from fewround.protocol.datasets import FileProblem, IncompleteJob
@@ -62,15 +60,7 @@ class Listing:
     hidden_paths: set[str] = field(default_factory=set)  # the files that `add_hidden_files` adds
     problems: list[FileProblem] = field(default_factory=list)
     temporary_paths: list[str] = field(default_factory=list)
-    temporary_times: dict[str, float] = field(default_factory=dict)  # as in `Inventory`
-    earliest_temporary_times: dict[str, float] = field(default_factory=dict)
-    temporary_digests: dict[str, int] = field(default_factory=dict)  # which `chmod` keeps
-    root_inode: tuple[int, int] | None = None  # with its device
-    # By subdirectory, the latest time at which it can have got its path, and its modification time.
-    directory_times: dict[str, tuple[float, float]] = field(default_factory=dict, compare=False)
-    latest_rename_time: float = 0.0
-    removed_paths: set[str] = field(default_factory=set)  # by a job's marker
-    empty_directories: list[tuple[str, float]] = field(default_factory=list)
+    empty_directories: list[tuple[str, float]] = field(default_factory=list)  # see `Inventory`
     incomplete_jobs: list[IncompleteJob] = field(default_factory=list)
 
 
@@ -88,20 +78,15 @@ def list_files(
     pending: list[_Directory] = [(".", frozenset())]
     root_name = str(root)
     table_formats: dict[str, str | None] = {}  # of the directories above the targets of links
-    staged: list[_Directory] = []
-    change_times: dict[str, float] = {}  # by directory; "" is `root`
-    while pending or (pending := _pop_partitions(staged, listing, signatures)):
+    while pending:
         path, ancestors = pending.pop()
         on_progress()
         full_path = f"{root_name}/{encode_path(path)}" if ancestors else root_name
-        changed_at = 0.0
         try:
             status = os.lstat(full_path)  # pathlib would triple the cost of a rescan
-            if (is_link := stat.S_ISLNK(status.st_mode)) or not ancestors:
+            if stat.S_ISLNK(status.st_mode) or not ancestors:
                 status = Path(full_path).stat()
-                changed_at = status.st_ctime
                 _check_link_target(full_path, table_formats)
-            changed_at = status.st_ctime
             path.encode()
             if stat.S_ISREG(status.st_mode) and ancestors:
                 if signatures.get(path) == get_signature(status):
@@ -111,16 +96,6 @@ def list_files(
                 continue
             child_ancestors = _extend_ancestors(ancestors, status)
             prefix = f"{path}/" if ancestors else ""
-            change_times[prefix[:-1]] = changed_at
-            if ancestors:
-                # A rename also changes the parent, unless it is that of a link's target.
-                entered_at = min(changed_at, change_times[path.rpartition("/")[0]])
-                is_target_renamed = is_link and changed_at > status.st_mtime
-                entered_at = changed_at if is_target_renamed else entered_at
-                listing.directory_times[path] = entered_at, status.st_mtime
-                listing.latest_rename_time = max(listing.latest_rename_time, changed_at)
-            else:
-                listing.root_inode = status.st_dev, status.st_ino
             is_table_root = log is not None and not ancestors
             if _HIVE_TRANSACTION_NAME.fullmatch(path.rpartition("/")[2]):
                 raise ValueError(_describe_table("part of a transactional Hive"))
@@ -134,18 +109,7 @@ def list_files(
                 else:
                     pending.append((child, child_ancestors))
             listing.temporary_paths += [_escape_path(prefix + name) for name in jobs.unfinished]
-            for name in jobs.unfinished:
-                _add_temporary_time(
-                    listing, _escape_path(prefix + name), Path(full_path, encode_path(name))
-                )
-            names = (x for x in jobs.unfinished if not log and list_staged_columns(f"{x}/"))
-            staged += [
-                (prefix + x, child_ancestors)
-                for x in names
-                if Path(full_path, encode_path(x)).is_dir()
-            ]
             listing.incomplete_jobs += jobs.incomplete_jobs
-            listing.removed_paths.update(prefix + name for name in jobs.removed)
             if ancestors and not visible_names:
                 listing.empty_directories.append((path, status.st_mtime))
             continue
@@ -159,76 +123,26 @@ def list_files(
             message = "Its name is not UTF-8. Rename it."
         except ValueError as error:
             message = str(error)
-        listing.problems.append(FileProblem(path, message, changed_at))
+        listing.problems.append(FileProblem(path, message))
     return _select_table_files(root, listing, signatures, log) if log else listing
-
-
-def _pop_partitions(
-    staged: list[_Directory], listing: Listing, known_paths: Iterable[str]
-) -> list[_Directory]:
-    """Empty `staged`, and return its items if their temporary prefix may be part of a column.
-
-    That requires that no other Parquet file exists, or that the previous scan has read them.
-    They remain among the `temporary_paths`, so that a commit decides.
-    """
-    directories, staged[:] = staged[:], []
-    paths = chain(listing.files, listing.unchanged_paths) if directories else ()
-    if any(("=" in x or x.endswith(".parquet")) and not list_staged_columns(x) for x in paths):
-        columns = {name for path in known_paths for name in list_staged_columns(path)}
-        return [x for x in directories if columns.issuperset(list_staged_columns(f"{x[0]}/"))]
-    return directories
-
-
-def _iterate_temporary_files(path: Path) -> Iterator[tuple[float, os.stat_result]]:
-    """Yield an upper bound of each file's creation time, and its status.
-
-    A write changes the time of its file, but not that of the file's directory. An unreadable
-    directory or a link counts as a file.
-    """
-    with suppress(FileNotFoundError, NotADirectoryError):  # its writer has renamed it
-        status = path.lstat()
-        if stat.S_ISDIR(status.st_mode) and os.access(path, os.R_OK | os.X_OK):
-            for child in path.iterdir():
-                yield from _iterate_temporary_files(child)
-        else:
-            yield min(status.st_ctime, path.parent.stat().st_ctime), status
-
-
-def _add_temporary_time(listing: Listing, key: str, path: Path) -> None:
-    """A directory without files hides no rows, and gets no time."""
-    if files := list(_iterate_temporary_files(path.resolve() if path.is_dir() else path)):
-        listing.temporary_times[key] = max(created_at for created_at, _ in files)
-        listing.earliest_temporary_times[key] = min(min(time, x.st_mtime) for time, x in files)
-        listing.temporary_digests[key] = hash(frozenset(get_signature(x)[:3] for _, x in files))
 
 
 def _select_table_files(
     root: Path, found: Listing, signatures: Mapping[str, Signature | None], log: DeltaLog
 ) -> Listing:
-    """Add the live files that the walk has skipped. Only those and `root` can be problems.
-
-    A data file that is newer than the log belongs to a version that has not arrived.
-    """
+    """Add the live files that the walk has skipped. Only those and `root` can be problems."""
     problems = [problem for problem in found.problems if problem.path == "."]
     if log.problem and not problems:
         problems.append(FileProblem(".", log.problem, is_content_invalid=log.is_unsupported))
     listing = Listing(found.files, found.unchanged_paths, found.skipped_paths, problems=problems)
-    for path in chain(found.files, found.unchanged_paths) if log.table else ():
-        if not log.has_path(path) and _DELTA_DATA_PATH.search(path):
-            signature = (
-                get_signature(found.files[path]) if path in found.files else signatures[path]
-            )
-            if signature and signature[1] > log.modified_ns:
-                listing.temporary_paths.append(path)
-    listing.temporary_paths.sort()
     for path in sorted(log.live_files.keys() - found.files.keys() - set(found.unchanged_paths)):
         try:
             status = join_path(root, path).stat()
         except FileNotFoundError:
             message = "The Delta log lists it, but it does not exist. Finish the table's copy."
-            problems.append(FileProblem(path, message, log.changed_at))
+            problems.append(FileProblem(path, message))
         except OSError as error:
-            problems.append(FileProblem(path, describe_read_error(error), log.changed_at))
+            problems.append(FileProblem(path, describe_read_error(error)))
         else:
             if signatures.get(path) == get_signature(status):
                 listing.unchanged_paths.append(path)
@@ -286,7 +200,10 @@ def _list_directory(
         name for name in temporary if not name.lower().endswith(_CHECKSUM_SUFFIXES)
     )
     hidden -= _find_partitions(Path(directory), hidden - jobs.unfinished, names)
-    skipped = hidden | jobs.unfinished | jobs.removed
+    # `_temp_band=1` stays among the unfinished names, unless a commit knows that column.
+    staged = (name for name in jobs.unfinished if list_staged_columns(f"{name}/"))
+    partitions = {name for name in staged if join_path(Path(directory), name).is_dir()}
+    skipped = (hidden | jobs.unfinished | jobs.removed) - partitions
     return [name for name in names if name not in skipped], skipped, jobs
 
 

@@ -33,14 +33,12 @@ def classify_job_files(directory: Path, names: Sequence[str], prefix: str) -> Jo
     """`names` are the entries of `directory`, and `prefix` makes each a path in the dataset."""
     started_ids, truncated = set(), set()
     commits: dict[str, _CommitMarker] = {}  # by job id
-    change_times: dict[str, float] = {}
     for name in names:
         if name.startswith(_STARTED_PREFIX) and name[len(_STARTED_PREFIX) :].isdecimal():
             started_ids.add(name.removeprefix(_STARTED_PREFIX))
         elif name.startswith(_COMMITTED_PREFIX):
             path, job_id = directory / name, name.removeprefix(_COMMITTED_PREFIX)
             try:
-                change_times[job_id] = path.stat().st_ctime
                 commits[job_id] = msgspec.json.decode(path.read_bytes(), type=_CommitMarker)
             except (FileNotFoundError, IsADirectoryError):
                 continue
@@ -59,8 +57,8 @@ def classify_job_files(directory: Path, names: Sequence[str], prefix: str) -> Jo
             if name not in commits[job_id].added if job_id in commits else job_id in started_ids:
                 unfinished.add(name)
     present, jobs = set(names), []
-    for job_id, marker in sorted(commits.items()):
+    for marker in commits.values():
         if absent := marker.added - removed - present:
             paths = (tuple(prefix + x for x in sorted(y)) for y in (absent, marker.added & present))
-            jobs.append(IncompleteJob(change_times[job_id], *paths))
+            jobs.append(IncompleteJob(*paths))
     return JobFiles(unfinished - removed, removed, jobs)

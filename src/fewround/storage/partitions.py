@@ -1,8 +1,7 @@
 """Hive directories (`region=A/`) as columns."""
 
 import re
-from contextlib import suppress
-from datetime import UTC, datetime, timedelta
+from datetime import datetime, timedelta
 from decimal import Decimal, InvalidOperation
 from pathlib import PurePosixPath
 from typing import Any
@@ -46,34 +45,6 @@ def parse_partitions(path: str) -> Partitions:
         if values.setdefault(name, value) != value:
             raise ValueError(f"its path gives two values for partition column {name!r}")
     return tuple(sorted(values.items()))
-
-
-def has_equal_values(log_values: Partitions, path_values: Partitions) -> bool:
-    """Return whether they differ at most in the spelling of numbers, booleans and times.
-
-    A time without an offset in `path_values` counts as UTC.
-    """
-    for (name, text), (path_name, path_text) in zip(log_values, path_values, strict=True):
-        value, path_value = _parse_value(text), _parse_value(path_text)
-        if isinstance(path_value, datetime) and isinstance(value, datetime) and value.tzinfo:
-            path_value = path_value.replace(tzinfo=path_value.tzinfo or UTC)
-        if (name, value) != (path_name, path_value):
-            return False
-    return True
-
-
-def list_unzoned_times(path: str) -> list[str]:
-    """Return the columns whose directories in `path` have a time without an offset."""
-    values = ((name, _parse_value(text)) for name, text in parse_partitions(path))
-    return [name for name, value in values if isinstance(value, datetime) and not value.tzinfo]
-
-
-def _parse_value(text: str | None) -> object:
-    for parse_text in (Decimal, datetime.fromisoformat):
-        with suppress(ValueError, InvalidOperation):
-            value = parse_text(text or "")
-            return text if isinstance(value, Decimal) and value.is_nan() else value
-    return text.lower() if text and text.lower() in ("true", "false") else text
 
 
 def list_staged_columns(path: str) -> list[str]:

@@ -30,7 +30,7 @@ from fewround.storage.file_index import FileIndex
 from fewround.storage.partitions import check_stored_partition, create_partition_column
 from fewround.storage.path_encoding import join_path
 from fewround.storage.records import MAXIMUM_KEPT_ROW_BYTES, MINIMUM_SEGMENT_ROWS, BlockFile
-from fewround.storage.scanner import describe_content_error
+from fewround.storage.scan_records import describe_content_error
 from fewround.storage.stored_columns import RowsKey, StoredColumns, get_cache_key
 from fewround.storage.timed_loads import TimedLoads
 

@@ -1,0 +1,111 @@
+"""A Delta table's types and reader features, also those that `deltalake` cannot open."""
+
+import json
+import re
+from functools import lru_cache
+from typing import Any
+
+import msgspec
+import pyarrow as pa
+
+from fewround.columns.definitions import describe_field
+from fewround.protocol.schema import ColumnDefinition, decode_schema, encode_schema
+from fewround.storage.delta_history import TableMetadata
+
+# With these reader features, a live file's usable columns still have the values that it stores.
+_SUPPORTED_FEATURES = {
+    *("timestampNtz", "timestampNanos", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck"),
+    *("variantType", "variantShredding", "geospatial"),  # types that only a model's use refuses
+    *("columnMapping", "deletionVectors"),  # refused only if the table uses them
+}
+_COPY_REMEDY = "Write its rows to a table without it"
+_PARTITION_TYPE = re.compile(
+    r"boolean|byte|short|integer|long|float|double|decimal\(\d+, ?\d+\)|date|timestamp(_ntz)?"
+    r"|binary|string"
+)
+
+
+class UnsupportedFeatureError(Exception):
+    def __init__(self, feature: str, remedy: str = _COPY_REMEDY) -> None:
+        super().__init__(f"{feature}, which fewround does not read. {remedy}.")
+
+
+def check_reader_features(protocol: dict[str, Any], metadata: dict[str, Any]) -> None:
+    """Raise `UnsupportedFeatureError` if the actions of these names need another reader."""
+    if (version := protocol.get("minReaderVersion", 1)) > 3:
+        raise UnsupportedFeatureError(f"the reader version {version}")
+    for feature in protocol.get("readerFeatures") or ():
+        if feature.removesuffix("-preview") not in _SUPPORTED_FEATURES:
+            raise UnsupportedFeatureError(f"the reader feature {feature}")
+    if (metadata.get("configuration") or {}).get(
+        "delta.columnMapping.mode", "none"
+    ).lower() != "none":
+        raise UnsupportedFeatureError("column mapping (delta.columnMapping.mode)")
+
+
+def create_simple_actions(protocol: dict[str, Any], metadata: dict[str, Any]) -> list[object]:
+    """Return the actions of a version with the same files, and only types that `deltalake` has."""
+    features = {"v2Checkpoint", "deletionVectors"}.intersection(
+        protocol.get("readerFeatures") or ()
+    )
+    names = sorted({*features, "timestampNtz"})
+    versions = {"minReaderVersion": 3, "minWriterVersion": 7}
+    fields = {
+        "id": metadata["id"],
+        "format": {"provider": "parquet", "options": {}},
+        "schemaString": _simplify_schema(msgspec.convert(metadata, TableMetadata)),
+        "partitionColumns": metadata["partitionColumns"],
+        "configuration": {"delta.dataSkippingNumIndexedCols": "0"},
+    }
+    return [
+        {"protocol": {**versions, "readerFeatures": names, "writerFeatures": names}},
+        {"metaData": fields},
+    ]
+
+
+def _simplify_schema(metadata: TableMetadata) -> str:
+    """Return a schema that `deltalake` opens, with the true type of each partition column.
+
+    The files give the other columns' types, so each of those is binary here.
+    """
+    fields = []
+    for field in json.loads(metadata.schema_string)["fields"]:
+        name, type_name = field["name"], "binary"
+        if name in metadata.partition_columns:
+            type_name = _get_partition_type(name, field["type"])
+        fields.append({"name": name, "type": type_name, "nullable": True, "metadata": {}})
+    return json.dumps({"type": "struct", "fields": fields})
+
+
+@lru_cache(64)
+def parse_partition_schema(metadata: TableMetadata) -> pa.Schema:
+    from deltalake import Schema
+
+    schema = pa.schema(Schema.from_json(_simplify_schema(metadata)).to_arrow())
+    return pa.schema(map(schema.field, sorted(metadata.partition_columns)))
+
+
+@lru_cache(1024)
+def apply_partition_types(
+    content: bytes, metadata: TableMetadata | None, hidden_names: tuple[str, ...]
+) -> bytes:
+    """Return the encoded schema `content` with the table's partition types, less `hidden_names`."""
+    schema = {
+        name: item for name, item in decode_schema(content).items() if name not in hidden_names
+    }
+    for field in parse_partition_schema(metadata) if metadata else ():
+        known, definition = schema.get(field.name), describe_field(field)
+        if known and known.is_partition and definition:
+            schema[field.name] = ColumnDefinition(definition.type, is_partition=True)
+    return encode_schema(schema)
+
+
+def _get_partition_type(name: str, table_type: str | dict[str, Any]) -> str:
+    """Return the type with which to parse the log's text. Any other type's text stays a label."""
+    while isinstance(table_type, dict):
+        if table_type.get("type") != "udt":
+            raise UnsupportedFeatureError(
+                f"the nested partition column {name!r}", "Partition it by another column"
+            )
+        table_type = table_type["sqlType"]
+    return table_type if _PARTITION_TYPE.fullmatch(table_type) else "string"
