@@ -6,7 +6,8 @@ import pytest
 
 from fewround import Fit
 from fewround.programs.refit.changes import Bounds
-from tests.programs.test_limits import (
+from tests.support.fits import MODELS, create_policies, fit_family
+from tests.support.refit_limits import (
     OLD,
     PATHS,
     fit_claims,
@@ -14,7 +15,6 @@ from tests.programs.test_limits import (
     list_broken_names,
     run_night,
 )
-from tests.support.fits import MODELS, create_policies, fit_family
 
 BOUNDS = Bounds(None, 1.5)
 
@@ -129,41 +129,18 @@ def test_one_file_in_an_unusual_unit_breaks_the_limit(minimum, units, expected):
     assert verdicts == expected
 
 
-@pytest.mark.xfail(strict=True, reason="README.md, Known issues: a similar or partial unit")
-@pytest.mark.parametrize(
-    ("term", "unit"),
-    [
-        ("mileage", 0.62),
-        ("mileage", np.repeat([1, 0.001], 750)),
-        ("clip(mileage, 2000, 9000)", 1000),
-    ],
-)
-def test_weak_column_in_a_similar_or_partial_unit_breaks_a_limit(term, unit):
-    assert list_broken_names(run_night_in_unit(term, unit))
-
-
-@pytest.mark.xfail(strict=True, reason="README.md, Known issues: a rare product with small values")
-def test_file_of_a_fitted_product_with_small_values_passes():
-    old, buildings, bicycles = (
-        create_policies(x, seed) for seed, x in enumerate([40_000, 1500, 1500])
-    )
-    old["density"] = (old.density + 5000) * np.where(old.policy % 2, 1000, 1)
-    buildings["density"], bicycles["density"] = (
-        (buildings.density + 5000) * 1000,
-        bicycles.density + 5000,
-    )
-    previous = run_night(fit_claims(frame=old), {"buildings": buildings}, BOUNDS, old=old)
-    document = run_night(previous, {"buildings": buildings, "bicycles": bicycles}, BOUNDS, old=old)
-    assert list_broken_names(document) == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The previous fit's error is omitted")
-def test_delivery_to_a_month_that_had_one_claim_passes():
+@PATHS
+@pytest.mark.parametrize("reference", ["2031-01", "2031-02"])
+@pytest.mark.parametrize(("multiplier", "is_broken"), [(1, False), (0, True)])
+def test_delivery_to_a_month_that_had_one_claim(settings, reference, multiplier, is_broken):
     first_rows = create_policies(8, 2).assign(month="2031-02", claims=[1] + [0] * 7)
     old = pd.concat([OLD.assign(month="2031-01"), first_rows], ignore_index=True)
-    new = create_policies(5000, 1).assign(month="2031-02")
-    document = run_night(fit_claims("month", old), {"new": new}, BOUNDS, old=old)
-    assert "delivery_ratio" not in list_broken_names(document)
+    new = create_policies(5000, 1).assign(month="2031-02").eval(f"claims = {multiplier} * claims")
+    previous = fit_claims(f"C(month, Treatment('{reference}'))", old, **settings)
+    [period] = previous["sparse_periods"]
+    assert (period["level"], period["variance"]) == ("2031-02", pytest.approx(1, rel=0.02))
+    document = run_night(previous, {"new": new}, BOUNDS, old=old)
+    assert ("delivery_ratio" in list_broken_names(document)) == is_broken
 
 
 def test_fitted_outlier_makes_no_delivery_small():

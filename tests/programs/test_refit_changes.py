@@ -5,14 +5,14 @@ import pandas as pd
 import pytest
 
 from fewround import RefusalError
-from tests.programs.test_limits import (
+from tests.support.fits import MODELS, create_policies, fit_locally
+from tests.support.refit_limits import (
     compute_rms_change,
     fit_claims,
     get_limits,
     list_broken_names,
     run_night,
 )
-from tests.support.fits import MODELS, create_policies, fit_locally
 
 ROWS = create_policies().eval("year = 2020 + policy % 10")
 # Terms of different groups share no column, so any combination has full rank.

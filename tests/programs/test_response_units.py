@@ -5,8 +5,8 @@ import itertools
 import numpy as np
 import pytest
 
-from tests.programs.test_limits import list_broken_names, run_night
 from tests.support.fits import create_policies, fit_locally
+from tests.support.refit_limits import list_broken_names, run_night
 
 ROWS = create_policies(6000).eval("rate = claims / exposure\nmonths = 12 * exposure")
 ROWS = ROWS.assign(log_exposure=np.log(ROWS.exposure), recency=1 + ROWS.policy % 3)

@@ -1,6 +1,7 @@
 """A refit's changes and limits, in its report and in a comparison."""
 
 import html
+import re
 
 import pytest
 
@@ -8,6 +9,7 @@ from fewround import Fit, RateChangeError
 from fewround.protocol.limits import create_limit, format_bound, format_value
 from tests.support.cluster import run_cluster
 from tests.support.fits import create_policies
+from tests.support.refit_limits import NEW, fit_claims, run_night
 from tests.support.relativities import read_cards
 
 # A new month with a new area, and with twice the expected claims.
@@ -97,3 +99,46 @@ def test_changed_levels_are_changes_and_not_states(fits):
 def test_broken_limit_prints_beyond_its_bound():
     limit = create_limit("delivery_ratio", 2.9986, 2.9968)
     assert (format_value(limit), format_bound(limit)) == ("2.999", "2.997")
+
+
+def test_verdict_tells_a_passed_limit_from_no_limit(fits):
+    passed, unlimited = (
+        read_verdict(fits[1][key].render_report()) for key in ("passed", "not set")
+    )
+    assert "This fit is within the rate change limit of 5.00%" in passed
+    assert "This fit has no limit on its changes" in unlimited
+
+
+def test_new_rows_beside_actual_and_expected_are_the_fitted_ones():
+    for settings in ({"holdout": "policy % 5 == 0"}, {"where": "policy % 5 > 0"}):
+        fit = Fit(run_night(fit_claims(**settings), NEW))
+        assert fit.result.changes.new_blocks.fitted_row_count == 2400
+        assert "3,000 rows, of which the model fits 2,400" in fit.summary()
+        assert re.search(r"Fitted new rows\D*2,400", fit.render_report())
+
+
+def test_verdict_names_a_rescaled_column_and_has_no_long_number():
+    new = create_policies(1500, 1).eval("age = 1000 * age")
+    fit = Fit(run_night(fit_claims("area + I(-age)"), {"new": new}))
+    page = fit.render_report()
+    assert "The new values of age are in another unit" in read_verdict(page)
+    for text in (read_verdict(page), str(read_cards(page, "changes")), fit.summary()):
+        assert not re.search(r"[\d,]{26}", text)
+    limit = create_limit("mean_rate_change", 1e250, 0.05)
+    assert format_value(limit) == "+1.00e+252%"
+
+
+def test_removal_is_named_beside_the_limit_that_it_breaks(tmp_path):
+    (directory := tmp_path / "data/worker/policies").mkdir(parents=True)
+    for name, frame in {"a": create_policies(), "b": DELIVERY, "c": create_policies(99, 3)}.items():
+        frame.to_parquet(directory / f"{name}.parquet")
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        first = cluster.client.fit("policies", "claims ~ fuel", exposure="exposure")
+        (directory / "b.parquet").unlink()
+        options = {"remove": ["b.parquet"], "expect_rows": first.nobs - len(DELIVERY)}
+        with pytest.raises(RateChangeError) as raised:
+            cluster.client.refit(first, commit=True, max_rate_change=0.01, **options)
+    fit = raised.value.fit
+    for text in (str(raised.value), fit.summary(), read_verdict(fit.render_report())):
+        assert "Removed 1 file with 4,000 rows: b.parquet." in text
+    assert fit.verify() == []

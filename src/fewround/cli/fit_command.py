@@ -66,6 +66,17 @@ def parse_ratio(text: str) -> float:
     return ratio
 
 
+def parse_mean_bounds(text: str) -> dict[str, list[float]]:
+    """An argument type for a list such as `mileage=5000:20000,age=30:60`."""
+    bounds = {}
+    for item in text.split(","):
+        name, _, numbers = item.rpartition("=")
+        if not name or name.strip() in bounds or numbers.count(":") != 1:
+            raise ArgumentTypeError(f"expected COLUMN=LOWER:UPPER once for a column, got {item!r}")
+        bounds[name.strip()] = [parse_finite_number(number) for number in numbers.split(":")]
+    return bounds
+
+
 # Each key has its type, its placeholder and its help. These are the fields of `ModelSpecification`.
 MODEL_OPTIONS: Options = {
     "formula": (str, "FORMULA", "such as 'claims ~ C(region) + log(age)'"),
@@ -89,6 +100,11 @@ MODEL_OPTIONS: Options = {
     "holdout": (str, "CONDITION", "evaluate these rows instead of fitting them"),
     "folds": (int, "NUMBER", "cross-validate in this many folds, from 2 to 20"),
     "fold_by": (str, "COLUMN", "rows with the same value are in one fold"),
+    "mean_bounds": (
+        parse_mean_bounds,
+        "COLUMN=LOWER:UPPER[,...]",
+        "a refit exits with 3 if a column's mean in a new file is beyond its bounds",
+    ),
 }
 MODEL_PARSERS = {key: option[0] for key, option in MODEL_OPTIONS.items()}
 LIMIT_OPTIONS: Options = {

@@ -75,6 +75,9 @@ def read_model_file(path: str, parsers: Parsers, formula: str = "") -> dict[str,
             operands = _list_operand_names(f"{model.get('formula', '')} + {formula}")
             _check_terms(path, value, parsers, operands)
             continue
+        if key == "mean_bounds" and isinstance(value, dict):
+            _check_mean_bounds(path, value)
+            continue
         if parsers[key] is str and not isinstance(value, str):
             raise UsageError(f"{path}: {key} must be text in quotes, got {value!r}")
         try:
@@ -82,6 +85,18 @@ def read_model_file(path: str, parsers: Parsers, formula: str = "") -> dict[str,
         except (ArgumentTypeError, ValueError) as error:
             raise UsageError(f"{path}: {key}: {error}") from None
     return model
+
+
+def _check_mean_bounds(path: str, bounds: dict[str, Any]) -> None:
+    for name, pair in bounds.items():
+        if not isinstance(pair, list) or [type(end) in (int, float) for end in pair] != [
+            True,
+            True,
+        ]:
+            raise UsageError(
+                f"{path}: [mean_bounds] must have only lines of column = [lower, upper], but {name}"
+                f" is {pair!r}. Options belong above that table."
+            )
 
 
 def _list_operand_names(formula: str) -> set[str]:

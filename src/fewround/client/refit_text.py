@@ -6,7 +6,10 @@ from fewround.client.text import escape_text, format_columns, format_count
 from fewround.protocol.limits import (
     LIMIT_TITLES,
     describe_causes,
+    describe_removal,
+    describe_rescaled_columns,
     format_bound,
+    format_total,
     format_value,
     list_broken_limits,
     list_limits,
@@ -59,6 +62,7 @@ def format_changes(entry: RefitEntry | None, changes: RefitChanges) -> str:
                 (changes.new_blocks and changes.new_blocks.deliveries) or {}
             ).items()
         ),
+        *_list_findings(changes),
         *map(_format_limit, list_limits(changes)),
         *(
             escape_text(f"{item.factor}: {_LEVEL_SENTENCES[item.change].format(item.level)}")
@@ -107,12 +111,21 @@ def describe_broken_limits(job_id: str, changes: RefitChanges | None) -> str | N
         elif limit.value is None:
             lines.append(f"    {_UNDEFINED_CHANGE}")
         if causes := describe_causes(limit):
-            lines.append(f"    {'Files' if limit.files else 'Terms'}: {escape_text(causes)}")
+            lines.append(f"    {'Terms' if limit.terms else 'Files'}: {escape_text(causes)}")
+    lines += _list_findings(changes)
     lines.append(
         "Correct the delivery, commit it, and start from the same previous fit again."
         " If the change is real, use the saved result."
     )
     return "\n".join(lines)
+
+
+def _list_findings(changes: RefitChanges) -> list[str]:
+    sentences = (
+        describe_rescaled_columns(changes.new_blocks),
+        describe_removal(changes.removed_blocks),
+    )
+    return [escape_text(sentence) for sentence in sentences if sentence]
 
 
 def _format_limit(limit: Limit) -> str:
@@ -128,14 +141,18 @@ def _format_new_blocks(blocks: NewBlocks | None) -> str:
         )
     if not blocks.block_count:
         return "No block is new"
-    ratio = "" if blocks.ratio is None else f", actual/expected {blocks.ratio:.4f}"
+    ratio = (
+        ""
+        if blocks.ratio is None
+        else f", actual/expected {blocks.ratio:{'.4f' if blocks.ratio < 1e6 else '.3e'}}"
+    )
     ratio += "" if blocks.usual_ratio is None else f" (usual: {blocks.usual_ratio:.4f})"
     if blocks.part_ratio and blocks.part_ratio > 1:
         ratio += f"; a part of the files differs by a factor of {blocks.part_ratio:.2f}"
-    if names := ", ".join(blocks.rescaled_columns):
-        ratio += escape_text(f"; the values of {names} are in another unit than the fitted ones")
+    rows = format_count(blocks.row_count, "row")
+    if blocks.fitted_row_count not in (None, blocks.row_count):
+        rows += f", of which the model fits {blocks.fitted_row_count:,}"
     return (
-        f"{format_count(blocks.block_count, 'new block')} ({format_count(blocks.row_count, 'row')})"
-        f" under the previous fit: actual {blocks.actual:,.1f}, expected {blocks.expected:,.1f}"
-        f"{ratio}"
+        f"{format_count(blocks.block_count, 'new block')} ({rows}) under the previous fit:"
+        f" actual {format_total(blocks.actual)}, expected {format_total(blocks.expected)}{ratio}"
     )

@@ -32,6 +32,7 @@ from fewround.passes.newton.shape import ShapeRequest
 from fewround.passes.newton.sums import SumsRequest
 from fewround.passes.pilot.local_fits import PilotRequest
 from fewround.passes.pilot.summary import SummaryRequest
+from fewround.passes.refit.column_means import ColumnMeansRequest
 from fewround.passes.refit.rate_changes import DeliveryRequest, RateChangeRequest
 from fewround.passes.refit.response_matches import ResponseMatchRequest
 from fewround.passes.refit.stored_binding import StoredBindingRequest
@@ -50,6 +51,7 @@ AnyRequest = (
     | ColumnTypesRequest
     | FileDefinitionsRequest
     | DenseSumsRequest
+    | ColumnMeansRequest
     | DeliveryRequest
     | DiagnosisRequest
     | DistinctValuesRequest

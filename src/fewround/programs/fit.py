@@ -6,6 +6,7 @@ from typing import Any, cast
 import msgspec
 from msgspec import structs
 
+from fewround.errors import RefusalError, suggest_match
 from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
 from fewround.model.design.upgrade.texts import inherit_operators
@@ -28,6 +29,7 @@ from fewround.programs.inference.sandwich import (
     compute_covariance,
     resolve_covariance,
 )
+from fewround.programs.inference.sparse_periods import list_sparse_periods
 from fewround.programs.inference.wald_tests import compute_term_tests
 from fewround.programs.newton.credibility_dispersion import (
     add_saturated_likelihoods,
@@ -88,9 +90,18 @@ def fit_model(
         return run_exchange(name, request)
 
     bound = yield from bind_design(specification, frozen, run=run_binding_exchange)
+    _check_mean_bounds(bound.design)
     fit = yield from fit_design(bound, options, start, settings)
     fit.binding_requests.extend(requests)
     return fit
+
+
+def _check_mean_bounds(design: Design) -> None:
+    names = [name for name, item in design.roles.column_types if item.kind in ("number", "boolean")]
+    for name in design.specification.mean_bounds or ():
+        if name not in names:
+            message = f"`mean_bounds` names {name!r}, which is no numeric column of the model."
+            raise RefusalError("invalid_model", message + suggest_match(name, names), [name])
 
 
 def _unname_redefined_factors(design: Design, specification: ModelSpecification) -> Design:
@@ -191,6 +202,9 @@ def describe_fit(
         shape_estimate=shape_estimate,
         holdout=holdout,
         cross_validation=validation,
+        sparse_periods=list_sparse_periods(
+            objective.design, solution.decomposition.inverse_root, solution.dispersion
+        ),
         merged_levels=bound.merged_levels,
         design=msgspec.to_builtins(objective.design),
         manifest=create_manifest(

@@ -12,6 +12,7 @@ from fewround.protocol.results import (
     LimitStatus,
     NewBlocks,
     RefitChanges,
+    RemovedBlocks,
 )
 
 RATIO_RANGE = (1e-12, 1e12)  # of `NewBlocks.lower` and `upper`
@@ -20,7 +21,9 @@ LIMIT_TITLES: dict[LimitName, str] = {
     "mean_rate_change": "Change in the mean rate",
     "rms_rate_change": "Root mean square change of the rows' rates",
     "delivery_ratio": "Delivery ratio",
+    "column_means": "Files with a mean beyond its bounds",
 }
+_MAXIMUM_FIXED_FIGURE = 1e6  # a larger one has an exponent
 
 
 def create_limit(name: LimitName, value: float | None, bound: float | None) -> Limit:
@@ -100,6 +103,14 @@ def format_bound(limit: Limit) -> str:
 
 def _format_figure(limit: Limit, figure: float, sign: str = "") -> str:
     """Use two decimals, or as many as distinguish the value of a broken `limit` from its bound."""
+    if limit.name == "column_means":
+        return f"{figure:,.0f}"
+    if abs(figure) >= _MAXIMUM_FIXED_FIGURE:
+        return (
+            f"{figure:{sign}.2e}"
+            if limit.name == "delivery_ratio"
+            else f"{100 * figure:{sign}.2e}%"
+        )
     kind = "f" if limit.name == "delivery_ratio" else "%"
     styles = [f".{count}{kind}" for count in range(2, 18)]
     if limit.status == "broken" and limit.value is not None and limit.bound is not None:
@@ -108,8 +119,34 @@ def _format_figure(limit: Limit, figure: float, sign: str = "") -> str:
     return format(figure, sign + styles[0])
 
 
+def format_total(total: float) -> str:
+    """A column in another unit can make an expected total too large to print in full."""
+    return f"{total:,.1f}" if abs(total) < 1e18 else f"{total:.3e}"
+
+
 def describe_causes(limit: Limit) -> str:
     """Return the files or terms behind `limit`, or an empty string. The names are users' text."""
-    files = [f"{x.path} (actual {x.actual:,.1f}, expected {x.expected:,.1f})" for x in limit.files]
-    terms = [f"{x.term} ({x.change:.2%})" for x in limit.terms]
-    return abbreviate_names(files + terms)
+    files = [
+        f"{file.path} (actual {format_total(file.actual)}, expected {format_total(file.expected)})"
+        for file in limit.files
+    ]
+    means = [f"{file.path} ({file.column} has the mean {file.mean:.6g})" for file in limit.means]
+    terms = [f"{entry.term} ({entry.change:.2%})" for entry in limit.terms]
+    return abbreviate_names(files + means + terms)
+
+
+def describe_rescaled_columns(blocks: NewBlocks | None) -> str:
+    """Return a sentence that names the columns in another unit, or an empty string."""
+    names = ", ".join(blocks.rescaled_columns if blocks else ())
+    return names and f"The new values of {names} are in another unit than the fitted ones."
+
+
+def describe_removal(removed: RemovedBlocks | None) -> str:
+    """Return a sentence that names the removed files, or an empty string."""
+    if removed is None:
+        return ""
+    paths = ", ".join(removed.paths)
+    if omitted_count := removed.block_count - len(removed.paths):
+        paths += f" and {omitted_count:,} more"
+    files = "1 file" if removed.block_count == 1 else f"{removed.block_count:,} files"
+    return f"Removed {files} with {removed.row_count:,} rows: {paths}."

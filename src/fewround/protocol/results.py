@@ -283,6 +283,7 @@ class NewBlocks(Record, kw_only=True):
     actual: float
     expected: float
     ratio: float | None
+    fitted_row_count: Count | None = None  # those behind `actual`; None before release 0.6.0
     # The ratios that sampling noise could turn into `ratio`, and the one that the limit expects.
     lower: float | None = None
     upper: float | None = None
@@ -294,6 +295,22 @@ class NewBlocks(Record, kw_only=True):
     file_magnitudes: dict[str, float] = {}
     # In a run after several deliveries, the blocks of each alone, by its name.
     deliveries: "dict[str, NewBlocks] | None" = None
+
+
+class RemovedBlocks(Record, kw_only=True):
+    """The blocks of the previous fit's snapshot that have left without a new one at their path."""
+
+    block_count: Count
+    row_count: Count
+    paths: list[str]  # the first ones
+
+
+class SparsePeriod(Record):
+    """A period with few claims. The next delivery's limit allows for the error of its rate."""
+
+    factor: str
+    level: Label
+    variance: Annotated[float, Meta(ge=0)]  # of its linear predictor
 
 
 class Delivery(Record, kw_only=True):
@@ -313,17 +330,25 @@ class FileTotals(Record, kw_only=True):
     expected: float
 
 
+class FileMean(Record):
+    """A column's mean in a new file, which is beyond the model's `mean_bounds`."""
+
+    path: str
+    column: str
+    mean: float
+
+
 class TermEffectChange(Record, kw_only=True):
     term: str
     change: float  # the standard deviation over the rows of the change in the term's effect
 
 
-LimitName = Literal["mean_rate_change", "rms_rate_change", "delivery_ratio"]
+LimitName = Literal["mean_rate_change", "rms_rate_change", "delivery_ratio", "column_means"]
 LimitStatus = Literal["passed", "broken", "not_set"]
 
 
 class Limit(Record, kw_only=True):
-    """See `protocol.limits`. Only a broken limit has `files` or `terms`, the largest first."""
+    """See `protocol.limits`. Only a broken limit has `files`, `terms` or `means`."""
 
     name: LimitName
     value: float | None  # None if it is undefined, which breaks any bound
@@ -331,6 +356,7 @@ class Limit(Record, kw_only=True):
     status: LimitStatus
     files: list[FileTotals] = []
     terms: list[TermEffectChange] = []
+    means: list[FileMean] = []
 
 
 class RefitChanges(Record, kw_only=True):
@@ -343,6 +369,7 @@ class RefitChanges(Record, kw_only=True):
     limits: list[Limit] = []  # read them with `protocol.limits.list_limits`
     recent_deliveries: list[Delivery] = []  # of the chain of previous fits; this one is the last
     previous_job_id: str | None = None  # of a fit with `previous`; a refit has `manifest.refit`
+    removed_blocks: RemovedBlocks | None = None
 
 
 class ShapeEstimate(Record, kw_only=True):
@@ -439,6 +466,7 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     shape_estimate: ShapeEstimate | None = None
     holdout: HoldoutFigures | None = None
     cross_validation: CrossValidation | None = None
+    sparse_periods: list[SparsePeriod] = []
 
     @cached_property
     def binding_requests(self) -> list[Any]:

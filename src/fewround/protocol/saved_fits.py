@@ -12,6 +12,7 @@ from fewround.protocol.results import (
     Label,
     Record,
     SavedBasis,
+    SparsePeriod,
 )
 from fewround.protocol.schema import DatasetName
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -39,6 +40,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     next_basis: SavedBasis | None = None
     expected_jump: ExpectedJump | None = None
     recent_deliveries: list[Delivery] = []  # see `RefitChanges`
+    sparse_periods: list[SparsePeriod] = []
     dispersion: float = 1.0
     pearson_dispersion: float | None = None
     operand_ranges: list[dict[str, Any]] = []  # see `FitResult`
@@ -61,6 +63,7 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         next_basis=manifest.next_basis,
         expected_jump=manifest.expected_jump,
         recent_deliveries=fit.changes.recent_deliveries if fit.changes else [],
+        sparse_periods=fit.sparse_periods,
         dispersion=fit.dispersion,
         pearson_dispersion=fit.pearson_dispersion,
         operand_ranges=fit.operand_ranges,

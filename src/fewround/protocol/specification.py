@@ -31,6 +31,16 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     holdout: str | None = None  # the rows within `where` that are evaluated instead of fitted
     folds: Annotated[int, Meta(ge=2, le=20)] | None = None
     fold_by: str | None = None  # the column whose equal values are in one fold
+    # By column, the lower and the upper bound of its mean in each file that a refit finds new.
+    mean_bounds: dict[str, tuple[float, float]] | None = None
+
+    def __post_init__(self) -> None:
+        for name, (lower, upper) in (self.mean_bounds or {}).items():
+            if not -1e290 <= lower <= upper <= 1e290:
+                raise ValueError(
+                    f"`mean_bounds` of {name!r} must be a finite lower and upper bound, in that"
+                    f" order; got {lower:g} and {upper:g}"
+                )
 
     @property
     def fitted_condition(self) -> str | None:

@@ -48,7 +48,9 @@ DEVIANCE_ABSOLUTE_TOLERANCE = 0.02
 def verify_result(result: FitResult, recomputation: RecomputationResult | None = None) -> list[str]:
     """Return a sentence for each problem of a complete fit, and of its `recomputation`."""
     problems = [*_check_totals(result), *verify_figures(result)]
-    problems += _check_limits(result.changes) if result.changes else ()
+    problems += (
+        _check_limits(result.changes, bool(result.model.mean_bounds)) if result.changes else ()
+    )
     for number, entry in enumerate(result.manifest.rounds, 1):
         problems += [f"Round {number}: {problem}" for problem in _check_round(result, entry)]
     if recomputation is not None:
@@ -128,15 +130,17 @@ def _check_totals(result: FitResult) -> Iterator[str]:
         )
 
 
-def _check_limits(changes: RefitChanges) -> Iterator[str]:
+def _check_limits(changes: RefitChanges, has_mean_bounds: bool) -> Iterator[str]:
     blocks, limits = changes.new_blocks, list_limits(changes)
-    if changes.limits and [limit.name for limit in limits] != list(LIMIT_TITLES):
+    names = [name for name in LIMIT_TITLES if name != "column_means" or has_mean_bounds]
+    if changes.limits and [limit.name for limit in limits] != names:
         yield "`changes.limits` does not list each limit once."
     for limit in limits:
         value, bound = {
             "mean_rate_change": (changes.rate_change, changes.max_rate_change),
             "rms_rate_change": (limit.value, changes.max_rate_change),
             "delivery_ratio": (compute_delivery_ratio(blocks), limit.bound),
+            "column_means": (limit.value if limit.means else 0, 0),
         }[limit.name]
         expected = create_limit(limit.name, value, bound)
         is_missing = bound is None and changes.max_rate_change is not None and blocks is not None

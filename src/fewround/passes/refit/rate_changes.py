@@ -28,6 +28,7 @@ class FittedModel(Struct, frozen=True):
     estimate: FloatArray  # working parameters
     term_estimates: tuple[FloatArray, ...] = ()  # each has the coefficients of one term
     multiplier_index: int | None = None  # of a variable that converts the means to another unit
+    sparse_periods: tuple[tuple[int, int, float], ...] = ()  # factor index, level index, variance
 
     def compute_means(self, rows: EncodedBatch) -> tuple[FloatArray, FloatArray]:
         """Return the means and their logarithms, which only the identity link can make NaN."""
@@ -41,6 +42,11 @@ class FittedModel(Struct, frozen=True):
         is_predictor = family.link == "log" and self.multiplier_index is None
         logarithms = predictors if is_predictor else np.log(means)
         return means, np.maximum(logarithms, -_MAXIMUM_PREDICTOR, out=logarithms)
+
+    def compute_error_variance(self, period_expected: FloatArray) -> FloatArray:
+        """Return the variance of each expected total that the errors of sparse periods cause."""
+        variances = np.array([variance for _, _, variance in self.sparse_periods])
+        return np.asarray(np.square(period_expected) @ variances)
 
     def iterate_effects(self, rows: EncodedBatch) -> Iterator[FloatArray]:
         rows = replace(rows, exposure=None, offset=None)
@@ -119,6 +125,7 @@ class BlockTotals:
     residual_squares: FloatArray  # the same from the residuals, which one large claim dominates
     magnitudes: FloatArray  # Σ |value|, by total and by each of `DeliveryRequest.variable_indices`
     nonzero_counts: FloatArray
+    period_expected: FloatArray  # by total and by each of `FittedModel.sparse_periods`
     row_count: int = 0
     ranges: tuple[Range, ...] = ()  # of each of `DeliveryRequest.variable_indices`
     single_claim_count: int = 0  # with `factor_index`, the rows whose weighted response is 1
@@ -145,8 +152,9 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
         ranges = tuple(Range() for _ in self.variable_indices)
         actual, expected, variance, residual_squares = np.zeros((4, count))
         magnitudes, counts = np.zeros((2, count, len(ranges)))
+        periods = np.zeros((count, len(self.model.sparse_periods)))
         return BlockTotals(
-            actual, expected, variance, residual_squares, magnitudes, counts, 0, ranges
+            actual, expected, variance, residual_squares, magnitudes, counts, periods, 0, ranges
         )
 
     def list_columns(self) -> Sequence[str]:
@@ -188,6 +196,9 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
             add_values(result.actual, responses, rows, index)
             add_values(result.expected, means, rows, index)
             add_values(result.variance, variances, rows, index)
+            for position, (factor_index, level_index, _) in enumerate(self.model.sparse_periods):
+                is_in_period = get_values(rows.factors[factor_index]) == level_index
+                result.period_expected[index, position] += _sum_rows(rows, means * is_in_period)
             for position, variable_index in enumerate(self.variable_indices):
                 values = get_float_values(rows.variables[variable_index])
                 result.ranges[position].extend(values.min(), values.max())

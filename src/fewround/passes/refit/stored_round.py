@@ -16,6 +16,7 @@ from fewround.passes.refit.stratum_sums import (
     ACTUAL,
     DEVIANCE,
     GRADIENT,
+    INFORMATIVE_ROWS,
     PEARSON,
     TOTAL_COUNT,
     Stratum,
@@ -64,6 +65,7 @@ class StoredRoundResult:
     pearson: float = 0.0
     magnitude: float = 0.0  # of the terms of which `deviance` is a difference
     previous_expected: float = 0.0
+    new_row_count: int = 0  # with a positive weight and exposure
     new_actual: float = 0.0
     new_expected: float = 0.0
     failure_count: int = 0  # if it is positive, only `validation` and `read` are complete
@@ -165,6 +167,7 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
                 continue
             is_new = bool(block_class)
             result.totals += entry.totals
+            result.new_row_count += is_new * int(entry.totals[INFORMATIVE_ROWS])
             result.new_actual += is_new * entry.totals[ACTUAL]
             for stratum, sums in zip(entry.strata, entry.sums, strict=True):
                 by_stratum[stratum, is_new] = by_stratum.get((stratum, is_new), 0.0) + sums

@@ -27,6 +27,7 @@ from fewround.programs.refit.delivery_ratio import (
     list_deviating_files,
     score_delivery,
 )
+from fewround.programs.refit.mean_bounds import limit_column_means
 from fewround.programs.refit.response_units import find_response_multiplier
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Block
@@ -49,8 +50,6 @@ SHIFT_COUNT = 10
 _LISTED_TERM_COUNT = 5
 _LISTED_TERM_SHARE = 0.1  # of the root mean square change
 
-Totals = tuple[float, float]  # actual and expected
-
 
 class Bounds(NamedTuple):
     max_rate_change: float | None = None
@@ -65,8 +64,8 @@ NO_BOUNDS = Bounds()
 class PreviousTotals(NamedTuple):
     """Totals under the previous fit that a round has already returned."""
 
-    all_rows: Totals
-    new_blocks: Totals | None
+    all_rows: tuple[float, float]  # actual and expected
+    new_blocks: tuple[int, float, float] | None  # the fitted rows, actual and expected
 
 
 def describe_changes(
@@ -134,6 +133,8 @@ def describe_changes(
                 current.design, current.estimate - start, inverse_root, names
             )
         rms.terms = _list_term_changes(names, sums, scale, rms_change)
+    if fit.model.mean_bounds:
+        limits.append((yield from limit_column_means(current.design, new_blocks)))
     return RefitChanges(
         shifts=_list_shifts(previous, fit, current.design, start) if has_same_link else [],
         levels=list(_list_level_changes(earlier.design, current.design)),
@@ -186,7 +187,13 @@ def _load_models(previous: SavedFit, fit: FitResult) -> Steps[tuple[FittedModel,
             replace(design, variables=(*design.variables, variable)),
             len(design.variables),
         )
-    return replace(earlier, design=design, multiplier_index=index), current
+    periods = tuple(
+        (factor_index, factor.levels.index(period.level), period.variance)
+        for period in previous.sparse_periods
+        for factor_index, factor in enumerate(design.factors)
+        if factor.name == period.factor and period.level in factor.levels
+    )
+    return replace(earlier, design=design, multiplier_index=index, sparse_periods=periods), current
 
 
 def _merges_earlier_levels(earlier: Design, fit: FitResult) -> bool:
@@ -199,7 +206,7 @@ def _merges_earlier_levels(earlier: Design, fit: FitResult) -> bool:
     )
 
 
-def _score_rows(model: FittedModel) -> Steps[Totals]:
+def _score_rows(model: FittedModel) -> Steps[tuple[float, float]]:
     request = LikelihoodRequest(model.design, 0, 0, model.estimate)
     totals = yield from run_exchange("rate_change", request)
     return totals.actual, totals.expected

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fewround.model.design.saved import add_operand_ranges
 from fewround.passes.refit.rate_changes import BlockTotals, DeliveryRequest, FittedModel
-from fewround.programs.refit.delivery_ratio import bound_ratios, compute_usual_ratio
+from fewround.programs.refit.delivery_ratio import bound_ratios, compute_usual_ratio, widen_ratios
 from fewround.programs.refit.delivery_units import find_rescaled_columns, select_unit_columns
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
@@ -36,6 +36,8 @@ def score_parts(
     blocks = heapq.nsmallest(_MAXIMUM_FILE_COUNT, blocks, key=lambda x: x.id)  # ids are hashes
     design, recent = add_operand_ranges(earlier.design, previous), previous.recent_deliveries
     design, columns = select_unit_columns(design)
+    bounded_names = fit.model.mean_bounds or {}  # their declaration replaces the check
+    columns = {index: name for index, name in columns.items() if name not in bounded_names}
     request = DeliveryRequest(
         replace(earlier, design=design),
         tuple(block.id for block in blocks),
@@ -44,7 +46,9 @@ def score_parts(
     )
     sums = yield from run_exchange("new_parts", request, block_ids=frozenset(x.id for x in blocks))
     names, magnitudes = find_rescaled_columns(design, columns, sums, recent)
-    ratios = [_compute_part_ratio(fit, sums, order, recent) for order in _list_orders(blocks)]
+    ratios = [
+        _compute_part_ratio(earlier, fit, sums, order, recent) for order in _list_orders(blocks)
+    ]
     # Files that are sorted by their claims differ every night, whereas one anomaly is not usual.
     usual = statistics.median_low([1.0, *(x.part_ratio for x in recent[-_USUAL_NIGHT_COUNT:])])
     return replace(
@@ -65,18 +69,26 @@ def _list_orders(blocks: Sequence[Block]) -> set[tuple[int, ...]]:
 
 
 def _compute_part_ratio(
-    fit: FitResult, sums: BlockTotals, order: Sequence[int], recent: Sequence[Delivery]
+    earlier: FittedModel,
+    fit: FitResult,
+    sums: BlockTotals,
+    order: Sequence[int],
+    recent: Sequence[Delivery],
 ) -> float:
     """Return the largest factor between a run of adjacent parts and every usual ratio."""
-    files = np.column_stack([sums.actual, sums.expected, sums.variance, sums.residual_squares])
+    files = np.column_stack(
+        [sums.actual, sums.expected, sums.variance, sums.residual_squares, sums.period_expected]
+    )
     parts = np.array_split(files[list(order)], min(len(order), _MAXIMUM_PART_COUNT))
     totals = np.array([part.sum(axis=0) for part in parts])
     runs = np.concatenate([totals[start:].cumsum(axis=0) for start in range(len(totals))])
     is_large = runs[:, 1] > _MINIMUM_RUN_SHARE * abs(sums.expected).sum()
-    actual, expected, variance, residual_squares = np.ascontiguousarray(runs[is_large].T)
+    actual, expected, variance, residual_squares = np.ascontiguousarray(runs[is_large, :4].T)
     variances = fit.dispersion * variance / expected / expected
     lower, upper = bound_ratios(fit.model, actual / expected, _DEVIATION_COUNT**2 * variances)
     deviations = np.sqrt(residual_squares)
     lower = np.minimum(lower, (actual - _DEVIATION_COUNT * deviations) / expected)
+    errors = earlier.compute_error_variance(runs[is_large, 4:] / expected[:, np.newaxis])
+    lower, upper = widen_ratios(np.array([lower, upper]), _DEVIATION_COUNT**2 * errors)
     usual = [1.0, *(compute_usual_ratio(recent, night.row_count) for night in recent)]
     return float(np.maximum(lower / max(usual), min(usual) / upper).max(initial=1.0))

@@ -26,6 +26,7 @@ _SIMILAR_SIZE_FACTOR = 4.0
 _SIMILAR_NIGHT_COUNT = 5  # the latest; with more, a lasting change breaks the limit for weeks
 _MAXIMUM_NOISE_FACTOR = 4.0  # upper over lower; a noisier night says little about the usual ratio
 _BISECTION_COUNT = 30
+_MAXIMUM_SQUARED_ERROR = 1e4  # its exponential is finite
 _MAXIMUM_EXAMINED_FILE_COUNT = 2048  # every worker receives and returns a few values for each
 _LISTED_FILE_COUNT = 10
 _LISTED_SHARE = 0.1  # of the largest deviation of a file
@@ -36,29 +37,42 @@ def score_delivery(
     fit: FitResult,
     blocks: Sequence[Block],
     recent: Sequence[Delivery],
-    poisson_totals: tuple[float, float] | None,
+    poisson_totals: tuple[int, float, float] | None,
 ) -> Steps[NewBlocks]:
-    """`poisson_totals` are the actual and expected totals of `blocks`, if a round has them."""
-    actual, expected = poisson_totals or (0.0, 0.0)
-    variance = expected
-    if blocks and poisson_totals is None:
+    """A round may give `poisson_totals`: the fitted rows, actual and expected of `blocks`."""
+    fitted_row_count, actual, expected = poisson_totals or (0, 0.0, 0.0)
+    variance, error_variance = expected, 0.0
+    if blocks and (poisson_totals is None or earlier.sparse_periods):
         block_ids = frozenset(block.id for block in blocks)
         request = DeliveryRequest(earlier, variance_model=fit.model)  # that of `fit.dispersion`
         sums = yield from run_exchange("new_blocks", request, block_ids=block_ids)
         actual, expected, variance = sums.actual.item(), sums.expected.item(), sums.variance.item()
+        fitted_row_count = sums.row_count
+        error_variance = earlier.compute_error_variance(
+            sums.period_expected / (expected or 1)
+        ).item()
     result = NewBlocks(
         block_count=len(blocks),
         row_count=sum(block.row_count for block in blocks),
+        fitted_row_count=fitted_row_count,
         actual=actual,
         expected=expected,
         ratio=actual / expected if expected > 0 else None,
     )
     if result.ratio is None:
         return result
+    ratios = np.array([result.ratio])
     limit = NOISE_DEVIATION_COUNT**2 * fit.dispersion * variance / expected / expected
-    lower, upper = bound_ratios(fit.model, np.array([result.ratio]), np.array([limit]))
+    bounds = bound_ratios(fit.model, ratios, np.array([limit]))
+    lower, upper = widen_ratios(bounds, np.array([NOISE_DEVIATION_COUNT**2 * error_variance]))
     usual_ratio = compute_usual_ratio(recent, result.row_count)
     return replace(result, lower=lower.item(), upper=upper.item(), usual_ratio=usual_ratio)
+
+
+def widen_ratios(bounds: FloatArray, squared_errors: FloatArray) -> FloatArray:
+    """Return the `bounds` of ratios, widened by the relative errors of their denominators."""
+    errors = np.sqrt(np.minimum(squared_errors, _MAXIMUM_SQUARED_ERROR))
+    return np.clip(bounds * np.exp([-errors, errors]), *RATIO_RANGE)
 
 
 def compute_usual_ratio(recent: Sequence[Delivery], row_count: int) -> float:

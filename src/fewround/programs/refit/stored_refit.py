@@ -202,7 +202,8 @@ class StoredRefit:
         bounds = create_predictor_bounds(structs.replace(mapping.core, variables=design.variables))
         if not bounds.bound_magnitude(request.previous.displacement) <= _MAXIMUM_EXPANSION:
             return None
-        new = None if self._new_ids is None else (result.new_actual, result.new_expected)
+        totals = result.new_row_count, result.new_actual, result.new_expected
+        new = None if self._new_ids is None else totals
         return PreviousTotals((float(result.totals[ACTUAL]), result.previous_expected), new)
 
 

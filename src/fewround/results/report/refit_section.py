@@ -7,12 +7,14 @@ from fewround.protocol.limits import (
     LIMIT_TITLES,
     describe_causes,
     describe_held_deliveries,
+    describe_removal,
+    describe_rescaled_columns,
     format_bound,
     format_value,
     list_broken_limits,
     list_limits,
 )
-from fewround.protocol.results import FitResult, RefitChanges
+from fewround.protocol.results import FitResult, Limit, RefitChanges
 from fewround.results.report.charts import (
     Series,
     create_level_chart,
@@ -39,23 +41,45 @@ def add_limits(verdict: Verdict, fit: FitResult, subject: str = "This fit") -> V
         verdict = Verdict(title, [*held, *verdict.statements], is_failure=True)
     if fit.changes is None:
         return verdict
-    broken = list_broken_limits(fit.changes)
+    changes, broken = fit.changes, list_broken_limits(fit.changes)
+    findings = (
+        describe_rescaled_columns(changes.new_blocks),
+        describe_removal(changes.removed_blocks),
+    )
     statements = [
-        f"{subject} follows job {_get_previous_job_id(fit, fit.changes)}. The change in the mean"
-        f" rate is {format_value(list_limits(fit.changes)[0])}.",
-        *(
-            f"Broken limit. {LIMIT_TITLES[limit.name]}: {format_value(limit)}, against"
-            f" {format_bound(limit)}."
-            + (f" Largest in {causes}." if (causes := describe_causes(limit)) else "")
-            for limit in broken
-        ),
+        f"{subject} follows job {_get_previous_job_id(fit, changes)}. The change in the mean"
+        f" rate is {format_value(list_limits(changes)[0])}.",
+        *filter(None, findings),
+        *map(_describe_broken_limit, broken),
     ]
     if not broken:
-        return replace(verdict, statements=[*verdict.statements, *statements])
-    bounds = dict.fromkeys(f"{_OPTION_NAMES[x.name]} limit of {format_bound(x)}" for x in broken)
-    title = f"Verified, but {subject.lower()} is beyond the {' and the '.join(bounds)}"
+        passed = [limit for limit in list_limits(changes) if limit.status == "passed"]
+        outcome = (
+            f"is within the {_name_limits(passed)}" if passed else "has no limit on its changes"
+        )
+        title = verdict.title if verdict.is_failure else f"{verdict.title}. {subject} {outcome}"
+        return replace(verdict, title=title, statements=[*verdict.statements, *statements])
+    title = f"Verified, but {subject.lower()} is beyond the {_name_limits(broken)}"
     title = verdict.title if verdict.is_failure else title
     return Verdict(title, [*statements, *verdict.statements], is_failure=True)
+
+
+def _name_limits(limits: list[Limit]) -> str:
+    names = (
+        f"{_OPTION_NAMES[limit.name]} limit of {format_bound(limit)}"
+        if limit.name in _OPTION_NAMES
+        else "bounds on its columns' means"
+        for limit in limits
+    )
+    return " and the ".join(dict.fromkeys(names))
+
+
+def _describe_broken_limit(limit: Limit) -> str:
+    text = f"Broken limit. {LIMIT_TITLES[limit.name]}: {format_value(limit)}"
+    if limit.name == "column_means":
+        return f"{text}. They include {describe_causes(limit)}."
+    causes = describe_causes(limit)
+    return f"{text}, against {format_bound(limit)}." + (causes and f" Largest in {causes}.")
 
 
 def describe_changes(fit: FitResult, has_shifts: bool = True) -> list[Section]:
@@ -73,16 +97,27 @@ def describe_changes(fit: FitResult, has_shifts: bool = True) -> list[Section]:
         figures = {
             "New files": format_number(blocks.block_count),
             "New rows": format_number(blocks.row_count),
+            "Fitted new rows": format_number(blocks.fitted_row_count),
             "Actual": format_number(blocks.actual),
             "Expected": format_number(blocks.expected),
-            "Actual / expected": format_ratio(blocks.ratio),
+            "Actual / expected": (format_ratio if (blocks.ratio or 0) < 1e6 else format_number)(
+                blocks.ratio
+            ),
         }
+        if blocks.fitted_row_count in (None, blocks.row_count):
+            del figures["Fitted new rows"]
+        else:
+            note += " Actual and expected cover only the rows that the model fits."
         if blocks.part_ratio and blocks.part_ratio > 1:
             note += f" A part of the files differs by a factor of {blocks.part_ratio:.2f}."
-        if names := ", ".join(blocks.rescaled_columns):
-            note += f" The values of {names} are in another unit than the fitted ones."
+        if sentence := describe_rescaled_columns(blocks):
+            note += f" {sentence}"
         if blocks.usual_ratio is not None:
             figures["Usual actual / expected"] = format_ratio(blocks.usual_ratio)
+    if removed := changes.removed_blocks:
+        note += f" {describe_removal(removed)}"
+        figures["Removed files"] = format_number(removed.block_count)
+        figures["Removed rows"] = format_number(removed.row_count)
     rows = [
         [LIMIT_TITLES[x.name], x.status.replace("_", " "), format_value(x), format_bound(x)]
         for x in list_limits(changes)
