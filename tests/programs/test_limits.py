@@ -20,6 +20,7 @@ from tests.support.refit_limits import (
     OLD,
     PATHS,
     TERMS,
+    compute_rms_change,
     fit_claims,
     get_limits,
     list_broken_names,
@@ -27,15 +28,6 @@ from tests.support.refit_limits import (
     run_night,
 )
 from tests.support.rows import create_source, run_program
-
-
-def compute_rms_change(previous, document, rows, weights=1.0):
-    before, after = (np.asarray(Fit(item).predict(rows)) for item in (previous, document))
-    weights = np.broadcast_to(weights, len(rows))
-    if document["model"]["link"] == "identity":
-        scale = np.average(before, weights=weights)
-        return np.sqrt(np.average((after - before) ** 2, weights=weights)) / scale
-    return np.sqrt(np.average(np.log(after / before) ** 2, weights=weights * after))
 
 
 @pytest.mark.parametrize("family", MODELS)

@@ -5,15 +5,19 @@ import numpy as np
 import pytest
 
 import fewround
-from fewround import Fit, RateChangeError, RefusalError
+from fewround import Fit, RefusalError
 from fewround.cli.arguments import UsageError
 from fewround.cli.fit_command import MODEL_PARSERS, parse_mean_bounds
 from fewround.cli.input_files import read_model_file
 from fewround.programs.refit import mean_bounds
 from fewround.programs.refit.changes import NO_BOUNDS
+from fewround.programs.refit.refit import refit_model
+from fewround.protocol.results import FitResult
+from fewround.protocol.saved_fits import extract_saved_fit
 from fewround.protocol.specification import ModelSpecification
-from tests.support.fits import create_policies
+from tests.support.fits import complete_document, create_policies
 from tests.support.refit_limits import OLD, fit_claims, get_limits, list_broken_names, run_night
+from tests.support.rows import create_source, run_program
 
 MILEAGE_BOUNDS = {"mileage": (11_000, 14_000)}
 
@@ -83,12 +87,12 @@ def test_bounds_replace_the_check_for_a_rescaled_column():
         assert ("delivery_ratio" in list_broken_names(document)) == bool(expected)
 
 
-def test_bounds_hold_for_all_rows_if_the_new_files_are_unknown():
-    previous = fewround.fit(add_mileage(OLD), "claims ~ mileage")
-    settings = {"previous": previous, "mean_bounds": MILEAGE_BOUNDS}
-    assert fewround.fit(add_mileage(OLD), "claims ~ mileage", **settings).verify() == []
-    with pytest.raises(RateChangeError, match="mileage has the mean"):
-        fewround.fit(add_mileage(OLD, 1.6), "claims ~ mileage", **settings)
+@pytest.mark.parametrize(("unit", "status"), [(1, "passed"), (1.6, "broken")])
+def test_bounds_hold_for_all_files_if_the_new_ones_are_unknown(unit, status):
+    previous = fit_claims("mileage", add_mileage(OLD), mean_bounds=MILEAGE_BOUNDS)
+    program = refit_model(extract_saved_fit(msgspec.convert(previous, FitResult)), None)
+    document = complete_document(run_program(program, [create_source(add_mileage(OLD, unit), "a")]))
+    assert get_limits(document)["column_means"]["status"] == status
 
 
 @pytest.mark.parametrize("name", ["milage", "area", "age"])

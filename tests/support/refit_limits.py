@@ -1,8 +1,10 @@
 """A night's refit and its limits, without a cluster."""
 
 import msgspec
+import numpy as np
 import pytest
 
+from fewround import Fit
 from fewround.programs.fit import fit_model
 from fewround.programs.refit.changes import Bounds
 from fewround.programs.refit.refit import compare_fit, refit_model
@@ -52,3 +54,12 @@ def get_limits(document):
 
 def list_broken_names(document):
     return [name for name, limit in get_limits(document).items() if limit["status"] == "broken"]
+
+
+def compute_rms_change(previous, document, rows, weights=1.0):
+    before, after = (np.asarray(Fit(item).predict(rows)) for item in (previous, document))
+    weights = np.broadcast_to(weights, len(rows))
+    if document["model"]["link"] == "identity":
+        scale = np.average(before, weights=weights)
+        return np.sqrt(np.average((after - before) ** 2, weights=weights)) / scale
+    return np.sqrt(np.average(np.log(after / before) ** 2, weights=weights * after))

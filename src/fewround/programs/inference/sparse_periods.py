@@ -36,7 +36,8 @@ def list_sparse_periods(
                 continue
             periods.append((factor.name, level))
             directions.append(direction)
-    if not periods or design.specification.link == "identity":  # it has no relative error
+    has_free_parameters = inverse_root.shape[0] == inverse_root.shape[1]  # a lasso fixes some
+    if not (periods and has_free_parameters) or design.specification.link == "identity":
         return []
     roots = np.linalg.solve(inverse_root, convert_to_working(design, np.transpose(directions)))
     variances = dispersion / np.square(roots).sum(axis=0)
