@@ -204,7 +204,8 @@ def describe_fit(
         cross_validation=validation,
         sparse_periods=list_sparse_periods(
             objective.design, solution.decomposition.inverse_root, solution.dispersion
-        ),
+        )
+        or None,
         merged_levels=bound.merged_levels,
         design=msgspec.to_builtins(objective.design),
         manifest=create_manifest(

@@ -466,7 +466,7 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     shape_estimate: ShapeEstimate | None = None
     holdout: HoldoutFigures | None = None
     cross_validation: CrossValidation | None = None
-    sparse_periods: list[SparsePeriod] = []
+    sparse_periods: list[SparsePeriod] | None = None  # any other default would change checksums
 
     @cached_property
     def binding_requests(self) -> list[Any]:

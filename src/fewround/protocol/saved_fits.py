@@ -63,7 +63,7 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         next_basis=manifest.next_basis,
         expected_jump=manifest.expected_jump,
         recent_deliveries=fit.changes.recent_deliveries if fit.changes else [],
-        sparse_periods=fit.sparse_periods,
+        sparse_periods=fit.sparse_periods or [],
         dispersion=fit.dispersion,
         pearson_dispersion=fit.pearson_dispersion,
         operand_ranges=fit.operand_ranges,
