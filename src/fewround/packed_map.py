@@ -86,7 +86,8 @@ class PackedMap(Mapping[str, _Value]):
         if content:
             buckets = (
                 b"".join([b"\n" + line for line in bucket.split(b"\n") if content in line])
-                for bucket in buckets
+                for page in self._list_pages()
+                for bucket in page
                 if content in bucket
             )
         return chain.from_iterable(map(self._decode_bucket, buckets))
@@ -132,6 +133,12 @@ class PackedMap(Mapping[str, _Value]):
         for key, old, new in self._compare_lines(previous._root):
             yield key.decode(), decode(key, old) if old else None, decode(key, new) if new else None
 
+    def compare_keys(self, previous: "PackedMap[Any]") -> Iterator[str]:
+        """Yield the keys of `compare_entries`, without decoding their values."""
+        if not previous:
+            return iter(self)
+        return (key.decode() for key, _, _ in self._compare_lines(previous._root))
+
     def share_buckets(self, other: "PackedMap[Any]") -> "PackedMap[_Value]":
         """Return an equal map that takes no memory for the buckets that `other` also has."""
         return self._replace_root(_share_nodes(self._root, other._root), self._entry_count)
@@ -169,10 +176,13 @@ class PackedMap(Mapping[str, _Value]):
         lines = (line.split(b"\t") for line in bucket.split(b"\n")[1:])
         return zip(keys, starmap(self._decode_value, lines), strict=True)
 
+    def _list_pages(self) -> list[_Node]:
+        branches = (branch for branch in self._root if branch is not _EMPTY_BRANCH)
+        return [page for page in chain.from_iterable(branches) if page is not _EMPTY_PAGE]
+
     def _iterate_buckets(self) -> Iterator[bytes]:
         """Yield consecutive buckets as one, of about `_DECODED_ENTRY_COUNT` entries."""
-        branches = (branch for branch in self._root if branch is not _EMPTY_BRANCH)
-        pages = [page for page in chain.from_iterable(branches) if page is not _EMPTY_PAGE]
+        pages = self._list_pages()
         step = 1 + len(pages) * _DECODED_ENTRY_COUNT // (self._entry_count + 1)
         groups = (pages[start : start + step] for start in range(0, len(pages), step))
         return filter(None, (b"".join(map(b"".join, group)) for group in groups))

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from fewround.coordinator.datasets import commit_dataset
 from fewround.coordinator.replica_cache import ReplicaCache
-from fewround.datasets import copies, disk_changes, key_sets
+from fewround.datasets import copies, disk_changes, key_sets, scan_resolver
 from fewround.datasets.disk_changes import Kind
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
@@ -273,6 +273,7 @@ async def test_snapshot_has_exactly_the_producers_files(tmp_path, monkeypatch, i
     if group % 2:  # the code paths of millions of files
         monkeypatch.setattr(key_sets, "_MAXIMUM_OBJECT_COUNT", 2)
         monkeypatch.setattr(disk_changes, "_BATCH_SIZE", 3)
+        monkeypatch.setattr(scan_resolver, "_BATCH_SIZE", 2)
         monkeypatch.setattr(copies, "_BATCH_SIZE", 6)
     counts, seeds = Counter(), range(group, HISTORY_COUNT, GROUP_COUNT)
     for seed in seeds:

@@ -102,7 +102,9 @@ async def commit_dataset(
     if not obstacles:
         change = await asyncio.to_thread(SchemaChange, difference)
         comparison = await _check_content(difference, change, compare_rows)
-    outcome = await asyncio.to_thread(_create_outcome, difference, candidate, change, comparison)
+    outcome = await asyncio.to_thread(
+        _create_outcome, difference, changes, candidate, change, comparison
+    )
     if names := [record.name for record in statement.records]:
         outcome = replace(outcome, delivery=names[-1], superseded=names[:-1])
     if outcome.status in ("refused", "dry_run"):
@@ -320,6 +322,7 @@ async def _check_content(
 
 def _create_outcome(
     difference: Difference,
+    changes: DiskChanges,
     candidate: Candidate,
     change: SchemaChange | None,
     comparison: RowComparison,
@@ -330,11 +333,13 @@ def _create_outcome(
         difference.request,
         difference.committed_ids,
     )
+    has_commits = bool(committed_ids)
+    new_keys = changes.get_keys("new")  # a faster look-up than that of `committed_ids`
     outcome = add_changes(
         create_unchanged_outcome(dataset, dataset.latest_snapshot),
         difference.latest.entries,
         difference.blocks.entries,
-        (committed_ids or frozenset()).__contains__,
+        lambda key: has_commits and key not in new_keys and key in committed_ids,
     )
     column_types = change.list_changed_types() if change else {}
     if outcome.changes or (change and change.has_stated_change) or dataset.latest_snapshot is None:
@@ -352,7 +357,8 @@ def _create_proposal(request: CommitRequest, resolution: Resolution) -> Delivery
     delivery = resolution.delivery
     if not delivery or len(delivery.additions) + len(delivery.removals) > _MAXIMUM_PROPOSAL_SIZE:
         return None
-    return replace(delivery, name=request.name or f"after-{delivery.parent}")
+    name = request.name or f"after-{delivery.parent}"
+    return replace(delivery, name=name, additions=tuple(delivery.additions))
 
 
 def _list_next_members(difference: Difference) -> set[str]:

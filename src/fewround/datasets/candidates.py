@@ -19,7 +19,7 @@ from fewround.store.identities import pack_identities
 from fewround.store.records import HeldBlock
 
 # With more additions, the next snapshot's table is worth comparing with that of the held blocks.
-_MINIMUM_SHARED_COUNT = 2**8
+_MINIMUM_SHARED_COUNT = 2**12
 
 
 @dataclass(frozen=True, slots=True)

@@ -44,14 +44,16 @@ class HeldCopies:
         previous: "HeldCopies | None" = None,
         latest: PackedMap[HeldBlock] | None = None,
         *,
-        has_active_files: bool = True,
+        active: "HeldCopies | None" = None,
     ) -> None:
+        """With `active`, which has the same other arguments, this has the inactive files."""
         self.files = files
         self.whole: PackedMap[HeldBlock] = PackedMap(HeldBlock)  # blocks with a whole copy
         self.pieces: dict[str, list[tuple[str, str, Piece]]] = {}  # each with its worker and path
         self.empty_ids: Counter[str] = Counter()
         self.under_replicated: set[str] = set()  # by their whole copies
-        self._has_active_files = has_active_files
+        self._has_active_files = active is None
+        self._skipped_workers: set[str] = set()  # those with changed files of the other kind
         self._has_local_paths = dataset.worker_local_paths
         self._replica_count = dataset.replica_count
         self._settings = dataset.worker_local_paths, dataset.replica_count
@@ -60,7 +62,8 @@ class HeldCopies:
             known, self.whole = previous.files, previous.whole
             self.pieces, self.empty_ids = previous.pieces.copy(), previous.empty_ids.copy()
             self.under_replicated = previous.under_replicated.copy()
-        for batch in _partition_changes(_iterate_changes(known, files, has_active_files)):
+        workers = active._skipped_workers if active else files.keys() | known.keys()
+        for batch in _partition_changes(self._iterate_changes(known, workers)):
             changed: dict[str, HeldBlock | None] = {}
             for worker, removed, added in batch:
                 self._remove_files(worker, removed, changed)
@@ -82,6 +85,23 @@ class HeldCopies:
             is_copy = file and file.block_id == block.id and not file.piece
             if file and is_copy and is_active(file) == self._has_active_files:
                 yield worker, file
+
+    def _iterate_changes(
+        self, known: Mapping[str, Sequence[FileEntry]], workers: Iterable[str]
+    ) -> Iterator[_Change]:
+        for worker in sorted(workers):
+            changes = compare_files(known.get(worker, ()), self.files.get(worker, ()))
+            removed, added = (
+                [file for file in group if is_active(file) == self._has_active_files]
+                for group in changes
+            )
+            if len(removed) + len(added) < sum(map(len, changes)):
+                self._skipped_workers.add(worker)
+            if removed:  # a new schema index alone changes no block
+                kept = set(map(_get_content, removed)).intersection(map(_get_content, added))
+                removed = [file for file in removed if _get_content(file) not in kept]
+                added = [file for file in added if _get_content(file) not in kept]
+            yield worker, removed, added
 
     def _remove_files(
         self, worker: str, files: Iterable[FileEntry], changed: dict[str, HeldBlock | None]
@@ -147,23 +167,6 @@ def is_active(file: FileEntry) -> bool:
     its block.
     """
     return file.is_live is not False
-
-
-def _iterate_changes(
-    known: Mapping[str, Sequence[FileEntry]],
-    files: Mapping[str, Sequence[FileEntry]],
-    has_active_files: bool,
-) -> Iterator[_Change]:
-    for worker in sorted(files.keys() | known.keys()):
-        changes = compare_files(known.get(worker, ()), files.get(worker, ()))
-        removed, added = (
-            [file for file in group if is_active(file) == has_active_files] for group in changes
-        )
-        if removed:  # a new schema index alone changes no block
-            kept = set(map(_get_content, removed)).intersection(map(_get_content, added))
-            removed = [file for file in removed if _get_content(file) not in kept]
-            added = [file for file in added if _get_content(file) not in kept]
-        yield worker, removed, added
 
 
 def _partition_changes(changes: Iterable[_Change]) -> Iterator[Iterable[_Change]]:

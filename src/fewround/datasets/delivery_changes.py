@@ -1,12 +1,11 @@
 """The next snapshot's blocks, as a pure function of the parent's blocks and a delivery."""
 
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Collection, Container, Iterable, Iterator
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from fewround.datasets.globs import iterate_matches, match_globs
-from fewround.datasets.key_sets import KeyCollector
 from fewround.datasets.obstacles import Example, describe_path, report_examples
 from fewround.protocol.block_table import PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle
@@ -38,42 +37,39 @@ def apply_delivery(
     removed, unknown_ids = _find_removed_keys(parent, delivery)
     kept = parent.entries.apply_changes((key, None) for key in removed)
     present, unstated = list[Example](), list[Example]()
-    listed, new_count = KeyCollector(), 0
+    listed, new_count = set[str](), 0
+    has_parent, is_replacement = bool(parent), delivery.is_full_list and bool(parent)
+    may_reinstate = delivery.previous is not None or "*" in delivery.reinstate
 
     def iterate_changes() -> Iterator[tuple[str, HeldBlock]]:
         nonlocal new_count
         for addition in delivery.additions:
-            known = parent.get(addition.block_id) if parent else None
+            known = parent.get(addition.block_id) if has_parent else None
             block = known or create_block(addition)
-            key = get_identity(block.id, addition.path, block.row_count)
-            is_kept = bool(kept) and key in kept
+            key = get_identity(addition.block_id, addition.path, block.row_count)
+            is_kept = key not in removed if known else not block.row_count and key in kept
             new_count += not is_kept
-            if delivery.is_full_list and parent:
-                listed.add_key(key)
+            if is_replacement:
+                listed.add(key)
             elif is_kept and known:
                 present.append(([addition.path], (), f"{addition.path} (as {known.path})"))
                 continue
-            if block.row_count and not known and needs_reinstatement(key, addition.path):
+            if not (may_reinstate or known) and block.row_count and is_unstated(key, addition.path):
                 unstated.append(describe_path(addition.path))
             if block.path != addition.path:
                 yield key, replace(block, path=addition.path)
             elif not is_kept:
                 yield key, block
 
-    def needs_reinstatement(key: str, path: str) -> bool:
-        return (
-            delivery.previous is None
-            and key in committed_ids
-            and not match_globs(delivery.reinstate, [path])
-        )
+    def is_unstated(key: str, path: str) -> bool:
+        return key in committed_ids and not match_globs(delivery.reinstate, [path])
 
     entries = kept.apply_changes(iterate_changes())
     has_repeats = len(entries) < len(kept) + new_count
-    if delivery.is_full_list and parent:
-        listed_keys = listed.get_keys()
-        has_repeats = len(listed_keys) < len(delivery.additions)
-        if len(listed_keys) < len(entries):
-            entries = entries.apply_changes((key, None) for key in kept if key not in listed_keys)
+    if is_replacement:
+        has_repeats = len(listed) < len(delivery.additions)
+        if len(listed) < len(entries):
+            entries = entries.apply_changes((key, None) for key in kept if key not in listed)
     obstacles = [
         *report_examples(
             "invalid_change",
@@ -105,7 +101,7 @@ def apply_delivery(
 
 def _find_removed_keys(
     parent: PackedBlocks[HeldBlock], delivery: Delivery
-) -> tuple[Iterable[str], list[str]]:
+) -> tuple[Collection[str], list[str]]:
     """Return the identities that `delivery` removes by id or glob, and its ids that match none."""
     globs = delivery.remove_globs
     matches = iterate_matches(parent, globs)  # it also matches locations, which are only advisory

@@ -1,13 +1,15 @@
 """How the workers' active files differ from a snapshot. No I/O."""
 
-from collections.abc import Iterable, Iterator, Set
-from itertools import chain, islice
-from typing import Literal, get_args
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from itertools import chain, islice, product
+from typing import Any, Literal, get_args
 
 from msgspec.structs import replace
 
+from fewround.datasets.copies import get_file_identity
+from fewround.datasets.globs import get_literal_prefix, iterate_matches, match_globs
+from fewround.datasets.key_sets import update_keys
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.packed_map import PackedMap
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.records import HeldBlock
 
@@ -22,6 +24,8 @@ Kind = Literal[
     "relocated",  # its recorded placement is outdated
 ]
 _BATCH_SIZE = 2**15  # blocks that are objects at once
+# Beyond these, one pass over the snapshot is faster than a search of each worker's files.
+_MAXIMUM_PREFIX_COUNT, _MAXIMUM_SEARCHED_FILE_COUNT = 3, 2**14
 
 
 class DiskChanges:
@@ -39,32 +43,54 @@ class DiskChanges:
         previous: "DiskChanges | None" = None,
     ) -> None:
         self.replicas, self.blocks, self.committed_ids = replicas, blocks, committed_ids
-        self._keys = {kind: PackedMap[bool](bool) for kind in get_args(Kind)}
+        self._keys: dict[str, Mapping[str, Any]] = {kind: {} for kind in get_args(Kind)}
         active = replicas.active
         if previous and self._continues(previous):
             self._keys = previous._keys.copy()
             known = previous.replicas.active
             keys = chain(
-                _iterate_different_keys(active.whole, known.whole),
-                _iterate_different_keys(blocks.entries, previous.blocks.entries),
+                active.whole.compare_keys(known.whole),
+                blocks.entries.compare_keys(previous.blocks.entries),
                 _iterate_different_pieces(replicas, previous.replicas),
                 previous._keys["new"] if committed_ids is not previous.committed_ids else (),
             )
+        elif not (committed_ids or blocks):  # every block is new, and a first commit has millions
+            self._keys["new"], keys = active.whole.create_view(object), chain(active.pieces)
         else:
-            different_keys = _iterate_different_keys(active.whole, blocks.entries)
+            different_keys = active.whole.compare_keys(blocks.entries)
             keys = chain(different_keys, active.under_replicated, active.pieces)
         while batch := dict.fromkeys(islice(keys, _BATCH_SIZE)):
             self._update_keys(batch)
 
-    def get_keys(self, kind: Kind) -> PackedMap[bool]:
-        return self._keys[kind]
+    def get_keys(self, kind: Kind) -> Set[str]:
+        return self._keys[kind].keys()
 
     def iterate_held(self, kind: Kind) -> Iterator[tuple[str, HeldBlock]]:
         """Yield the identities of `kind` that have an active file, each as the workers hold it."""
-        return self.replicas.active_blocks.select_items(self._keys[kind])
+        return self.replicas.active_blocks.select_items(self.get_keys(kind))
 
     def iterate_committed(self, kind: Kind) -> Iterator[tuple[str, HeldBlock]]:
         return ((key, self.blocks[key]) for key in self._keys[kind])
+
+    def find_matches(self, globs: Sequence[str]) -> dict[str, HeldBlock]:
+        """Return the snapshot's entries that `globs` match, as `iterate_matches` would.
+
+        A block that is neither absent, moved nor split has a file at its path, so a search of the
+        workers' sorted files takes time only for the matches.
+        """
+        replicas, prefixes = self.replicas, set(map(get_literal_prefix, globs))
+        searches = (
+            list(product(replicas.files.values(), prefixes))
+            if len(prefixes) <= _MAXIMUM_PREFIX_COUNT
+            else []
+        )
+        file_count = sum(files.estimate_prefix_count(prefix) for files, prefix in searches)
+        if not searches or replicas.has_local_paths or file_count > _MAXIMUM_SEARCHED_FILE_COUNT:
+            return dict(iterate_matches(self.blocks, globs))
+        found = (file for files, prefix in searches for file in files.list_prefixed_files(prefix))
+        keys = {*map(get_file_identity, found), *self._keys["absent"], *self._keys["moved"]}
+        blocks = ((key, self.blocks.get(key)) for key in keys.union(replicas.active.pieces))
+        return {key: block for key, block in blocks if block and match_globs(globs, [block.path])}
 
     def iterate_placements(self) -> Iterator[tuple[str, HeldBlock]]:
         """Yield the entries of the snapshot whose placement a commit should record."""
@@ -105,7 +131,7 @@ class DiskChanges:
             for kind in kinds:
                 changes[kind][key] = True
         for kind, updates in changes.items():
-            self._keys[kind] = self._keys[kind].apply_changes(updates.items())
+            self._keys[kind] = update_keys(self._keys[kind], updates)
 
     def _list_kinds(self, key: str) -> list[Kind]:
         replicas, committed = self.replicas, self.blocks.get(key) if self.blocks else None
@@ -142,12 +168,6 @@ class DiskChanges:
             locations = tuple(sorted({*locations, *committed.locations}))
         locations = locations if self.replicas.has_local_paths else ()
         return replace(committed, holders=holders, locations=locations)
-
-
-def _iterate_different_keys(
-    entries: PackedMap[HeldBlock], previous: PackedMap[HeldBlock]
-) -> Iterator[str]:
-    return (key for key, _, _ in entries.compare_entries(previous)) if previous else iter(entries)
 
 
 def _iterate_different_pieces(replicas: ReplicaIndex, previous: ReplicaIndex) -> Iterator[str]:

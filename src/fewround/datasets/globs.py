@@ -21,6 +21,10 @@ def match_globs(globs: Sequence[str], names: Iterable[str]) -> bool:
     return any(name == glob or fnmatchcase(name, glob) for name in names for glob in globs)
 
 
+def get_literal_prefix(glob: str) -> str:
+    return _WILDCARD.split(glob)[0]
+
+
 def iterate_matches(
     blocks: PackedBlocks[HeldBlock], globs: Sequence[str]
 ) -> Iterator[tuple[str, HeldBlock]]:

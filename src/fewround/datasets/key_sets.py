@@ -1,7 +1,7 @@
 """Sets of millions of block identities, without a Python object for each. No I/O."""
 
 from collections.abc import Iterable, Iterator, Mapping, Set
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from fewround.packed_map import PackedMap
 
@@ -9,11 +9,28 @@ _Value = TypeVar("_Value")
 _MAXIMUM_OBJECT_COUNT = 2**16  # a smaller set is a built-in one, which is faster
 
 
+def update_keys(keys: Mapping[str, Any], changes: Mapping[str, Any]) -> Mapping[str, Any]:
+    """Return the set of `keys` after `changes`, in which None removes a key."""
+    if not changes:
+        return keys
+    if len(keys) + len(changes) < _MAXIMUM_OBJECT_COUNT:
+        updated = keys.copy() if isinstance(keys, dict) else dict.fromkeys(keys, True)
+        for key, value in changes.items():
+            if value is None:
+                updated.pop(key, None)
+            else:
+                updated[key] = True
+        return updated
+    if not isinstance(keys, PackedMap):
+        keys = PackedMap[Any](Any).apply_changes(keys.items())
+    return keys.apply_changes(changes.items())
+
+
 class KeyCollector:
     """Builds a set, fastest in the order of a `PackedMap`'s buckets."""
 
     def __init__(self, keys: Iterable[str] = ()) -> None:
-        self._packed: PackedMap[bool] = PackedMap(bool)
+        self._keys: Mapping[str, Any] = {}
         self._recent: dict[str, bool] = {}
         for key in keys:
             self.add_key(key)
@@ -21,12 +38,10 @@ class KeyCollector:
     def add_key(self, key: str) -> None:
         self._recent[key] = True
         if len(self._recent) >= _MAXIMUM_OBJECT_COUNT:
-            self._packed, self._recent = self._packed.apply_changes(self._recent.items()), {}
+            self._keys, self._recent = update_keys(self._keys, self._recent), {}
 
     def get_keys(self) -> Set[str]:
-        if self._packed:
-            return self._packed.apply_changes(self._recent.items()).keys()
-        return self._recent.keys()
+        return (update_keys(self._keys, self._recent) if self._keys else self._recent).keys()
 
 
 class Selection(Mapping[str, _Value]):

@@ -9,7 +9,6 @@ from collections.abc import Iterator, Mapping
 from itertools import chain
 
 from fewround.datasets.disk_changes import DiskChanges
-from fewround.datasets.globs import iterate_matches
 from fewround.datasets.obstacles import (
     Example,
     describe_block,
@@ -54,7 +53,7 @@ class _ListResolver:
         self._request, self._changes, self._paths = request, changes, paths
         self._replicas, self._parent = changes.replicas, changes.blocks
         self._workers = {*self._replicas.dataset.members, *self._replicas.inventories}
-        self._removed = dict(iterate_matches(self._parent, request.remove))
+        self._removed = changes.find_matches(request.remove)
         self._listed: dict[str, Addition] = {}  # by identity
         self._overwritten: dict[str, HeldBlock] = {}  # those whose path has another stated hash
         self._contested: dict[str, HeldBlock] = {}  # those whose path has a new file, and no hash

@@ -1,7 +1,8 @@
 """What the workers hold of a dataset, by block identity. No I/O."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Set
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -18,6 +19,9 @@ class HeldBlocks:
 
     def __init__(self, *copies: HeldCopies) -> None:
         self._copies = [item for item in copies if item.whole or item.pieces]
+        # Without pieces and inactive files, no entry needs a merge.
+        is_plain = len(self._copies) == 1 and not self._copies[0].pieces
+        self._whole = self._copies[0].whole if is_plain else None
 
     def __contains__(self, identity: object) -> bool:
         return any(identity in item.whole or identity in item.pieces for item in self._copies)
@@ -29,6 +33,8 @@ class HeldBlocks:
 
     def get(self, identity: str) -> HeldBlock | None:
         block: HeldBlock | None = None
+        if self._whole is not None:
+            return cast("HeldBlock | None", self._whole.get(identity))
         for item in self._copies:
             whole, pieces = item.whole.get(identity), item.pieces.get(identity, ())
             if pieces and not whole:
@@ -46,6 +52,8 @@ class HeldBlocks:
 
     def select_items(self, identities: Iterable[str]) -> Iterator[tuple[str, HeldBlock]]:
         """Yield those of `identities` that are held, each with its block."""
+        if self._whole and isinstance(identities, Set) and len(identities) > len(self._whole) / 2:
+            return (item for item in self._whole.iterate_items() if item[0] in identities)
         return ((key, block) for key in identities if (block := self.get(key)))
 
     def count_replicas(self, identity: str) -> int:
@@ -91,7 +99,7 @@ class ReplicaIndex:
             dataset, self.files, previous.active if previous else None, latest
         )
         self.inactive: HeldCopies = HeldCopies(
-            dataset, self.files, previous.inactive if previous else None, has_active_files=False
+            dataset, self.files, previous.inactive if previous else None, active=self.active
         )
         self.blocks = HeldBlocks(self.active, self.inactive)
         self.active_blocks = HeldBlocks(self.active)

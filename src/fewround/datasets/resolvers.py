@@ -60,7 +60,7 @@ def _resolve_with_tables(request: CommitRequest, changes: DiskChanges) -> Resolu
     assert plain.delivery
     delivery = msgspec.structs.replace(
         tables.delivery,
-        additions=tables.delivery.additions + plain.delivery.additions,
+        additions=(*tables.delivery.additions, *plain.delivery.additions),
         removals=tables.delivery.removals + plain.delivery.removals,
     )
     return replace(tables, delivery=delivery, obstacles=plain.obstacles)

@@ -3,12 +3,17 @@
 A scan only appends. A committed block leaves if `remove` matches it, which needs a row count.
 """
 
+from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain
+from typing import cast
+
+import msgspec
+import numpy as np
 
 from fewround.datasets.disk_changes import DiskChanges
-from fewround.datasets.globs import iterate_matches, match_globs
+from fewround.datasets.globs import match_globs
 from fewround.datasets.obstacles import Example, describe_block, describe_path, report_examples
 from fewround.datasets.path_index import PathIndex
 from fewround.datasets.resolution import Resolution
@@ -26,6 +31,8 @@ from fewround.store.records import HeldBlock
 
 # Independent writers can produce equal bytes for so few rows. A larger equal file is a replica.
 _MAXIMUM_COINCIDENT_ROW_COUNT = 1000
+_BATCH_SIZE = 2**13  # additions that are objects at once
+_decode_additions = msgspec.msgpack.Decoder(list[Addition]).decode
 
 # By cause, its examples.
 Ambiguities = Mapping[str, Iterable[Example]]
@@ -71,14 +78,36 @@ def resolve_scan(
     return _ScanResolver(request, changes, paths).resolve(has_table_changes)
 
 
+class _Additions:
+    """A list that is encoded in batches, because a first commit has millions of additions."""
+
+    def __init__(self) -> None:
+        self._batches: list[bytes] = []
+        self._recent: list[Addition] = []
+
+    def __len__(self) -> int:
+        return _BATCH_SIZE * len(self._batches) + len(self._recent)
+
+    def __iter__(self) -> Iterator[Addition]:
+        return chain(chain.from_iterable(map(_decode_additions, self._batches)), self._recent)
+
+    def append(self, addition: Addition) -> None:
+        self._recent.append(addition)
+        if len(self._recent) == _BATCH_SIZE:
+            # A copy, because the encoder leaves spare capacity in its result.
+            self._batches.append(bytes(memoryview(msgspec.msgpack.encode(self._recent))))
+            self._recent = []
+
+
 class _ScanResolver:
     def __init__(self, request: CommitRequest, changes: DiskChanges, paths: PathIndex) -> None:
         self._request, self._changes, self._paths = request, changes, paths
         self._replicas, self._dataset = changes.replicas, changes.replicas.dataset
         self._has_count = request.expect_rows is not None
-        self._removed = dict(iterate_matches(changes.blocks, request.remove))
+        self._removed = changes.find_matches(request.remove)
         self._findings = PathFindings(request, changes)
-        self._additions: list[Addition] = []
+        self._additions = _Additions()
+        self._path_hashes = array("q")  # of the additions with rows
         self._renamed: set[str] = set()
         self._replaced: dict[str, HeldBlock] = {}  # the kept blocks whose path has a new file
         self._ambiguities: defaultdict[str, list[Example]] = defaultdict(list)
@@ -99,7 +128,7 @@ class _ScanResolver:
             removals.update(lost, self._replaced)
         delivery = Delivery(
             dataset=self._dataset.name,
-            additions=tuple(self._additions),
+            additions=cast(tuple[Addition, ...], self._additions),
             removals=tuple(sorted(removals)),
             reinstate=("*",),  # `_additions` has only those that the request reinstates
         )
@@ -111,33 +140,54 @@ class _ScanResolver:
         moved = {
             key: held for key, held in changes.iterate_held("moved") if key not in self._removed
         }
-        by_path: dict[str, str] = {}  # the ids of the additions with rows, unless paths are local
+        has_parent, vacated = bool(changes.blocks), set[str]()
         for key, block in iterate_new_blocks(self._request, changes):
             self._findings.add_block(block)
-            if not self._check_copies(key, block):
-                continue
-            needs_own_path = block.row_count and not replicas.has_local_paths
-            if needs_own_path and by_path.setdefault(block.path, block.id) != block.id:
-                self._report_conflict(block, replicas.active_blocks[by_path[block.path]])
-                continue
-            self._additions.append(Addition(block.id, block.path))
-            for name in block.get_locations() if changes.blocks else ():
-                for old in self._paths.find_blocks(name):
-                    if old.id not in self._removed and not (self._has_count and old.id in moved):
+            if self._check_copies(key, block):
+                self._add_block(block)
+                for old in self._find_kept_blocks(block.get_locations()) if has_parent else ():
+                    if self._has_count and old.id in moved:  # the count confirms a rotation
+                        vacated.add(old.id)
+                    else:
                         self._replaced[old.id] = old
         for key, held in moved.items():
             # A lagging replica's name for a block must not replace its path.
             is_complete = len(held.holders) >= self._dataset.replica_count
-            if key not in self._replaced and (is_complete or changes.blocks[key].path in by_path):
+            if key not in self._replaced and (is_complete or key in vacated):
                 self._renamed.add(key)
-                self._additions.append(Addition(key, held.path))
-        for key in () if replicas.has_local_paths else self._renamed:
-            path = moved[key].path
-            if by_path.setdefault(path, key) != key:
-                self._report_conflict(moved[key], replicas.active_blocks[by_path[path]])
-            for old in self._paths.find_blocks(path):
-                if old.id not in self._removed and old.id not in self._renamed:
+                self._add_block(held)
+        if not replicas.has_local_paths:
+            for old in self._find_kept_blocks(moved[key].path for key in self._renamed):
+                if old.id not in self._renamed:
                     self._replaced[old.id] = old
+            self._omit_conflicts()
+
+    def _add_block(self, block: HeldBlock) -> None:
+        self._additions.append(Addition(block.id, block.path))
+        if block.row_count:
+            self._path_hashes.append(hash(block.path))
+
+    def _find_kept_blocks(self, names: Iterable[str]) -> Iterator[HeldBlock]:
+        blocks = chain.from_iterable(map(self._paths.find_blocks, names))
+        return (block for block in blocks if block.id not in self._removed)
+
+    def _omit_conflicts(self) -> None:
+        """Report each path that has several additions with rows, and keep only its first."""
+        hashes = np.sort(self._path_hashes)
+        if not (repeated := set(hashes[1:][hashes[1:] == hashes[:-1]].tolist())):
+            return
+        cause = (
+            "These paths have different bytes on different workers, which is normal only in a "
+            "dataset that was created with --worker-local-paths"
+        )
+        additions, self._additions = self._additions, _Additions()
+        held, first_blocks = self._replicas.active_blocks, dict[str, HeldBlock]()  # by path
+        for addition in additions:
+            block = held.get(addition.block_id) if hash(addition.path) in repeated else None
+            if block and (first := first_blocks.setdefault(addition.path, block)) is not block:
+                self._ambiguities[cause] += describe_block(first), describe_block(block)
+            else:
+                self._additions.append(addition)
 
     def _check_copies(self, key: str, block: HeldBlock) -> bool:
         """Record what is wrong with a new block's files. Return whether they have all its rows."""
@@ -156,13 +206,6 @@ class _ScanResolver:
             cause = "These small files have equal bytes on more workers than --replicas"
             self._ambiguities[cause].append(describe_block(block))
         return replica_count > 0
-
-    def _report_conflict(self, *blocks: HeldBlock) -> None:
-        cause = (
-            "These paths have different bytes on different workers, which is normal only in a "
-            "dataset that was created with --worker-local-paths"
-        )
-        self._ambiguities[cause] += map(describe_block, blocks)
 
     def _check_completion(self, has_changes: bool) -> list[Obstacle]:
         """Return the obstacles that end with a running delivery, or with a worker's absence."""
