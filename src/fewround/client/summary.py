@@ -51,8 +51,9 @@ def format_model(model: ModelSpecification) -> str:
 
 
 def format_merged_level(merge: MergedLevel) -> str:
+    subject = f"the {merge.reason.replace('_', '-')} level {merge.level!r}"
     return escape_text(
-        f"{merge.factor}: the {merge.reason.replace('_', '-')} level {merge.level!r} "
+        f"{merge.factor}: {'each unlisted label' if merge.level is None else subject} "
         f"counts as {merge.fallback!r} ({format_count(merge.row_count, 'row')}, "
         f"exposure {merge.exposure:,.6g})"
     )

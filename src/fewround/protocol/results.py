@@ -255,11 +255,15 @@ class MergedLevel(Record, kw_only=True):
     """A label that counts as its factor's fallback level."""
 
     factor: str
-    level: Label
+    level: Label  # None stands for all unlisted labels of a factor that has over 2,000
     fallback: Label
     reason: str  # "new", "claim_free" or "absent"
     row_count: Count
     exposure: float
+
+    @property
+    def level_text(self) -> str:
+        return "(unlisted)" if self.level is None else str(self.level)
 
 
 class Shift(Record, kw_only=True):

@@ -30,7 +30,7 @@ def collect_input_labels(
     for factor in design.factors:
         merged = [item.level for item in merged_levels if item.factor == factor.name]
         pairs += find_labels(factor.expression, [*factor.levels, *merged])
-        if factor.expression.operator == "column":
+        if factor.expression.operator == "column" and None not in merged:
             columns[str(factor.expression.constants[0])].is_complete = True
     for name, labels in pairs:
         columns[name].labels.update(label for label in labels if isinstance(label, str))

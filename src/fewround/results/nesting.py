@@ -31,9 +31,10 @@ class _Partition:
         own, coarse = self.factor, other.factor
         if (own.expression, own.missing_label) != (coarse.expression, coarse.missing_label):
             return self.determines(coarse.expression)
+        # None stands for unlisted labels, which may include any level of `other`.
+        labels = (*self.merged_labels, *(coarse.levels if None in self.merged_labels else ()))
         return all(
-            other.get_level(label) == other.get_level(self.get_level(label))
-            for label in self.merged_labels
+            other.get_level(label) == other.get_level(self.get_level(label)) for label in labels
         )
 
     def determines(self, expression: Expression) -> bool:

@@ -48,6 +48,7 @@ class InputQuery(Struct, frozen=True):
     unknown_labels: tuple[Label, ...] = ()  # of a factor; their rows are errors
     unknown_label_hint: str = ""  # a sentence for their message
     level_limit: int | None = None  # a task stops evaluating the input once it has more levels
+    has_fallback: bool = False  # labels beyond a limit are then no error; see `InputSummary`
 
 
 def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
@@ -67,6 +68,7 @@ class InputSummary:
     total: float = 0.0  # this and `square_total` are estimates
     square_total: float = 0.0
     float32_labels: set[Label] = field(default_factory=set)  # see `Factor`
+    truncation_count: int = 0  # positive if `levels` omits some labels, which a fallback allows
 
 
 @dataclass(slots=True)
@@ -228,15 +230,21 @@ class _Profiler:
             is_infinite = np.array([entry in _INFINITIES for entry in get_entries(column).tolist()])
             selection.report_infinite(item, count_rows(column, is_infinite))
         elif len(levels) - (None in levels) + len(added) > MAXIMUM_LEVEL_COUNT:
-            self._refuse_levels(index, item, describe_level_limit(item.name))
+            self._stop_levels(index, item, added, describe_level_limit(item.name))
         elif max(len(str(label)) for label in added) > MAXIMUM_LABEL_LENGTH:
             problem = f"A label of {item.name} is longer than {MAXIMUM_LABEL_LENGTH} characters."
-            self._refuse_levels(index, item, f"{problem} Use a column of shorter codes.")
+            self._stop_levels(index, item, added, f"{problem} Use a column of shorter codes.")
         else:
             levels |= added
 
-    def _refuse_levels(self, index: int, item: Input, problem: str) -> None:
+    def _stop_levels(self, index: int, item: Input, labels: set[Label], problem: str) -> None:
+        """Refuse the input or, with a fallback, keep one of `labels` to show their type."""
         self._oversized.add(index)
+        if self._request.queries[index].has_fallback:
+            label, summary = labels.pop(), self._result.summaries[index]
+            summary.levels.add(label[:MAXIMUM_LABEL_LENGTH] if isinstance(label, str) else label)
+            summary.truncation_count += 1
+            return
         names = ", ".join(list_columns(item.expression))
         self._result.errors.append(DataError("limit_exceeded", names, problem))
 
@@ -280,7 +288,8 @@ def describe_unknown_labels(query: InputQuery) -> str:
 def describe_level_limit(name: str) -> str:
     return (
         f"{name} has more than {MAXIMUM_LEVEL_COUNT} levels."
-        " Combine them with group() or cut(), or use the column as a number."
+        " List the levels to keep, as in C(..., levels=[...], fallback='label'), combine them with"
+        " group() or cut(), or use the column as a number."
     )
 
 

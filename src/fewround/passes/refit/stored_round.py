@@ -127,6 +127,7 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
                     is_complete
                     and not result.errors
                     and not any(summary.levels for summary in numbers)  # a numeric input has text
+                    and not any(summary.truncation_count for summary in result.summaries)
                     and accumulator.add_batch(batch, labels)
                 )
         sums, totals = np.array(list(accumulator.sums.values())), accumulator.totals

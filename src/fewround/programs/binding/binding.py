@@ -11,7 +11,11 @@ from fewround.expressions.nodes import Expression, create_column, find_innermost
 from fewround.model.average_levels import add_average_level
 from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles, Term, Variable
-from fewround.model.design.periods import add_later_periods, map_later_periods
+from fewround.model.design.periods import (
+    add_later_periods,
+    has_declared_fallback,
+    map_later_periods,
+)
 from fewround.model.design.selection import create_selection_roles
 from fewround.model.formula.coding import CodedTerm, code_terms
 from fewround.model.formula.consistency import create_repeated_exposure_refusal
@@ -159,8 +163,15 @@ def bind_operands(
     )
     for factor in observed:
         check_reference(factor, components[factor.name], statistics.factors[factor.name], frozen)
+    truncated_names = {name for name, item in statistics.factors.items() if item.is_truncated}
     factors, merged_levels = yield from choose_levels(
-        replace(design, factors=observed), components, frozen, follows_data, pending_periods, run
+        replace(design, factors=observed),
+        components,
+        frozen,
+        follows_data,
+        pending_periods,
+        run,
+        truncated_names,
     )
     for factor in factors:
         component, summary = components[factor.name], statistics.factors[factor.name]
@@ -231,8 +242,14 @@ def rebind_design(
     extras = [parse_factor(text) for text in extra_factors]
     inputs = [Input(factor.name, factor.expression) for factor in design.factors]
     queries = [
-        InputQuery(item, "factor", factor.missing_label is not None)
-        for item, factor in zip(inputs, design.factors, strict=True)
+        InputQuery(
+            item,
+            "factor",
+            factor.missing_label is not None,
+            has_fallback=has_declared_fallback(factor)
+            or (index in open_indices and not factor.periods),
+        )
+        for index, (item, factor) in enumerate(zip(inputs, design.factors, strict=True))
     ]
     queries += [InputQuery(Input(item.name, item.expression), "factor", True) for item in extras]
     queries += [
@@ -259,7 +276,8 @@ def rebind_design(
                 " which the fit has no coefficient. Refit on these rows, and test that result."
             )
             raise RefusalError("invalid_value", message, [factor.name])
-        if index in open_indices and not set(observed.levels) <= set(design.factors[index].levels):
+        is_known = set(observed.levels) <= set(design.factors[index].levels)
+        if index in open_indices and (statistics.factors[factor.name].is_truncated or not is_known):
             design = add_average_level(design, index)
         if design.factors[index].fallback_index is None:
             rows = replace(design, specification=specification, roles=statistics.roles)
@@ -305,7 +323,11 @@ def _list_queries(components: Sequence[Component]) -> list[InputQuery]:
     for component in components:
         item = Input(component.name, component.expression)
         if component.kind == "factor":
-            queries.append(InputQuery(item, "factor", component.missing_label is not None))
+            allows_nulls, has_fallback = (
+                component.missing_label is not None,
+                component.fallback is not None,
+            )
+            queries.append(InputQuery(item, "factor", allows_nulls, has_fallback=has_fallback))
         else:
             queries.append(
                 InputQuery(item, "inferred" if component.kind == "inferred" else "number")

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.nodes import Expression, create_column, resolve_alternatives
+from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import Input, Roles, Variable
 from fewround.model.design.selection import MAXIMUM_MAGNITUDE, ColumnPlan
 from fewround.passes.binding.levels import (
@@ -57,6 +58,7 @@ class LabelSummary:
     is_unordered: bool = False  # see `ColumnDefinition`
     has_unstored_order: bool = False
     float32_labels: frozenset[Label] = frozenset()  # see `Factor`
+    is_truncated: bool = False  # a factor with a fallback has too many labels, so these are a few
 
 
 @dataclass(frozen=True, slots=True)
@@ -137,12 +139,17 @@ def summarize_inputs(
             statistics.numbers[expression] = _summarize_number(summary, count)
             _check_spread(query.input, statistics.numbers[expression])
         else:
+            labels, nulls = summary.levels - {None}, summary.levels & {None}
+            is_truncated = query.has_fallback and (
+                summary.truncation_count > 0 or len(labels) > MAXIMUM_LEVEL_COUNT
+            )
             statistics.factors[query.input.name] = LabelSummary(
                 expression,
-                summary.levels,
+                {min(labels, key=str), *nulls} if is_truncated else summary.levels,
                 summary.kinds,
                 *orders.get(expression, ((), False, False)),
                 frozenset(summary.float32_labels),
+                is_truncated,
             )
     return statistics
 

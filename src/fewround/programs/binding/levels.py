@@ -13,7 +13,7 @@ from fewround.columns.float32_labels import (
 )
 from fewround.columns.text import match_unicode_forms, normalize_label
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike, suggest_match
-from fewround.expressions.nodes import list_columns
+from fewround.expressions.nodes import Expression, create_constant, list_columns
 from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import Design, Factor, Input
 from fewround.model.design.periods import bind_periods, suggest_period_declaration
@@ -90,13 +90,20 @@ def choose_levels(
     follows_data: bool,
     pending_periods: Sequence[MergedLevel] = (),
     run: ExchangeRunner = run_exchange,
+    truncated_names: Container[str] = (),
 ) -> Steps[tuple[tuple[Factor, ...], list[MergedLevel]]]:
-    """Return the final factors of `observed`, and a record of each level merged into a fallback."""
+    """Return the final factors of `observed`, and a record of each level merged into a fallback.
+
+    The factors of `truncated_names` have too many labels to list. One record covers their others.
+    """
     saved = {x.name: _find_frozen_factor(x, frozen, components) for x in observed.factors}
-    matched = (
-        match_saved_forms(x, saved[x.name] or _choose_forms(x, components[x.name]))
-        for x in observed.factors
-    )
+    matched = []
+    for factor in observed.factors:
+        component, approved = components[factor.name], saved[factor.name]
+        if factor.name in truncated_names:
+            factor = yield from _list_possible_levels(observed, factor, component, approved)
+            run = run_exchange  # stored totals are by label
+        matched.append(match_saved_forms(factor, approved or _choose_forms(factor, component)))
     observed = replace(observed, factors=tuple(matched))
     for factor in observed.factors:
         check_exact_levels(factor, saved[factor.name], observed.roles)
@@ -106,6 +113,12 @@ def choose_levels(
         for factor in observed.factors
         if components[factor.name].fallback is not None
         or components[factor.name].uses_exposure_reference
+    )
+    counted = tuple(  # the level None receives the unlisted labels
+        replace(item, levels=(*item.levels, None), fallback_index=len(item.levels))
+        if item.name in truncated_names
+        else item
+        for item in counted
     )
     totals: dict[str, FloatArray] = {}
     if counted:
@@ -126,6 +139,34 @@ def choose_levels(
             merged_levels += pending
         factors.append(choice.create_factor())
     return tuple(factors), merged_levels
+
+
+def _list_possible_levels(
+    design: Design, sample: Factor, component: Component, saved: Factor | None
+) -> Steps[Factor]:
+    """Return `sample`, which has a few of a factor's labels, with those that can be its levels.
+
+    They are the listed or saved ones. Otherwise, the fallback merges each label without a claim.
+    """
+    if levels := tuple(
+        dict.fromkeys([*(component.levels or ()), *(saved.levels if saved else ())])
+    ):
+        check_label_types(sample, levels)
+        return replace(sample, levels=levels)
+    roles, specification = design.roles, design.specification
+    is_shrunk = specification.alpha or component.credibility is not None
+    if is_shrunk or get_family(specification).lower_boundary != 0 or roles.response is None:
+        raise RefusalError("limit_exceeded", describe_level_limit(sample.name), [sample.name])
+    has_claim = Expression("greater", (roles.response.expression, create_constant(0)))
+    conditions = [Expression("fillna", (has_claim, create_constant(False)))]
+    conditions += [roles.where.expression] if roles.where else []
+    where = Input(f"{roles.response.name} > 0", Expression("and", tuple(conditions)))
+    query = InputQuery(Input(sample.name, sample.expression), "factor", True)
+    statistics = yield from summarize_inputs(specification, replace(roles, where=where), [query])
+    summary = statistics.factors[sample.name]
+    check_label_types(sample, [component.fallback])
+    summary = dataclasses.replace(summary, labels={*summary.labels, component.fallback})
+    return create_observed_factor(component, summary)
 
 
 def _choose_forms(observed: Factor, component: Component) -> Factor:
@@ -241,7 +282,7 @@ class _LevelChoice:
         self._frozen = frozen
         self.levels = list(frozen.levels if frozen else component.levels or observed.levels)
         rows = np.zeros((len(observed.levels), 3)) if totals is None else totals.T
-        self._totals = dict(zip(observed.levels, rows.tolist(), strict=True))
+        self._totals = dict(zip((*observed.levels, None), rows.tolist(), strict=False))
         self._merged: list[Label] = []
         self._fallback = component.fallback
         check_label_types(observed, self.levels)
@@ -270,8 +311,10 @@ class _LevelChoice:
         fallback = self.levels[self._find_level("fallback", fallback)]
         known = set(self.levels)
         records = []
-        for label in dict.fromkeys([*self.levels, *self._observed.levels]):
+        for label in dict.fromkeys([*self.levels, *self._totals]):
             row_count, exposure, claim_count = self._totals.get(label, (0, 0.0, 0))
+            if label not in known and not row_count:  # a truncated factor lists absent labels
+                continue
             if label not in known:
                 reason = "new"
             elif not (

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fewround.columns.text import match_unicode_forms
 from fewround.limits import DEFAULT_MAX_DELIVERY_RATIO
 from fewround.model.design.column_types import adapt_column_types, add_column_types
-from fewround.model.design.design import Design, Variable, get_coefficient_transform
+from fewround.model.design.design import Design, Factor, Variable, get_coefficient_transform
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import find_intercept
 from fewround.passes.inference.likelihood import LikelihoodRequest
@@ -38,7 +38,9 @@ from fewround.protocol.limits import (
 )
 from fewround.protocol.results import (
     FitResult,
+    Label,
     LevelChange,
+    MergedLevel,
     NewBlocks,
     RefitChanges,
     Shift,
@@ -198,8 +200,14 @@ def _load_models(previous: SavedFit, fit: FitResult) -> Steps[tuple[FittedModel,
 
 def _merges_earlier_levels(earlier: Design, fit: FitResult) -> bool:
     """If so, no parameters of `fit` give the predictions of `earlier`."""
+    levels = {item["name"]: set(item["levels"]) for item in fit.design["factors"]}
+
+    def list_labels(factor: Factor, entry: MergedLevel) -> list[Label]:
+        others = set(factor.levels) - levels[factor.name] if entry.level is None else ()
+        return [entry.level, entry.fallback, *others]
+
     return any(
-        len(set(map_labels(factor, [entry.level, entry.fallback]))) > 1
+        len(set(map_labels(factor, list_labels(factor, entry)))) > 1
         for factor in earlier.factors
         for entry in fit.merged_levels
         if entry.row_count and entry.factor == factor.name

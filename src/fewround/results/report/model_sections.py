@@ -56,7 +56,7 @@ def describe_terms(fit: FitResult) -> Section:
     cards = [Card("Wald tests", Table(["Term", "χ²", "Degrees of freedom", "p-value"], rows))]
     merged = [
         [
-            *(str(getattr(entry, key)) for key in ("factor", "level", "fallback")),
+            *(str(getattr(entry, key)) for key in ("factor", "level_text", "fallback")),
             entry.reason.replace("_", "-"),
             *(format_number(getattr(entry, key)) for key in ("row_count", "exposure")),
         ]

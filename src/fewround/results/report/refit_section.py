@@ -133,7 +133,7 @@ def describe_changes(fit: FitResult, has_shifts: bool = True) -> list[Section]:
     else:
         note += " No level gained or lost a coefficient."
     if fit.merged_levels:
-        labels = abbreviate_names(f"{x.level} of {x.factor}" for x in fit.merged_levels)
+        labels = abbreviate_names(f"{x.level_text} of {x.factor}" for x in fit.merged_levels)
         note += f" These labels count as a fallback, since this fit or an earlier one: {labels}."
     if has_shifts and changes.shifts:
         columns = tabulate_shifts(changes.shifts)
