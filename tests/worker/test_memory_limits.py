@@ -13,8 +13,10 @@ import fewround
 from fewround.errors import RefusalError
 from fewround.expressions.syntax import STRING_OR_QUOTED_NAME
 from fewround.model.design import encoding
+from fewround.passes.contract import DesignRequest
 from fewround.programs.binding import variables
 from fewround.storage import records
+from fewround.worker.engine import estimate_matrix_bytes
 from fewround.worker.layout_cache import LayoutCache
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.cluster import run_cluster
@@ -88,13 +90,10 @@ def test_layout_build_beside_a_full_cache_fits_the_allowance_of_its_core():
     assert 3 * LayoutCache(reader)._part_bytes < 200 * 2**20
 
 
-LARGE_MATRICES = pytest.mark.xfail(
-    reason="the matrices of 1,937 parameters have no budget", raises=AssertionError, strict=False
-)
-
-
-@pytest.mark.parametrize("column_count", [30, pytest.param(44, marks=LARGE_MATRICES)])
-def test_large_interaction_fits_the_allowance_of_its_core(tmp_path, column_count):
+@pytest.mark.parametrize(("column_count", "matrix_mebibytes"), [(30, 0), (44, 852)])
+def test_large_interaction_fits_the_budget_of_its_core(tmp_path, column_count, matrix_mebibytes):
+    design = Mock(parameter_names=range(column_count**2 + 1))
+    assert estimate_matrix_bytes(DesignRequest(design)) >= matrix_mebibytes * 2**20
     (tmp_path / "data/w0/claims").mkdir(parents=True)
     create_frame(200_000).to_parquet(tmp_path / "data/w0/claims/a.parquet")
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
@@ -103,7 +102,8 @@ def test_large_interaction_fits_the_allowance_of_its_core(tmp_path, column_count
         model = {"formula": f"claims ~ bs(x, df={column_count}):bs(y, df={column_count})"}
         job = cluster.client.submit({"dataset": "claims", "model": model})
         while not (job["finished_at"] or (job["progress"] or {}).get("round_count")):
-            growth = max(x.memory_info().rss - size for x, size in idle_sizes.items())
-            assert growth < 256 * 2**20  # with the cached columns
+            growths = [x.memory_info().rss - size for x, size in idle_sizes.items()]
+            excess = sum(max(growth - 256 * 2**20, 0) for growth in growths)  # with cached columns
+            assert excess <= matrix_mebibytes * 2**20
             time.sleep(0.1)
             job = cluster.client.get_job(job["job_id"])

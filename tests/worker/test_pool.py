@@ -59,6 +59,33 @@ async def check_answer(reply, data, task):
 
 
 @run_in_event_loop
+@pytest.mark.parametrize(("spare_bytes", "expected_count"), [(0, 1), (2500, 2), (3000, 3)])
+async def test_children_take_turns_if_their_matrices_exceed_the_spare_memory(
+    data, monkeypatch, spare_bytes, expected_count
+):
+    directories = str(data.root / "data"), str(data.root / "state")
+    settings = EngineSettings("w0", *directories, 2**26, spare_bytes=spare_bytes)
+    engine = pool.EnginePool(
+        data.scanner, settings, [spawn_replacement(settings) for _ in range(3)]
+    )
+    running, counts, call_child = [], [], engine._call_child
+
+    async def count_calls(index, task):
+        running.append(index)
+        counts.append(len(running))
+        try:
+            return await call_child(index, task)
+        finally:
+            running.remove(index)
+
+    monkeypatch.setattr(pool, "estimate_matrix_bytes", lambda _: 1000)
+    monkeypatch.setattr(engine, "_call_child", count_calls)
+    task = create_task(data)
+    await check_answer(await engine.run_task(task), data, task)
+    assert (len(counts), max(counts)) == (3, expected_count)
+
+
+@run_in_event_loop
 async def test_children_follow_files_that_move_change_and_disappear(data):
     (engine, _), task = create_pool(data), create_task(data)
     block_ids = [block_id for block_id, _, _ in task.ranges]

@@ -7,13 +7,18 @@ several, by calling the same methods of a `TaskRunner` in each child process.
 from collections.abc import Set
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol
 
+from fewround.passes.contract import DesignRequest
+from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, Task, TaskFailure
 from fewround.storage.disk_cache import DiskCache
 
 IDLE_RANK = (2**31, 0.0)  # below the rank of every job
 PREPARATION_JOB_ID = "preparation"  # its tasks leave the column cache as it is
+# Measured at a pass's peak: 16 in the child, and as many in the parent for its reply.
+_MATRIX_COUNT = 32
+_ALLOWED_MATRIX_BYTES = 64 * 2**20
 ATTEMPT_COUNT = 3  # a task that ends every process must fail in the end
 IDLE_ATTEMPT_COUNT = 2  # the first end may have another cause
 CHILD_FAILURE_PREFIX = "a child process ended"
@@ -28,6 +33,7 @@ class EngineSettings:
     sketch_key_file: str | None = None  # not the key, since settings are on a child's command line
     disk_cache_bytes: int | None = 0  # of all processes together; see `DiskCache`
     process_count: int = 1
+    spare_bytes: int | None = None  # of all processes together, for `estimate_matrix_bytes`
 
     def create_disk_cache(self) -> DiskCache:
         directory = Path(self.state_directory, "disk-cache")
@@ -57,3 +63,9 @@ class Engine(Protocol):
 def describe_error(error: Exception) -> str:
     """The text of `error` could quote a row, so it stays in the worker's log."""
     return f"{type(error).__name__}; the worker's log has the details"
+
+
+def estimate_matrix_bytes(request: Request[Any]) -> int:
+    """Return the memory beyond a core's allowance that its part of `request` needs for matrices."""
+    size = len(request.design.parameter_names) if isinstance(request, DesignRequest) else 0
+    return max(_MATRIX_COUNT * 8 * size**2 - _ALLOWED_MATRIX_BYTES, 0)

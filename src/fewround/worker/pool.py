@@ -38,6 +38,7 @@ from fewround.worker.engine import (
     IDLE_RANK,
     PREPARATION_JOB_ID,
     EngineSettings,
+    estimate_matrix_bytes,
 )
 from fewround.worker.job_attempts import JobAttempts
 from fewround.worker.read_timeout import start_daemon_thread
@@ -97,6 +98,7 @@ class EnginePool:
         self._cores = cores if len(cores) == len(processes) else None  # None if the counts differ
         self._children = [self._adopt_child(*item) for item in enumerate(processes)]
         self._assignments: dict[str, RowAssignment] = {}  # by dataset
+        self._matrix_lock = asyncio.Lock()  # of the tasks whose matrices exceed the spare memory
         self._generation = scanner.generation
         self._attempts = [
             JobAttempts(Counter(), partial(self.list_child_ids, slice(index, index + 1)))
@@ -116,10 +118,32 @@ class EnginePool:
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         task = replace(task, packed_ranges=None)
-        calls = [
-            asyncio.create_task(self._run_parts(index, task, parts))
-            for index, parts in self._divide_task(task).items()
-        ]
+        parts = list(self._divide_task(task).items())
+        matrix_bytes = estimate_matrix_bytes(inspect_request(task.request))
+        spare_bytes = self._settings.spare_bytes
+        if spare_bytes is None or len(parts) == 1 or len(parts) * matrix_bytes <= spare_bytes:
+            return await self._run_children(task, parts)
+        return await self._run_groups(task, parts, max(spare_bytes // matrix_bytes, 1))
+
+    async def _run_groups(
+        self, task: Task, parts: Sequence[tuple[int, Iterator[Ranges]]], child_count: int
+    ) -> Contribution | TaskFailure:
+        """Run `child_count` children at a time, and add their replies pairwise as they arrive."""
+        replies: list[Contribution] = []
+        for number, start in enumerate(range(0, len(parts), child_count), 1):
+            async with self._matrix_lock:
+                reply = await self._run_children(task, parts[start : start + child_count])
+            if isinstance(reply, TaskFailure):
+                return reply
+            replies.append(reply)
+            while number % 2 == 0:
+                replies[-2:], number = [_add_replies(replies[-2:])], number // 2
+        return _add_replies(replies)
+
+    async def _run_children(
+        self, task: Task, parts: Sequence[tuple[int, Iterator[Ranges]]]
+    ) -> Contribution | TaskFailure:
+        calls = [asyncio.create_task(self._run_parts(index, task, item)) for index, item in parts]
         try:
             for call in asyncio.as_completed(calls):
                 if isinstance(reply := await call, TaskFailure):
@@ -199,7 +223,7 @@ class EnginePool:
             if isinstance(reply, TaskFailure):
                 return reply
             replies.append(reply)
-        return merge_contributions(replies, sum(reply.seconds for reply in replies))
+        return _add_replies(replies)
 
     async def _run_part(self, index: int, task: Task) -> Contribution | TaskFailure:
         """Run `task` on a child, or in a new process if the child ends."""
@@ -261,3 +285,8 @@ def _is_divided_on_demand(task: Task) -> bool:
 
 def _is_background_task(task: Task) -> bool:
     return task.rank == IDLE_RANK or task.token.job_id == PREPARATION_JOB_ID
+
+
+def _add_replies(replies: Sequence[Contribution]) -> Contribution:
+    """Return the reply of parts that ran one after another."""
+    return merge_contributions(replies, sum(reply.seconds for reply in replies))

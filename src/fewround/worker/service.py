@@ -76,7 +76,8 @@ def _divide_resources(configuration: WorkerConfiguration) -> tuple[int, EngineSe
     cache_bytes = configuration.cache_bytes
     if cache_bytes is None:
         cache_bytes = compute_default_capacity()
-    affordable_count = (read_memory_limit() - cache_bytes - _PARENT_BYTES) // _CHILD_BYTES
+    free_bytes = read_memory_limit() - cache_bytes - _PARENT_BYTES
+    affordable_count = free_bytes // _CHILD_BYTES
     available_count = max(min(count_usable_cores(), affordable_count), 1)
     core_count = min(configuration.thread_count or available_count, available_count)
     directories = configuration.data_directory, configuration.state_directory
@@ -87,6 +88,7 @@ def _divide_resources(configuration: WorkerConfiguration) -> tuple[int, EngineSe
         configuration.sketch_key_file,
         configuration.disk_cache_bytes,
         core_count,
+        max(free_bytes - core_count * _CHILD_BYTES, 0),
     )
 
 
