@@ -270,8 +270,9 @@ class _FactorEncoder:
             problem = (
                 f"{self._factor.name} has no level {abbreviate_names(map(repr, unknown))}."
                 f"{describe_lookalike(unknown, self._factor.levels)}"
-                f"{suggest_period_declaration(self._factor, unknown)} Correct the data,"
+                " Correct the data,"
                 " or fit a model that names a fallback level with C(..., fallback='label')."
+                f"{suggest_period_declaration(self._factor, unknown)}"
             )
             selection.add_error("invalid_value", self._factor.name, problem, row_count)
 
