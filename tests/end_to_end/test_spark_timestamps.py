@@ -391,6 +391,8 @@ def test_copy_of_int96_that_the_fit_never_saw_needs_its_zone(tmp_path):
         fit = fit_with_declared_zone(cluster)
     pd.read_parquet(tmp_path / "extract.parquet").to_parquet(tmp_path / "copy.parquet")
     check_file_predictions(fit, tmp_path / "copy.parquet", None)
+    (tmp_path / "midnight.csv").write_text("id,start\n1,2024-01-01 00:00:00\n")
+    check_file_predictions(fit, tmp_path / "midnight.csv", None)
     options = ("--column-type", "start=timestamp:UTC")
     check_file_predictions(fit, tmp_path / "copy.parquet", fit.predict(frame), *options)
 
@@ -469,3 +471,21 @@ def test_piece_of_an_earlier_release_is_not_read_in_a_local_zone(tmp_path, monke
             monkeypatch.undo()
             split_block(path, 2, tmp_path / "data/worker/claims")
         assert compute_drift(fit_with_declared_zone(cluster), frame) < 0.02
+
+
+@pytest.mark.parametrize("uses_int96", [False, True])
+def test_legacy_severity_conflicts_with_a_new_fit_only_beside_int96(tmp_path, uses_int96):
+    frame = create_policies()
+    frame["amount"] = np.random.default_rng(0).gamma(2.0 * frame.claims, 500.0)
+    write_pandas_file(tmp_path / "data/worker/claims/0.parquet", frame, uses_int96)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        fit, options = fit_with_declared_zone(cluster), {"weights": "claims", "family": "gamma"}
+        severity = cluster.client.fit("claims", "I(amount / claims) ~ year(start)", **options)
+        if uses_int96:
+            with pytest.raises(fewround.RefusalError, match="different time zones"):
+                cluster.client.evaluate(fit, severity=convert_to_earlier_fit(severity))
+        else:
+            evaluation = cluster.client.evaluate(fit, severity=convert_to_earlier_fit(severity))
+            assert evaluation["expected"] == pytest.approx(
+                fit.predict(frame) @ severity.predict(frame)
+            )

@@ -1,6 +1,8 @@
 """A type that only a footer or a table's log records is honoured, or refused by its name."""
 
 import json
+from datetime import datetime
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
@@ -9,6 +11,7 @@ import pytest
 from deltalake import write_deltalake
 
 import fewround
+from fewround.client.errors import CommitRefusedError
 from fewround.storage.split import split_block
 from tests.support.cluster import run_cluster, run_command
 from tests.support.fixtures import convert_to_release
@@ -169,3 +172,31 @@ def test_collation_of_a_table_counts_from_the_commit_of_its_version(cluster, dir
 def test_type_that_no_model_reads_is_named(arrow_type):
     with pytest.raises(fewround.RefusalError, match=str(arrow_type).partition("[")[0]):
         fewround.fit(create_table(pa.array([1, 2], arrow_type)), "y ~ x")
+
+
+@pytest.mark.parametrize("zone", ["Europe/Berlin", "GMT+01:00"])
+def test_times_of_hive_are_those_that_it_was_given(cluster, directory, tmp_path, zone):
+    """Hive has stored midnight as its instant, and 0001-01-01 in the Julian calendar."""
+    table = create_table([datetime(2023, 12, 31, 23), datetime(2023, 6, 1)])
+    table = table.append_column("birth", [pa.array([-719_164] * ROW_COUNT, pa.date32())])
+    options = {"store_schema": False, "use_deprecated_int96_timestamps": True}
+    with pq.ParquetWriter(tmp_path / "a", table.schema, **options) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({"writer.time.zone": zone, "writer.date.proleptic": "false"})
+    split_block(tmp_path / "a", 2, directory)
+    cluster.client.commit_dataset(directory.name)
+    where = "year(x) == 2024 and birth == '0001-01-01'"
+    assert cluster.client.fit(directory.name, "y ~ 1", where=where).nobs == ROW_COUNT / 2
+
+
+@pytest.mark.parametrize("is_text", [False, True])
+def test_decimal_partitions_with_one_float64_need_to_be_text(cluster, directory, is_text):
+    table = create_table([Decimal(f"0.1234567890123456789{digit}") for digit in (1, 2)])
+    table = table.set_column(2, "x", table["x"].cast(pa.string())) if is_text else table
+    write_deltalake(directory, table, partition_by=["x"])
+    if is_text:
+        cluster.client.commit_dataset(directory.name)
+        assert len(cluster.client.fit(directory.name, "y ~ x").params) == 2
+    else:
+        with pytest.raises(CommitRefusedError, match="text"):
+            cluster.client.commit_dataset(directory.name)

@@ -325,12 +325,25 @@ def test_float32_has_the_step_of_its_decimal(term, options):
         assert list(prices) == pytest.approx(columns["y"], rel=0.01)
 
 
+def test_step_that_a_later_job_adds_has_the_decimal_of_a_float32():
+    columns, step = {"x": np.float32([0.1, 0.4, 0.7] * 50), "y": [1, 2, 5] * 50}, "x * 100 > 10"
+    fit = fewround.fit(columns, "y ~ x")
+    (table,) = fewround.describe(columns, f"I({step})")["tables"]
+    assert [cell["row_count"] for cell in table["cells"]] == [50, 100]
+    table = fewround.evaluate(fit, columns, by=f"I({step})").tables[f"I({step})"]
+    assert list(table["row_count"]) == [50, 100]
+    assert fewround.evaluate(fit, columns, where=step)["row_count"] == 100
+    assert fewround.fit(columns, "y ~ x", where=step, design_from=fit).nobs == 100
+    assert fewround.terms(fit, columns, f"I({step})")["terms"][0]["degrees_of_freedom"] == 1
+
+
 def test_step_of_an_earlier_release_keeps_the_stored_float32():
     fit = fewround.fit({"x": [0.1, 0.7] * 50, "y": [1, 3] * 50}, "y ~ cut(x * 100, [0, 10, 100])")
     document = convert_to_release(fit.document, "0.5.0")
     del dict(document["design"]["roles"]["column_types"])["x"]["scale"]
     fit, rows = fewround.Fit(document), {"x": np.float32([0.1])}
     assert list(fit.predict(rows)) == pytest.approx([3], rel=0.01)
+    assert fewround.evaluate(fit, {"x": rows["x"], "y": [1]})["expected"] == pytest.approx(3, 0.01)
     assert list(fit.predict(rows, **declare_scale(2))) == pytest.approx([1], rel=0.01)
 
 

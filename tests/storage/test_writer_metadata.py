@@ -87,7 +87,7 @@ def test_categoricals_and_zones_are_kept(tmp_path, derive_file, flavor):
     definitions = read_definitions(derive_file(path), SCHEMA)
     assert {name: replace(x, stored_type="") for name, x in definitions.items()} == SCHEMA
     assert read_definitions(path, ["start"])["start"].stored_type == (
-        "Arrow INT96" if flavor else ""
+        "zoned INT96" if flavor else ""
     )
 
 

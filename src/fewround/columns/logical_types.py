@@ -9,12 +9,12 @@ from fewround.protocol.rows import UTC_ZONE, ColumnKind
 
 # The values of `Column.stored_type` that a model can honour. It refuses any other by its name.
 CHAR = "char"
-ARROW_INT96 = "Arrow INT96"  # instants, whose zone only the writer's Arrow schema has
+ZONED_INT96 = "zoned INT96"  # instants, whose zone only the metadata of Arrow or Hive has
 SPARK_INT96 = "Spark INT96"  # instants in UTC
 # Spark's legacy calendar without the zone of the session. The values are rebased as if it was UTC.
 JULIAN_INT96, JULIAN_TIMESTAMP = "Spark legacy INT96", "Spark legacy timestamp"
 PIECE_TIMESTAMP = "piece timestamp"  # of release 0.4.0, whose `block split` dropped INT96's zone
-INT96_TYPES = (ARROW_INT96, SPARK_INT96, JULIAN_INT96)
+INT96_TYPES = (ZONED_INT96, SPARK_INT96, JULIAN_INT96)
 JULIAN_TYPES = (JULIAN_INT96, JULIAN_TIMESTAMP)
 _HONOURED_TYPES = ("", CHAR, *INT96_TYPES, JULIAN_TIMESTAMP, PIECE_TIMESTAMP)
 
@@ -82,11 +82,11 @@ def get_stored_type(field: pa.Field) -> str:
         return str(extension)
     if kind != "timestamp":
         return str(keys.get(_TYPE_KEY, b"").decode(errors="replace"))
-    has_arrow_zone = INT96_KEY in keys and get_time_zone(field.type)
+    has_zone = INT96_KEY in keys and get_time_zone(field.type)
     if SESSION_ZONE_KEY in keys:
-        return JULIAN_INT96 if has_arrow_zone or UTC_KEY in keys else JULIAN_TIMESTAMP
-    if has_arrow_zone or UTC_KEY in keys:
-        return ARROW_INT96 if has_arrow_zone else SPARK_INT96
+        return JULIAN_INT96 if has_zone or UTC_KEY in keys else JULIAN_TIMESTAMP
+    if has_zone or UTC_KEY in keys:
+        return ZONED_INT96 if has_zone else SPARK_INT96
     return PIECE_TIMESTAMP if LEGACY_PIECE_KEY in keys else ""
 
 

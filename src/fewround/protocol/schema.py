@@ -15,6 +15,7 @@ RowCount = Annotated[int, Meta(ge=0, le=2**53)]
 # A model reads a "stored" column in the type of each file.
 LogicalKind = Literal["number", "boolean", "text", "date", "timestamp", "mixed", "stored"]
 _MAXIMUM_SCALE = 15
+Scale = Annotated[int, Meta(ge=-_MAXIMUM_SCALE, le=_MAXIMUM_SCALE)] | Literal["shortest", "stored"]
 _DECLARATION = re.compile(
     r"(?P<kind>number|boolean|text|char|date|timestamp)((?<=timestamp):(?P<zone>[^,]+))?"
     r"((?<=number),scale=(?P<scale>-?\d\d?)|(?<!number)(?<!boolean),source=(?P<source>[^,]+))?"
@@ -33,11 +34,9 @@ class ColumnType(Struct, frozen=True, omit_defaults=True):
     # Only in a model that applies `<` or `>` to the text: its labels, or () for code points.
     order: tuple[str, ...] | None = None
     source_zone: str | None = None  # of the stored times whose file names no zone
-    # The decimal places to which numbers are rounded. With "shortest", which only a model has,
-    # a float32 is read as its shortest decimal.
-    scale: (
-        Annotated[int, Meta(ge=-_MAXIMUM_SCALE, le=_MAXIMUM_SCALE)] | Literal["shortest"] | None
-    ) = None
+    # The decimal places to which numbers are rounded. Only a model has a name instead: it computes
+    # steps from the "shortest" decimal of a float32, or from its "stored" value.
+    scale: Scale | None = None
     is_padded: bool = False  # `char`: text whose trailing spaces are not part of its value
     is_raw: bool = False  # the stored values are read without the type that their writer records
     stores_utc: bool = False  # how format 4 encodes the source zone UTC; False once it is decoded
@@ -140,8 +139,11 @@ def parse_definition(text: str) -> ColumnDefinition:
 
 
 def describe_declaration(name: str, text: str) -> str:
-    """Return how each interface declares that column `name` has the type `text`."""
-    return f"--column-type '{name}={text}' (in Python, column_types={{{name!r}: {text!r}}})"
+    """Return how each kind of data declares that column `name` has the type `text`."""
+    return (
+        f"--column-type '{name}={text}' in `dataset commit` or `predict`, or"
+        f" column_types={{{name!r}: {text!r}}} for a frame"
+    )
 
 
 def _is_time_zone(name: str) -> bool:

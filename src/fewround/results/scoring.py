@@ -152,6 +152,9 @@ class Scorer:
             names.update(_find_text_columns(item.expression, False) if item else ())
         return names
 
+    def list_zoned_columns(self) -> set[str]:
+        return {name for name, item in self._design.roles.column_types if item.has_local_zone}
+
     def collect_labels(self) -> dict[str, InputLabels]:
         return collect_input_labels(self._design, self._merged_levels)
 

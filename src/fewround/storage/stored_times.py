@@ -22,6 +22,8 @@ from fewround.storage.int128_fields import mark_int128_field
 from fewround.storage.pieces import decode_piece_label
 from fewround.storage.writer_metadata import read_written_fields
 
+HIVE_KEY_PREFIX = b"writer."
+
 _ASSUMED_ZONE = timezone(timedelta(), "assumed UTC")
 _OPAQUE_TYPES = ("BSON", "GEOMETRY", "GEOGRAPHY")  # of Parquet, which Arrow reads as binary
 
@@ -35,6 +37,8 @@ def restore_writer_types(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Sch
     columns = {column.path: column for column in pq.ParquetSchema(metadata)}
     is_spark = SPARK_KEY_PREFIX + b"version" in (metadata.metadata or {})
     label = decode_piece_label(metadata)
+    # Hive and Trino store a local time as its instant in this zone.
+    hive_zone = _read_zone_name(metadata, HIVE_KEY_PREFIX + b"time.zone")
 
     def restore_field(field: pa.Field) -> pa.Field:
         column, written = columns.get(field.name), written_fields.get(field.name)
@@ -46,10 +50,11 @@ def restore_writer_types(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Sch
         time_zone = written and getattr(
             getattr(written.type, "value_type", written.type), "tz", None
         )
-        if time_zone:
+        is_int96 = column and column.physical_type == "INT96" and not written
+        if time_zone := time_zone or (is_int96 and hive_zone):
             field = field if field.type.tz else add_field_key(field, INT96_KEY)
             field = field.with_type(pa.timestamp(field.type.unit, time_zone))
-        elif is_spark and column and column.physical_type == "INT96" and not written:
+        elif is_spark and is_int96:
             field = add_field_key(field, UTC_KEY)  # Arrow, which has `written`, copies Spark's keys
         elif label and not label.version and field.type.tz is None:
             field = add_field_key(field, LEGACY_PIECE_KEY)
@@ -61,12 +66,20 @@ def restore_writer_types(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Sch
     )
 
 
+def _read_zone_name(metadata: pq.FileMetaData, key: bytes) -> str:
+    name = (metadata.metadata or {}).get(key, b"").decode(errors="replace")
+    return re.sub(r"^(GMT|UTC?)(?=[+-]\d\d:)", "", name)  # Java's GMT+08:00
+
+
 def list_julian_columns(metadata: pq.FileMetaData) -> dict[str, tzinfo]:
-    """Return the columns that Spark wrote in its legacy calendar, with the zone of its session.
+    """Return the columns in the legacy calendar of Spark or Hive, with the zone of the session.
 
     A file that records no known zone counts as written in UTC.
     """
     entries = metadata.metadata or {}
+    if entries.get(HIVE_KEY_PREFIX + b"date.proleptic") == b"false":
+        columns = pq.ParquetSchema(metadata)
+        return {item.path: _ASSUMED_ZONE for item in columns if item.converted_type == "DATE"}
     if not (
         match := re.match(rb"(\d{1,3})\.(\d)", entries.get(SPARK_KEY_PREFIX + b"version", b""))
     ):
@@ -81,8 +94,7 @@ def list_julian_columns(metadata: pq.FileMetaData) -> dict[str, tzinfo]:
             is_julian = False
         if is_julian:
             names.add(column.path)
-    zone_name = entries.get(SPARK_KEY_PREFIX + b"timeZone", b"").decode(errors="replace")
-    zone_name = re.sub(r"^(GMT|UTC?)(?=[+-]\d\d:)", "", zone_name)  # Java's GMT+08:00
+    zone_name = _read_zone_name(metadata, SPARK_KEY_PREFIX + b"timeZone")
     zone = load_time_zone(zone_name) if zone_name else None
     return dict.fromkeys(names, zone or _ASSUMED_ZONE)
 

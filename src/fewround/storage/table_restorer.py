@@ -15,6 +15,7 @@ from fewround.storage.categoricals import (
 )
 from fewround.storage.pieces import LABEL_KEY
 from fewround.storage.stored_times import (
+    HIVE_KEY_PREFIX,
     list_julian_columns,
     restore_times,
     restore_writer_types,
@@ -42,7 +43,7 @@ class TableRestorer:
         metadata = {
             key: value
             for key, value in (schema.metadata or {}).items()
-            if not key.startswith((LABEL_KEY, SPARK_KEY_PREFIX))
+            if not key.startswith((LABEL_KEY, SPARK_KEY_PREFIX, HIVE_KEY_PREFIX + b"date."))
         }
         self.schema = pa.schema(fields, metadata or None)
         self._julian_zones = list_julian_columns(reader.metadata)

@@ -46,6 +46,15 @@ class ScoredCsv:
                 is_declared = cells.name in csv_format.text_columns
                 labels = match_labels(self.file, cells, known[cells.name], is_declared)
                 self.table = self.table.set_column(index, cells.name, labels)
+            elif (
+                cells.name in scorer.list_zoned_columns()
+                and pc.any(pc.match_substring(cells.values, ":")).as_py()
+            ):
+                times = self.table[index]  # unlike dates, midnights need a source zone
+                if pa.types.is_date(times.type):
+                    self.table = self.table.set_column(
+                        index, cells.name, times.cast("timestamp[us]")
+                    )
 
     def write_cells(self, file: BinaryIO, tables: Iterator[pa.Table]) -> None:
         """Write the cells, quoted as they were, and the numbers that were appended to `table`."""

@@ -21,7 +21,7 @@ from fewround.columns.definitions import (
     infer_definition,
 )
 from fewround.columns.infinite_times import convert_to_days, mark_infinite_times
-from fewround.columns.logical_types import ARROW_INT96, CHAR, INT96_TYPES
+from fewround.columns.logical_types import CHAR, INT96_TYPES, ZONED_INT96
 from fewround.columns.operations import (
     MICROSECONDS_PER_DAY,
     NUMERIC_KINDS,
@@ -110,7 +110,9 @@ def interpret_column(name: str, column: Column, roles: Roles, is_legacy: bool = 
         converted = _convert_operand(
             _restore_legacy_values(resolved) if is_legacy else resolved, column_type
         )
-        column = apply_scale(converted, column_type.scale)
+        column = apply_scale(
+            converted, column_type.declared_scale if is_legacy else column_type.scale
+        )
     except ConversionError as error:
         raise ConversionError(_describe_error(name, column, column_type, error)) from None
     if column.stored_type:
@@ -123,7 +125,7 @@ def interpret_column(name: str, column: Column, roles: Roles, is_legacy: bool = 
 
 def _restore_legacy_values(column: Column) -> Column:
     """Return a stored column with the numbers and the zone that release 0.4.0 gave it."""
-    if column.stored_type == ARROW_INT96:
+    if column.stored_type == ZONED_INT96:
         return dataclasses.replace(column, time_zone=None)
     column = dataclasses.replace(column, exact_texts=None)
     if column.kind == "float" and get_entries(column).dtype != np.float64:
@@ -169,7 +171,7 @@ def adapt_type(saved: ColumnType, source: ColumnType | None) -> ColumnType:
         saved,
         is_declared=is_declared or (saved.is_declared and saved.kind != "text"),
         source_zone=source.source_zone or (saved.source_zone if has_local_source else None),
-        scale=source.scale if takes_scale and source.scale is not None else saved.scale,
+        scale=source.scale if takes_scale and source.declared_scale is not None else saved.scale,
         is_padded=saved.is_padded or (is_declared and source.is_padded and not saved.is_raw),
         is_raw=saved.is_raw or source.is_raw,
     )

@@ -6,7 +6,6 @@ So a stored type that no model can use, or too few digits, refuse nothing in an 
 import math
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
-from typing import Literal
 
 import numpy as np
 from msgspec import structs
@@ -19,7 +18,7 @@ from fewround.expressions.julian_calendar import change_session_zone
 from fewround.expressions.time_zones import FIRST_ZONED_DAY, load_time_zone
 from fewround.model.design.design import Roles
 from fewround.protocol.rows import UTC_ZONE, Column
-from fewround.protocol.schema import ColumnType, describe_declaration, format_type
+from fewround.protocol.schema import ColumnType, Scale, describe_declaration, format_type
 
 _FLOAT32_BIT_COUNT = 24
 
@@ -111,10 +110,10 @@ def trim_padding(column: Column) -> Column:
     return _replace_entries(column, np.array([x.rstrip(" ") for x in get_entries(column)], object))
 
 
-def apply_scale(column: Column, scale: int | Literal["shortest"] | None) -> Column:
+def apply_scale(column: Column, scale: Scale | None) -> Column:
     """Return the numbers of `column` with `ColumnType.scale`, or raise `ConversionError`."""
     entries = get_entries(column)
-    if scale is None or column.kind not in ("integer", "float"):
+    if scale is None or scale == "stored" or column.kind not in ("integer", "float"):
         return column
     is_float, is_float32 = entries.dtype.kind == "f", entries.dtype == np.float32
     if scale == "shortest":

@@ -10,16 +10,17 @@ from fewround.columns.logical_types import CHAR, INT96_TYPES
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
-from fewround.expressions.orders import ORDERING_OPERATORS
 from fewround.expressions.period_formats import find_automatic_formats
 from fewround.model.design.column_types import (
     adapt_type,
     add_column_types,
     find_declared_scale,
 )
+from fewround.model.design.decimal_columns import find_decimal_columns
 from fewround.model.design.design import Design, Factor, Roles
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.design.stored_types import refuse_stored_type
+from fewround.model.design.type_conflicts import find_hashed_columns
 from fewround.model.formula.parser import Component, parse_model
 from fewround.passes.binding.column_types import (
     ColumnTypesRequest,
@@ -29,11 +30,6 @@ from fewround.passes.binding.column_types import (
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema, describe_declaration
 
-# Those whose value jumps, and those that pass an operand on. Both suit a float32 as it is stored.
-_STEP_OPERATORS = {*ORDERING_OPERATORS, "equal", "not_equal", "in", "cut", "group", "lookup"}
-_STEP_OPERATORS |= {"floor", "ceil", "round", "sign"}
-_CHOOSING_OPERATORS = ("alternative", "fillna", "where", "and", "or", "not", "isnull", "notnull")
-
 
 def bind_plan_types(
     plan: ColumnPlan, factors: Iterable[Expression] = ()
@@ -42,6 +38,7 @@ def bind_plan_types(
     conditions = [plan.roles.where.expression] if plan.roles.where else []
     names = set[str]().union(*map(find_decimal_columns, (*plan.expressions, *conditions)))
     names.update(*(find_decimal_columns(item, is_label=True) for item in factors))
+    names -= find_hashed_columns((*plan.expressions, *conditions))  # a holdout keeps its rows
     return bind_column_types(plan.roles, plan.names, plan.find_ordered_names(), names)
 
 
@@ -59,9 +56,6 @@ def bind_column_types(
     """
     schema, saved = (yield from _read_schema(tuple(names))), dict(roles.column_types)
     types = {name: item.type for name, item in schema.items() if name not in saved}
-    for name in types.keys() & decimal_names:
-        if types[name].kind == "number" and types[name].scale is None:
-            types[name] = replace(types[name], scale="shortest")
     unzoned = tuple(x for x in schema if x in saved and _ignores_zone(saved[x], schema[x].type))
     for name, files in (yield from _read_file_definitions(unzoned)).items():
         saved[name] = _check_clock(name, saved[name], schema[name].type, files, allows_utc_reading)
@@ -70,7 +64,10 @@ def bind_column_types(
     types |= saved
     for name, definition in schema.items():
         _check_table_type(name, types[name], definition.table_type)
-    roles = replace(roles, column_types=tuple(saved.items()))
+    for name in types.keys() & decimal_names:
+        if types[name].kind == "number" and types[name].scale is None:
+            types[name] = replace(types[name], scale="shortest")
+    roles = replace(roles, column_types=tuple((name, types[name]) for name in saved))
     for name in schema.keys() & ordered_names:
         if schema[name].type.kind == types[name].kind == "text":
             types[name] = replace(types[name], order=_choose_order(name, schema[name], roles))
@@ -110,7 +107,9 @@ def _adapt_saved_type(name: str, saved: ColumnType, definition: ColumnDefinition
     if saved.kind == "stored":  # it takes any type that leaves the stored values as they are
         is_plain = not (saved.time_zone or definition.is_partition or source.has_local_zone)
         if source.kind == "number" or (is_plain and source.kind != "mixed"):
-            saved = ColumnType(source.kind, source.time_zone, is_raw=saved.is_raw)
+            saved = ColumnType(
+                source.kind, source.time_zone, scale=saved.scale, is_raw=saved.is_raw
+            )
     elif saved.kind == "text" != source.kind and definition.is_partition and not saved.is_raw:
         message = (
             f"Column {name!r} has the type text in the saved model, but its directories now have"
@@ -137,6 +136,15 @@ def check_saved_zones(design: Design) -> Steps[None]:
     ]
     if names:
         yield from bind_column_types(roles, names, allows_utc_reading=False)
+
+
+def bind_raw_times(design: Design) -> Steps[Design]:
+    """Return `design` without `is_raw` in each zoned column of which no file has INT96."""
+    names = [
+        name for name, item in design.roles.column_types if item.is_raw and item.has_local_zone
+    ]
+    roles = (yield from bind_column_types(design.roles, names))[0] if names else design.roles
+    return replace(design, roles=roles)
 
 
 def _ignores_zone(saved: ColumnType, source: ColumnType | None = None) -> bool:
@@ -177,24 +185,6 @@ def _check_clock(
         )
         raise RefusalError("invalid_model", message, [name])
     return replace(saved, is_raw=any(readings)) if saved.has_local_zone else saved
-
-
-def find_decimal_columns(node: Expression, is_label: bool = False) -> set[str]:
-    """Return the columns from which `node` computes a band, a condition or its label.
-
-    There, the float32 0.1 must be 0.1: `x * 100` would otherwise exceed 10.
-    """
-    operands = [item for item in node.arguments if item.operator != "constant"]
-    if node.operator in ("hash", "legacy"):
-        return set()
-    is_step = node.operator in _STEP_OPERATORS
-    is_computed = is_label and not is_step and node.operator not in _CHOOSING_OPERATORS
-    names = set[str]().union(
-        *(find_decimal_columns(item, is_label or is_step) for item in operands)
-    )
-    if is_computed or node.operator in ("floor_divide", "remainder") or (is_step and operands[1:]):
-        names.update(*(list_columns(item) for item in operands if item.operator != "hash"))
-    return names
 
 
 def check_bare_categoricals(

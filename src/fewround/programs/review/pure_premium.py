@@ -12,6 +12,7 @@ from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.design.type_conflicts import find_conflicting_columns
 from fewround.model.formula.parser import parse_where
+from fewround.programs.binding.column_types import bind_raw_times
 from fewround.programs.review.leaks import (
     check_hashed_types,
     check_rows_are_unseen,
@@ -52,7 +53,7 @@ def multiply_models(
 ) -> Steps[PurePremium]:
     """Return the product of the designs of `fit` and `options.severity` on `where`."""
     _check_links(frequency, severity)
-    roles = _merge_column_types(frequency, severity)
+    roles = yield from _merge_column_types(frequency, severity)
     selection = copy_column_types(Roles(where=parse_where(where)), roles)
     amount = yield from parse_declared_role("amount", options.amount, selection)
     count = yield from parse_declared_role("claim_count", options.claim_count, selection)
@@ -111,8 +112,12 @@ def _merge_terms(frequency: Design, severity: Design, roles: Roles) -> Design:
     )
 
 
-def _merge_column_types(frequency: Design, severity: Design) -> Roles:
+def _merge_column_types(frequency: Design, severity: Design) -> Steps[Roles]:
     """Return the roles of `frequency`, with types in which both models keep their predictions."""
+    frequency, severity = (
+        (yield from bind_raw_times(frequency)),
+        (yield from bind_raw_times(severity)),
+    )
     expressions = [x.expression for x in severity.factors]
     expressions += [x.expression for x in severity.variables]
     plan = ColumnPlan(severity.roles, expressions)

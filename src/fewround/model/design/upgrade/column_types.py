@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fewround.expressions.nodes import create_column, list_columns
-from fewround.model.design.column_types import add_column_types
+from fewround.model.design.decimal_columns import find_decimal_columns
 from fewround.model.design.design import Design
 from fewround.model.design.type_conflicts import find_hashed_columns
 from fewround.model.design.upgrade.inputs import list_expressions, list_text_labels
@@ -54,7 +54,8 @@ def upgrade_column_types(design: Design, saved_roles: Mapping[str, Any]) -> Desi
 def add_missing_types(design: Design, saved_roles: Mapping[str, Any]) -> Design:
     """Return `design` with a type for each column. Releases before 0.4.0 read most as stored.
 
-    Release 0.2.0 read all times in UTC, and an extension type as its storage.
+    Release 0.2.0 read all times in UTC, and an extension type as its storage. All releases
+    computed steps from the stored value of a float32.
     """
     is_raw = msgspec.convert(saved_roles, _SavedRoles).ignores_logical_types
     stored = ColumnType("stored", UTC_ZONE if is_raw else None, source_zone=UTC_ZONE, is_raw=is_raw)
@@ -63,4 +64,10 @@ def add_missing_types(design: Design, saved_roles: Mapping[str, Any]) -> Design:
         name: ColumnType("number", is_raw=is_raw) if create_column(name) in slopes else stored
         for name in list_columns(*list_expressions(design))
     }
-    return replace(design, roles=add_column_types(design.roles, types))
+    types |= design.roles.column_types
+    names = set[str]().union(*map(find_decimal_columns, list_expressions(design)))
+    names.update(*(find_decimal_columns(item.expression, True) for item in design.factors))
+    for name in names:
+        if types[name].kind in ("number", "stored"):
+            types[name] = replace(types[name], scale="stored")
+    return replace(design, roles=replace(design.roles, column_types=tuple(sorted(types.items()))))
