@@ -1,5 +1,7 @@
 # The rules of a commit
 
+Superseded in 0.6.0 by [explicit commits](explicit-commits.md).
+
 Four rules replaced the table of rewrites and the search for compactions by row count, which missed
 about twenty ordinary deliveries. [Repeated rows](repeated-rows.md) has the comparison of rows. The
 sections after the next one describe the earlier rules, and why they were tried.
