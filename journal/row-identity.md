@@ -37,11 +37,11 @@ came back, without its two thresholds: different values of a partition column no
 
 Sums over whole directories alone missed a compaction of three of five files
 (`compaction_with_new_input_doubles_rows`, 1.5 SE). So a new file is also compared with each run of its neighbours
-by path, through prefix sums of their digests. The orders by size and by file time, which were kept for all blocks, are gone.
+by path or by size, through prefix sums of their digests. The orders of all blocks, one of them by file time, are gone.
 
 ## What is lost
 
-- Under `none`: a part of a file among new rows, and a compaction whose inputs are not adjacent by path.
+- Under `none`: a part of a file among new rows, and a compaction whose inputs are adjacent in neither order.
 - In the commit that chooses the identity: repeats that make up no whole file. It prints their share.
 - A partition that is copied under another value, with a key that has the partition column or without a key.
   A delivery does not list it.

@@ -1,6 +1,5 @@
 """Checks that each refusal, cancellation and error had a true cause, and each cause its refusal."""
 
-import itertools
 import math
 
 from tests.history.history import covers_rows
@@ -35,56 +34,6 @@ def list_uncommitted_paths(history, snapshot, files):
     ids = {block["id"] for delivery in deliveries for block in delivery["blocks"]}
     paths = {block["path"] for block in history.get_descriptions(snapshot)}
     return [path for path, rows in files.items() if not (rows[0] in ids if rows else path in paths)]
-
-
-def list_redelivered_paths(history, job, snapshot, worker):
-    """Return where blocks that `snapshot` lacks were written since a commit scanned `worker`."""
-    scan_times = [
-        call["start"]
-        for call, outcome in history.list_responses("commit_dataset")
-        if call["end"] < job.submitted_at
-        and outcome["status"] != "refused"
-        and worker not in outcome["silent_workers"]
-        and "idempotency_key" not in call["request"]  # a repeated commit needs no scan
-    ]
-    states = history.list_disk_states(worker, max(scan_times, default=0), job.finished_at)
-    ids = {block["id"] for block in history.get_descriptions(snapshot)}
-    written = {
-        (path, rows[0])
-        for earlier, later in itertools.pairwise(states)
-        for path, rows in later.items()
-        if rows and rows[0] not in ids and earlier.get(path) != rows
-    }
-    return {
-        path
-        for files in history.list_disk_states(worker, job.submitted_at, job.finished_at)
-        for path, rows in files.items()
-        if rows and (path, rows[0]) in written
-    } - {block["path"] for block in history.get_descriptions(snapshot)}
-
-
-def list_reinstated_paths(history, job, snapshot):
-    """Return the paths of the rollbacks after `snapshot` whose commit began before `job` ended."""
-    commit_times = [
-        call["start"]
-        for call in history.list_calls("commit_dataset")
-        if call["request"].get("reinstate")
-    ]
-    later = history.deliveries[history.snapshot_indices[snapshot] + 1 :]
-    delivered = {
-        (block["path"], block["id"])
-        for delivery in later
-        if delivery.get("kind") == "rollback"
-        and any(delivery["start"] <= time < job.finished_at for time in commit_times)
-        for block in delivery["blocks"]
-    } - {(block["path"], block["id"]) for block in history.get_descriptions(snapshot)}
-    return {
-        path
-        for worker in history.list_workers()
-        for files in history.list_disk_states(worker, job.submitted_at, job.finished_at)
-        for path, rows in files.items()
-        if rows and (path, rows[0]) in delivered
-    }
 
 
 def list_unobserved_changes(history, job, snapshot):
@@ -171,12 +120,9 @@ def explain_false_uncommitted_refusal(history, job, snapshot, paths):
     uncommitted_paths = {
         path
         for worker in history.list_workers()
-        for files in history.list_disk_states(worker, job.submitted_at, job.finished_at)
+        for files in history.list_disk_states(worker, job.submitted_at, job.acknowledged_at)
         for path in list_uncommitted_paths(history, snapshot, files)
     }
-    for worker in history.list_workers():
-        uncommitted_paths |= list_redelivered_paths(history, job, snapshot, worker)
-    uncommitted_paths |= list_reinstated_paths(history, job, snapshot)
     uncommitted_paths |= list_unobserved_changes(history, job, snapshot)
     if not paths or not set(paths) <= uncommitted_paths:
         return f"the uncommitted paths were {sorted(uncommitted_paths)}"
@@ -239,7 +185,7 @@ def check_required_refusals(history):
         responsive_workers = contributors.intersection(list_reachable_workers(history, job))
         silent_workers = set(manifest["silent_workers"]) - responsive_workers
         for worker in set(history.list_workers()) - silent_workers:
-            files = history.get_constant_files(worker, job.submitted_at, job.finished_at)
+            files = history.get_constant_files(worker, job.submitted_at, job.acknowledged_at)
             for path in list_uncommitted_paths(history, manifest["snapshot"], files):
                 yield f"Job {job.id} is complete, but {worker} had the uncommitted {path}"
 

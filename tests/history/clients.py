@@ -11,8 +11,12 @@ import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import msgspec
+
 from fewround import Client, ClientError
 from fewround.client.errors import CommitRefusedError
+from fewround.protocol.deliveries import Delivery
+from fewround.protocol.delivery_files import encode_delivery
 from tests.history.data import DATASET
 from tests.history.recorder import CallError
 
@@ -28,6 +32,17 @@ def run_command(*arguments, interpreter=sys.executable, environment=None):
 
 def get_job_settings(submission):
     return {name: submission[name] for name in JOB_SETTINGS if name in submission}
+
+
+@contextlib.contextmanager
+def write_delivery_files(options):
+    """Yield the Python client's options for a commit, with files instead of its `deliveries`."""
+    options, paths = dict(options), []
+    with tempfile.TemporaryDirectory() as directory:
+        for index, fields in enumerate(options.pop("deliveries", ())):
+            paths.append(Path(directory, f"{index}.jsonl"))
+            paths[-1].write_bytes(b"".join(encode_delivery(msgspec.convert(fields, Delivery))))
+        yield options | ({"delivery": paths} if paths else {})
 
 
 def read_saved_fit(path):
@@ -126,6 +141,26 @@ class HttpClient:
         path = f"datasets/{self.dataset}/commits"
         return json.loads(self.send_request("POST", path, options, timeout=30))
 
+    def create_model(self, **settings):
+        body = {"dataset": self.dataset, "replace": True, **settings}
+        return json.loads(self.send_request("POST", "models", body))
+
+    def submit_run(self, **request):
+        body = {"dataset": self.dataset, **request}
+        return json.loads(self.send_request("POST", "runs", body, timeout=30))
+
+    def get_run(self, run_id):
+        return json.loads(self.send_request("GET", f"runs/{run_id}?wait=0.8"))
+
+    def accept_job(self, job_id):
+        return json.loads(self.send_request("POST", f"jobs/{job_id}/accept"))
+
+    def list_model_results(self, name):
+        return json.loads(self.send_request("GET", f"models/{name}/results"))
+
+    def get_model_result(self, name, delivery):
+        return self.send_request("GET", f"models/{name}/results/{delivery}")
+
 
 class PythonClient:
     def __init__(self, name, configuration_path, dataset=DATASET):
@@ -140,8 +175,9 @@ class PythonClient:
 
     def submit_job(self, submission):
         if fit := submission.get("fit"):
-            commit = {"commit": True, **submission["commit"]} if "commit" in submission else {}
-            return self.call_method("submit_refit", fit, **get_job_settings(submission), **commit)
+            with write_delivery_files(submission.get("commit", {})) as options:
+                options |= {"commit": "commit" in submission, **get_job_settings(submission)}
+                return self.call_method("submit_refit", fit, **options)
         return self.call_method("submit", submission)
 
     def get_job(self, job_id):
@@ -161,11 +197,18 @@ class PythonClient:
 
     def commit_dataset(self, **options):
         try:
-            return self.client.commit_dataset(self.dataset, **options)
+            with write_delivery_files(options) as keywords:
+                return self.client.commit_dataset(self.dataset, **keywords)
         except CommitRefusedError as error:
             return error.outcome
         except ClientError as error:
             raise CallError(error.code, str(error)) from error
+
+    def submit_run(self, commit, request_id):
+        """The client draws its own request id, instead of `request_id`."""
+        del request_id
+        with write_delivery_files(commit) as options:
+            return self.call_method("submit_run", self.dataset, **options)
 
 
 class CommandClient:

@@ -4,15 +4,15 @@ from collections import Counter
 
 from tests.history.consistency_checks import describe_call
 from tests.history.data import REPLICA_COUNT
+from tests.history.statements import get_commit_name
 
 PRODUCER_PREFIX = "producer"  # of the names of the clients that send sufficient options
-ORDER_CODES = {"stale_parent"}
+ORDER_CODES = {"stale_parent"}  # of a request whose delivery another commit has taken
 WORKER_FAILURE_CODES = {"comparison_failed"}
 # The files of a silent member are unknown, so they may seem absent. They never seem repeated.
 SILENCE_CODES = {
-    *("silent_members", "stalled_scans", "missing_blocks", "missing_listed_files", "no_rows"),
-    *("unexpected_row_count", "unlisted_files", "unconfirmed_versions", "unknown_column"),
-    *("under_replicated", "incomplete_removal", "incomplete_rewrite"),
+    *("silent_members", "missing_blocks", "unfinished_delivery", "ambiguous_changes"),
+    *("unexpected_row_count", "unknown_column"),
 }
 RELAY_ACTIONS = ("kill_relays", "pause_relays")
 RECONNECTION_SECONDS = 3.0
@@ -35,6 +35,27 @@ def has_exact_files(history, delivery, call):
     }
 
 
+def list_added_holders(history, delivery, call):
+    """Return, for each block that `delivery` adds, the workers that had it throughout `call`."""
+    previous = history.deliveries[history.deliveries.index(delivery) - 1]
+    added = [block for block in delivery["blocks"] if block not in previous["blocks"]]
+    held_rows = {
+        worker: history.get_constant_files(worker, call["start"], call["end"]).values()
+        for worker in history.list_workers()
+    }
+    return [
+        {name for name, rows in held_rows.items() if [block["id"], 0, block["row_count"]] in rows}
+        for block in added
+    ]
+
+
+def is_delivered(history, delivery, call):
+    """A delivery file needs one holder of each added block, whatever else the disks have."""
+    if "deliveries" in call["request"]:
+        return all(list_added_holders(history, delivery, call))
+    return has_exact_files(history, delivery, call)
+
+
 def list_finished_commits(history):
     """Yield (delivery, call) for each commit that the producer sent for a correct delivery."""
     calls = [
@@ -46,7 +67,7 @@ def list_finished_commits(history):
         finished_at = delivery.get("finished_at", delivery["end"])
         for call in calls:
             is_after_delivery = finished_at < call["start"] and call["end"] < delivery["end"]
-            if is_after_delivery and has_exact_files(history, delivery, call):
+            if is_after_delivery and is_delivered(history, delivery, call):
                 yield delivery, call
 
 
@@ -58,7 +79,7 @@ def can_refuse_commit(fault):
     return bool(fault["nodes"])
 
 
-def list_justified_codes(history, call):
+def list_justified_codes(history, delivery, call):
     """Return the codes of the obstacles that the faults during the commit `call` can cause."""
     workers = set(history.list_workers())
     failed_workers, disconnected_workers = set(), set()
@@ -68,10 +89,14 @@ def list_justified_codes(history, call):
         failed_workers |= workers if fault["action"] in RELAY_ACTIONS else nodes & workers
         # After a fault of a coordinator or of etcd, a new leader may lack any worker's connection.
         disconnected_workers |= nodes if nodes <= workers else workers
+    silent_workers = disconnected_workers.intersection(call["response"]["silent_workers"])
+    if "deliveries" in call["request"]:  # only the holders of its added blocks matter
+        groups = list_added_holders(history, delivery, call)
+        codes = {"missing_blocks"} if any(x <= silent_workers for x in groups) else set()
+        has_failed = any(holders <= failed_workers | silent_workers for holders in groups)
+        return codes | WORKER_FAILURE_CODES if has_failed else codes
     codes = WORKER_FAILURE_CODES if failed_workers else set()
-    if disconnected_workers.intersection(call["response"]["silent_workers"]):
-        return codes | SILENCE_CODES
-    return codes
+    return codes | SILENCE_CODES if silent_workers else codes
 
 
 def check_finished_deliveries(history):
@@ -84,7 +109,7 @@ def check_finished_deliveries(history):
         if outcome["status"] != "refused":
             if delivery["snapshot"] not in (None, outcome["snapshot"]):
                 yield f"{describe_call(call)} returned {outcome['snapshot']}, not its delivery"
-        elif not outcome["obstacles"] or codes - list_justified_codes(history, call):
+        elif not outcome["obstacles"] or codes - list_justified_codes(history, delivery, call):
             yield f"{describe_call(call)} refused a correct delivery: {outcome['obstacles']}"
 
 
@@ -99,10 +124,10 @@ def check_snapshot_sequence(history):
 
 
 def check_repeated_commits(history):
-    """All accepted commits with one idempotency key return one snapshot, changed or not."""
+    """All accepted commits with one name or key return one snapshot, changed or not."""
     snapshots = {}
     for call, outcome in history.list_responses("commit_dataset"):
-        key, snapshot = call["request"].get("idempotency_key"), outcome["snapshot"]
+        key, snapshot = get_commit_name(call["request"]), outcome["snapshot"]
         is_accepted = key and outcome["status"] != "refused"
         if is_accepted and snapshots.setdefault(key, snapshot) != snapshot:
             yield f"{describe_call(call)} returned {snapshot}, expected {snapshots[key]}"

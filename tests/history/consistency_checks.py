@@ -5,6 +5,7 @@ import itertools
 from collections import defaultdict
 
 from tests.history.history import is_final
+from tests.history.statements import get_commit_name
 
 
 def check_immutable_results(history):
@@ -107,17 +108,17 @@ def check_fresh_reads(history):
 def list_latest_snapshots(history):
     """Return (call, delivery index) for each call that read or set the latest snapshot.
 
-    A repeated commit may return the snapshot that its idempotency key first returned.
+    A repeated commit may return the snapshot that its name or key first returned.
     """
     created = defaultdict(set)  # by key, the snapshots that it may have made
     for call in history.list_calls("commit_dataset"):
         if call["error"] or call["response"]["status"] == "committed":
-            created[call["request"].get("idempotency_key")].update(
+            created[get_commit_name(call["request"])].update(
                 delivery["snapshot"]
                 for delivery in history.deliveries
                 if delivery["start"] < call["end"] and call["start"] < delivery["end"]
             )
-        key = call["request"].get("idempotency_key")
+        key = get_commit_name(call["request"])
         if call["error"]:  # it may have recorded the snapshot that was the latest
             earlier = [each for each in history.deliveries if each["end"] <= call["start"]]
             created[key].update(each["snapshot"] for each in earlier[-1:])
@@ -125,7 +126,7 @@ def list_latest_snapshots(history):
     responses = history.list_responses("commit_dataset", "get_dataset")
     pairs = []
     for call, response in sorted(responses, key=lambda pair: pair[0]["end"]):
-        key, snapshot = call["request"].get("idempotency_key"), response["snapshot"]
+        key, snapshot = get_commit_name(call["request"]), response["snapshot"]
         if snapshot not in created[key]:
             pairs.append((call, snapshot))
         if key and response["status"] == "unchanged":

@@ -6,30 +6,16 @@ from dataclasses import replace
 
 from tests.history import data
 from tests.history.disks import create_file
+from tests.history.statements import (
+    count_rows,
+    create_file_statement,
+    list_changes,
+    list_scan_statements,
+)
+from tests.history.workload import EARLY_COMMIT_OPTIONS
 
 LONG_PAUSE_INTERVAL = 8  # deliveries
 TEMPORARY_PATHS = ("_temporary/0/part-00000.parquet", ".part-00000.parquet.Xa3kQz")
-
-
-def count_rows(blocks):
-    return sum(block.row_count for block in blocks)
-
-
-def list_statements(previous_blocks, blocks):
-    """Return each set of commit options that must suffice once `blocks` are delivered."""
-    paths = {block.path for block in blocks}
-    removed = [block.path for block in previous_blocks if block.path not in paths]
-    statements = [
-        {"expect_rows": count_rows(blocks)},
-        {"files": dict.fromkeys(sorted(paths))},
-        {"files": {block.path: block.id for block in blocks}},
-    ]
-    if not removed:
-        return [*statements, {}, {}, {}]
-    statements += [statement | {"remove": removed} for statement in statements]
-    if set(blocks) <= set(previous_blocks):
-        statements.append({"remove": removed})
-    return statements
 
 
 class Producer:
@@ -47,6 +33,8 @@ class Producer:
         self.identity, self.pause_factor = identity, pause_factor
         self.pending_deliveries = []
         self.statements = []
+        self.file_share = 0.5  # of the deliveries, those that a delivery file states
+        self.previous_name = None  # of the last delivery file that removes a block
         self.next_index = len(disks.versions[0])
 
     def run_next_delivery(self):
@@ -81,17 +69,33 @@ class Producer:
 
     def start_delivery(self, blocks):
         """Publish the commits of this delivery, which other clients send too early and too late."""
-        self.statements = list_statements(self.disks.versions[-1], blocks)
-        new_blocks = set(blocks) - set(self.disks.versions[-1])
-        if paths := [block.path for block in new_blocks if self.was_delivered(block)]:
-            self.statements = [{"files": {x.path: x.id for x in blocks}, "reinstate": paths}]
+        previous_blocks = self.disks.versions[-1]
+        added, removed = list_changes(previous_blocks, blocks)
+        reinstated = [block.path for block in added if self.was_delivered(block)]
+        self.statements = list_scan_statements(previous_blocks, blocks)
+        if reinstated:
+            self.statements = [{"files": {x.path: x.id for x in blocks}, "reinstate": reinstated}]
+        if self.generator.random() < self.file_share:
+            name = f"night-{len(self.disks.versions)}"
+            header = {"dataset": self.disks.dataset, "name": name}
+            header["parent"] = self.workload.snapshots[-1]
+            if removed:  # a plain commit may take an append first, so that one is in no chain
+                header |= {"previous": self.previous_name} if self.previous_name else {}
+                header |= {} if self.previous_name else {"reinstate": reinstated}
+                self.previous_name = name
+            statement = create_file_statement(header, previous_blocks, blocks, self.generator)
+            self.statements = [statement]
         self.disks.versions.append(blocks)
-        self.publish_statements()
+        self.publish_statements(blocks)
 
-    def publish_statements(self):
+    def publish_statements(self, blocks):
+        scan_fields = {"parent": self.workload.snapshots[-1]}
+        self.workload.delivered_ids = {block.id for block in blocks}
         self.workload.commit_requests.append(
             [
-                {"parent": self.workload.snapshots[-1], "idempotency_key": uuid.uuid4().hex} | entry
+                entry
+                if "deliveries" in entry
+                else scan_fields | {"idempotency_key": uuid.uuid4().hex} | entry
                 for entry in self.statements
             ]
         )
@@ -102,13 +106,18 @@ class Producer:
         request = self.statements[index]
         if client is self.clients[0]:  # the others add the parent and the key themselves
             request = self.workload.commit_requests[-1][index]
+        outcome = self.send_commit(client, request, version_count)
+        # Another commit has taken the delivery if the dataset no longer has its parent.
+        is_taken = outcome and outcome["snapshot"] != self.workload.snapshots[-1]
+        return outcome and (outcome["status"] != "refused" or is_taken)
+
+    def send_commit(self, client, request, version_count):
+        """Return the outcome of `request`. Every other delivery is committed by a refit."""
         is_joint = self.workload.is_current_release and version_count % 2 == 1
         if is_joint and (refit := self.create_nightly_refit()):
             options = {name: value for name, value in request.items() if name != "idempotency_key"}
-            outcome = self.workload.commit_and_refit(client, refit, options)
-        else:
-            outcome = self.workload.retry_call(client, "commit_dataset", **request)
-        return outcome and outcome["status"] != "refused"
+            return self.workload.commit_and_refit(client, refit, options)
+        return self.workload.retry_call(client, "commit_dataset", **request)
 
     def create_nightly_refit(self):
         """Return the refit that commits every other delivery, or None before the first fit."""
@@ -118,7 +127,8 @@ class Producer:
     def commit_unfinished_delivery(self):
         """`check_snapshots` reports it if the snapshot is then not that of a whole delivery."""
         for options in ({}, self.generator.choice(self.statements)):
-            self.workload.retry_call(self.clients[0], "commit_dataset", **options)
+            request = options | EARLY_COMMIT_OPTIONS
+            self.workload.retry_call(self.clients[0], "commit_dataset", **request)
 
     def draw_index(self, values):
         return self.generator.randrange(len(values))

@@ -11,8 +11,9 @@ import random
 import time
 
 from tests.history import data
-from tests.history.deliveries import Producer, list_statements
+from tests.history.deliveries import Producer
 from tests.history.recorder import CallError
+from tests.history.statements import list_scan_statements
 
 KINDS = ("restatement", "correction", "append", "restatement", "late_claims", "removal")
 
@@ -101,10 +102,10 @@ class RemoteProducer(Producer):
         workload, index = self.workload, len(self.workload.snapshots)
         hashes = {"files": {block.path: block.id for block in blocks}}
         if index:
-            statements = list_statements(self.blocks, blocks)
+            statements = list_scan_statements(self.blocks, blocks)
             # The others are accepted as unchanged until the delivery begins.
             self.statements = [x for x in statements if x.get("files") == hashes["files"]]
-            self.publish_statements()
+            self.publish_statements(blocks)
         self.blocks = blocks
         with workload.record_delivery(blocks) as event:
             times = (value for count, value in self.count_times.items() if count < max(index, 1))

@@ -22,23 +22,23 @@ def test_former_refusal_code_is_allowed_only_before_the_upgrade(finished_at, is_
     assert (explain_false_refusal(history, job) is None) == is_allowed
 
 
-@pytest.mark.parametrize(("commit_start", "is_allowed"), [(19, True), (30, False)])
-def test_tombstone_is_a_cause_only_once_its_reinstating_commit_began(commit_start, is_allowed):
+@pytest.mark.parametrize(
+    ("block_id", "written_at", "is_allowed"), [("old", 0, False), ("b", 0, True), ("b", 21, False)]
+)
+def test_only_a_new_block_before_the_acceptance_is_a_cause(block_id, written_at, is_allowed):
     deliveries = [
         {"snapshot": "first", "blocks": [{"path": "a", "id": "old"}], "start": 0, "end": 1},
         {"snapshot": "second", "blocks": [{"path": "a", "id": "new"}], "start": 2, "end": 3},
-        {"snapshot": "third", "blocks": [{"path": "a", "id": "old"}], "start": 18, "end": 60},
     ]
-    deliveries[-1]["kind"] = "rollback"
-    commit = {"operation": "commit_dataset", "request": {"reinstate": ["a"]}, "error": "timeout"}
+    disk = {"type": "disk", "worker": "w", "start": written_at, "end": written_at}
     history = History(
         [
             *({"type": "delivery", **delivery} for delivery in deliveries),
-            {"type": "disk", "worker": "w", "start": 0, "end": 0, "files": {"a": ["old", 0, 1]}},
-            {"type": "call", "start": commit_start, "end": 60, "response": None, **commit},
+            disk | {"files": {"a": [block_id, 0, 1]}},
         ]
     )
-    job = create_refused_job("uncommitted_changes", ["a"], finished_at=20, observed_at=20)
+    job = create_refused_job("uncommitted_changes", ["a"], finished_at=30, observed_at=30)
+    job.observations.insert(0, ({"end": 20}, {"status": "running"}))
     assert (explain_false_refusal(history, job) is None) == is_allowed
 
 

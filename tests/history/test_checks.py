@@ -25,6 +25,7 @@ def recorded_events(system):
     workload.read_final_state()
     client = HttpClient(PRODUCER_PREFIX, system.cluster.configuration_path)
     producer = Producer(workload, system.disks, [client], random.Random(1), base_row_count=20_000)
+    producer.file_share = 0
     producer.run_delivery(producer.deliver_restatement)
     workload.refit_models()
     workload.read_final_state()
@@ -210,6 +211,14 @@ def refuse_commit_during_fault(editor, action, node=WORKERS[0], code="comparison
     refuse_last_commit(editor, code, **fields)
 
 
+def refuse_delivery_file(editor, code, workers):
+    """`workers` are killed and silent. Both workers hold the added block."""
+    call, _ = editor.history.list_responses("commit_dataset")[-1]
+    call["request"] = {"deliveries": [{"name": "night"}]}
+    for worker in workers:
+        refuse_commit_during_fault(editor, "kill_workers", worker, code, silent_workers=workers)
+
+
 def replace_store(editor, *errors):
     """Append one call for each of `errors` while the store is old. None is a response."""
     start = editor.events[-1]["end"]
@@ -368,6 +377,13 @@ EDITS = {
         "silence_of_another_worker": lambda e: refuse_commit_during_fault(
             e, "kill_workers", WORKERS[0], "silent_members", silent_workers=WORKERS[1:]
         ),
+        "file_with_one_silent_holder": lambda e: refuse_delivery_file(
+            e, "missing_blocks", WORKERS[:1]
+        ),
+        "file_with_one_failed_holder": lambda e: refuse_delivery_file(
+            e, "comparison_failed", WORKERS[:1]
+        ),
+        "file_with_silent_members": lambda e: refuse_delivery_file(e, "silent_members", WORKERS),
         "delivery_left_out": lambda e: e.get_last_response("commit_dataset").update(
             snapshot=e.snapshots[0]
         ),
@@ -447,6 +463,13 @@ def test_check_detects_each_edit(recorded_events, check):
 def test_killed_worker_justifies_a_refused_commit(recorded_events, code):
     editor = Editor(recorded_events)
     refuse_commit_during_fault(editor, "kill_workers", WORKERS[0], code, silent_workers=WORKERS[:1])
+    assert list(check_finished_deliveries(editor.create_history())) == []
+
+
+@pytest.mark.parametrize("code", ["missing_blocks", "comparison_failed"])
+def test_loss_of_all_holders_justifies_a_refused_delivery_file(recorded_events, code):
+    editor = Editor(recorded_events)
+    refuse_delivery_file(editor, code, WORKERS)
     assert list(check_finished_deliveries(editor.create_history())) == []
 
 

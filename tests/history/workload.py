@@ -19,6 +19,7 @@ RETRIED_ERRORS = {"store_behind", "store_full"}  # each needs a cause in the his
 FINAL_STATUSES = {"complete", "refused", "cancelled", "failed"}
 RECOVERY_TIMEOUT = 180
 LIST_LIMIT = 1_000_000
+EARLY_COMMIT_OPTIONS = {"availability_timeout": 0.3}  # for files that may not have been written
 JOB_CLIENT_TYPES = [HttpClient, PythonClient] * 4 + [CommandClient]
 
 
@@ -42,6 +43,7 @@ class Workload:
         self.is_current_release = True  # earlier ones lack compact manifests and `refit --commit`
         self.snapshots = []
         self.commit_requests = []  # for each delivery, the requests that state its result
+        self.delivered_ids = set()  # of the blocks of the last delivery that has begun
 
     def retry_call(self, client, operation, **request):
         """Return the first response, or None after an error that a repetition cannot resolve."""
@@ -168,6 +170,20 @@ class Workload:
                 event.update(response=json.loads(result_text)["commit"], error=None)
         return event["response"]
 
+    def commit_and_run(self, client, options):
+        """Return the outcome of a run's commit, and the run. Record it like `commit_and_refit`.
+
+        The outcome is None if only a retransmission got a response.
+        """
+        fields = {"client": client.name, "operation": "commit_dataset", "request": options}
+        with self.recorder.record_event(
+            "call", **fields, response=None, error="unreachable"
+        ) as event:
+            run = self.retry_call(client, "submit_run", commit=options, request_id=uuid.uuid4().hex)
+            if run and run["commit"]:
+                event.update(response=run["commit"], error=None)
+        return event["response"], run
+
     def run_job(self, client, generator):
         submission = self.draw_submission(generator)
         if generator.random() < 0.2:
@@ -219,12 +235,14 @@ class Workload:
         """Send the commit of a delivery in progress, or retry, delay or rerun an earlier one."""
         if self.commit_requests:
             requests = generator.choice(self.commit_requests[-generator.choice([1, 1, 3, 30]) :])
-            request = dict(generator.choice(requests))
-            if generator.random() < 0.5:  # its first copy never arrived
-                request["idempotency_key"] = uuid.uuid4().hex
-            # Without its parent, a commit with `reinstate` would be a new request to roll back.
-            is_identified = any(request.get("files", {}).values()) and "reinstate" not in request
-            if is_identified and generator.random() < 0.7:
+            request = generator.choice(requests) | EARLY_COMMIT_OPTIONS
+            if "idempotency_key" in request and generator.random() < 0.5:
+                request["idempotency_key"] = uuid.uuid4().hex  # its first copy never arrived
+            # Without its parent, a commit with `reinstate` would be a new request to roll back, and
+            # the list before an append a new request to remove the file, once no worker has it.
+            listed_ids = set(request.get("files", {}).values()) - {None}
+            is_identified = listed_ids and not listed_ids < self.delivered_ids
+            if is_identified and "reinstate" not in request and generator.random() < 0.7:
                 del request["parent"]  # a script runs again, and knows only its list of hashes
             self.recorder.call(client, "commit_dataset", **request)
         self.stopping.wait(generator.uniform(0, 0.8))

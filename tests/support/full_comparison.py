@@ -1,7 +1,7 @@
 """The search for repeated rows, with sets of all rows: the oracle of the hash index."""
 
 from collections import Counter, defaultdict
-from itertools import accumulate
+from itertools import accumulate, product
 from posixpath import dirname
 
 from fewround.datasets.equal_files import MINIMUM_DISTINCT_ROWS
@@ -59,8 +59,10 @@ def _list_equal_groups(rows, kept, new):
             if outputs.isdisjoint(inputs) and other_total == total:
                 yield outputs, inputs
     for directory in list_directories(rows):
-        for output in directory & new.keys():
-            names = sorted(directory - {output})
+        by_path = sorted(directory)
+        by_size = sorted(by_path, key=lambda name: rows[name].total())
+        for output, order in product(directory & new.keys(), (by_path, by_size)):
+            names = [name for name in order if name != output]
             for start in range(len(names)):
                 for stop, total in enumerate(accumulate(map(rows.get, names[start:])), start + 1):
                     if total == rows[output]:

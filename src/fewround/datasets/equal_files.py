@@ -4,6 +4,7 @@ A digest is the sum of its rows' hashes, so the digests of disjoint files add up
 """
 
 from collections.abc import Iterator
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
@@ -68,7 +69,7 @@ def find_equal_files(comparison: Comparison, has_distinct_rows: bool) -> BlockPa
 
 
 def _find_runs(comparison: Comparison, directories: _Groups, outputs: Indices) -> BlockPairs:
-    """Find the `outputs` that equal files which are adjacent, by path, in their own directory."""
+    """Find the `outputs` that equal a run of files in their directory, by path or by size."""
     new, limit = comparison.new, np.uint64(HASH_LIMIT)
     positions = np.flatnonzero(mark_members(directories.blocks, outputs))
     for group in np.unique(directories.starts.searchsorted(positions, "right") - 1).tolist():
@@ -81,18 +82,16 @@ def _find_runs(comparison: Comparison, directories: _Groups, outputs: Indices) -
         records = np.r_[
             new.get_records(new_members), comparison.committed.get_records(kept - new.block_count)
         ]
-        order = np.argsort([comparison.blocks[key.decode()].path for key in records["id"].tolist()])
-        members, records = members[order], records[order]
-        candidates = np.flatnonzero(mark_members(members, outputs))
-        candidates = candidates[np.argsort(-records["row_count"][candidates], kind="stable")]
-        for output in candidates[:_MAXIMUM_OUTPUT_COUNT].tolist():
-            inputs = np.delete(np.arange(len(members)), output)
-            rows = np.cumsum(np.r_[0, records["row_count"][inputs]])
-            sums = np.cumsum(np.r_[np.uint64(0), records["digest"][inputs]])
-            stops = rows.searchsorted(rows[:-1] + records["row_count"][output]).clip(
-                max=len(inputs)
-            )
-            is_equal = (sums[stops] - sums[:-1]) % limit == records["digest"][output]
+        paths = [comparison.blocks[key.decode()].path for key in records["id"].tolist()]
+        by_path, row_counts, digests = np.argsort(paths), records["row_count"], records["digest"]
+        by_size = by_path[np.argsort(row_counts[by_path], kind="stable")]
+        candidates = by_size[mark_members(members[by_size], outputs)][-_MAXIMUM_OUTPUT_COUNT:]
+        for output, order in product(candidates.tolist(), (by_path, by_size)):
+            inputs = order[order != output]
+            rows = np.cumsum(np.r_[0, row_counts[inputs]])
+            sums = np.cumsum(np.r_[np.uint64(0), digests[inputs]])
+            stops = rows.searchsorted(rows[:-1] + row_counts[output]).clip(max=len(inputs))
+            is_equal = (sums[stops] - sums[:-1]) % limit == digests[output]
             for start in np.flatnonzero(is_equal)[:1].tolist():
                 run = members[inputs[start : stops[start]]]
                 yield from _pair_blocks([int(members[output])], run.tolist())

@@ -6,9 +6,9 @@ import numpy as np
 
 from tests.history import answer_checks, cause_checks, commit_checks, consistency_checks
 from tests.history.answer_checks import ORACLE_PRECISION
-from tests.history.nightly import oracle
-from tests.history.nightly.tables import DAY_ROW_COUNT
+from tests.history.nightly import oracle, run_checks
 from tests.history.refit_checks import TOTAL_PRECISION, list_refits
+from tests.history.statements import get_commit_name
 
 # The main dataset's checks that do not depend on its rows or on its job clients.
 SHARED_CHECKS = [
@@ -32,21 +32,11 @@ def lacks_estimate(job, periods):
     return bool(periods.pending)
 
 
-def measure_drift(result, days):
-    """Return infinity unless the coefficients are those of the intended types, levels and order."""
-    estimates = {oracle.parse_name(row["name"]): row["estimate"] for row in result["coefficients"]}
-    references = set(oracle.find_periods(days).fitted) - estimates.keys()
-    pooled = oracle.fit_pooled(days, references.pop()) if len(references) == 1 else {}
-    if pooled.keys() != estimates.keys() or len(pooled) != len(result["coefficients"]):
-        return np.inf
-    return max(abs(estimates[name] - value) / error for name, (value, error) in pooled.items())
-
-
 def check_nightly_fits(history):
     """A fit is that of the intended rows, with a month without claims merged into the latest."""
     for job, descriptions in history.list_fits():
         result, days = job.result, oracle.list_days(descriptions)
-        periods, drift = oracle.find_periods(days), measure_drift(result, days)
+        periods, drift = oracle.find_periods(days), oracle.measure_drift(result, days)
         drift_bound = result["manifest"]["diagnostics"]["drift_bound"]
         if lacks_estimate(job, periods):
             yield f"Job {job.id} is complete, although the months {periods.pending} have no claim"
@@ -56,17 +46,6 @@ def check_nightly_fits(history):
         merged = {int(x["level"]): int(x["fallback"]) for x in result.get("merged_levels", [])}
         if merged != dict.fromkeys(periods.pending, periods.fitted[-1]):
             yield f"Job {job.id} merged {merged}, and its months are {periods}"
-
-
-def list_defective_paths(descriptions, defect):
-    """The few rows of a month that awaits its first claim are not defective."""
-    return [
-        part["path"]
-        for part in descriptions
-        if any(
-            x.defect == defect and x.row_count == DAY_ROW_COUNT for x in oracle.list_days([part])
-        )
-    ]
 
 
 def check_limits(history):
@@ -95,8 +74,11 @@ def check_limits(history):
             is_exceeded = value > oracle.MAXIMUM_RATE_CHANGE
             if not abs(value - expected) <= precision or is_broken != is_exceeded:
                 yield f"Job {job.id}: {limits[name]}, expected the value {expected}"
-        ratio, paths = limits["delivery_ratio"], list_defective_paths(descriptions, "no_claims")
-        if list_defective_paths(descriptions, "thousands"):
+        ratio, paths = (
+            limits["delivery_ratio"],
+            oracle.list_defective_paths(descriptions, "no_claims"),
+        )
+        if oracle.list_defective_paths(descriptions, "thousands"):
             if "mileage" not in str(limits["rms_rate_change"].get("terms")):
                 yield f"Job {job.id}: {limits['rms_rate_change']} does not name mileage"
         elif ratio["status"] != ("broken" if paths else "passed"):
@@ -133,12 +115,12 @@ def check_nightly_refusals(history):
         yield f"Job {job.id} is {job.status}: {job.final_body.get('error')}"
 
 
-CHECKS = [check_nightly_fits, check_limits, check_nightly_refusals]
+CHECKS = [check_nightly_fits, check_limits, check_nightly_refusals, *run_checks.CHECKS]
 
 
 def summarize_nights(history):
     commits, refused = history.list_responses("commit_dataset"), history.list_jobs("refused")
-    keys = [call["request"].get("idempotency_key") for call, x in commits if not x["obstacles"]]
+    keys = [get_commit_name(call["request"]) for call, x in commits if not x["obstacles"]]
     finished = [call for _, call in commit_checks.list_finished_commits(history)]
     refits = [job.result for job, _, _ in list_refits(history)]
     return {
@@ -153,6 +135,7 @@ def summarize_nights(history):
             for call in finished
             for action in {x["action"] for x in history.list_faults(call["start"], call["end"])}
         ),
+        "results_of_runs": run_checks.summarize_runs(history),
         "checked_fits": len(history.list_fits()),
         "checked_refits": len(refits),
         "refits_with_a_merged_month": sum(bool(result.get("merged_levels")) for result in refits),
@@ -164,7 +147,10 @@ def summarize_nights(history):
         ),
         "refusals": Counter(job.final_body["reason"]["code"] for job in refused),
         "largest_drift": max(
-            (measure_drift(job.result, oracle.list_days(x)) for job, x in history.list_fits()),
+            (
+                oracle.measure_drift(job.result, oracle.list_days(x))
+                for job, x in history.list_fits()
+            ),
             default=None,
         ),
     }

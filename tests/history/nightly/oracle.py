@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tests.history.nightly.tables import BANDS, Rows, generate_columns
+from tests.history.nightly.tables import BANDS, DAY_ROW_COUNT, Rows, generate_columns
 
 MONTH = "period(month, cycle=12)"
 # The effects of `BANDS` increase, so all three formulas have the same estimate.
@@ -88,3 +88,22 @@ def predict_means(result, fitted_days, days):
     design = create_design(columns, find_periods(fitted_days).fitted, reference=None)
     terms = (row["estimate"] * design[parse_name(row["name"])] for row in result["coefficients"])
     return columns["exposure"] * np.exp(sum(terms))
+
+
+def measure_drift(result, days):
+    """Return infinity unless the coefficients are those of the intended types, levels and order."""
+    estimates = {parse_name(row["name"]): row["estimate"] for row in result["coefficients"]}
+    references = set(find_periods(days).fitted) - estimates.keys()
+    pooled = fit_pooled(days, references.pop()) if len(references) == 1 else {}
+    if pooled.keys() != estimates.keys() or len(pooled) != len(result["coefficients"]):
+        return np.inf
+    return max(abs(estimates[name] - value) / error for name, (value, error) in pooled.items())
+
+
+def list_defective_paths(descriptions, defect):
+    """The few rows of a month that awaits its first claim are not defective."""
+    return [
+        part["path"]
+        for part in descriptions
+        if any(x.defect == defect and x.row_count == DAY_ROW_COUNT for x in list_days([part]))
+    ]

@@ -9,13 +9,15 @@ from pathlib import PurePath
 from tests.history import data
 from tests.history.clients import HttpClient, PythonClient
 from tests.history.commit_checks import PRODUCER_PREFIX
-from tests.history.deliveries import TEMPORARY_PATHS, Producer, count_rows
+from tests.history.deliveries import TEMPORARY_PATHS, Producer
 from tests.history.disks import create_file
 from tests.history.nightly.oracle import MAXIMUM_RATE_CHANGE, MODELS
 from tests.history.nightly.tables import DATASET, DAY_ROW_COUNT, DAY_TYPES, Part, Rows
+from tests.history.statements import count_rows
 
 WINDOW_MONTH_COUNT = 4
 DEFAULT_DELAY_TIMEOUT = 1800  # far beyond the recovery timeout, so such a wait fails the run
+MODEL_NAMES = [f"model-{index}" for index in range(len(MODELS))]
 
 
 def get_latest_month(parts):
@@ -40,6 +42,46 @@ class NightlyProducer(Producer):
 
     def fit_models(self):
         self.accepted_fits = self.run_jobs([self.workload.create_submission(x) for x in MODELS])
+        for name, model in zip(MODEL_NAMES, MODELS, strict=True):
+            settings = {
+                "model": model,
+                "max_rate_change": MAXIMUM_RATE_CHANGE,
+                "keep_count": 10_000,
+            }
+            self.workload.retry_call(self.clients[0], "create_model", name=name, **settings)
+        self.run_models()
+
+    def run_models(self):
+        """Run the registered models on the last snapshot, and accept a correct, held delivery."""
+        workload, client = self.workload, self.clients[0]
+        request = {"snapshot": workload.snapshots[-1], "atomic": self.generator.random() < 0.3}
+        run = workload.retry_call(client, "submit_run", **request, request_id=uuid.uuid4().hex)
+        for result in self.wait_for_run(run):
+            if (
+                result["status"] == "held"
+                and self.deliver_correction not in self.pending_deliveries
+            ):
+                workload.retry_call(client, "accept_job", job_id=result["job_id"])
+        workload.retry_call(client, "list_model_results", name=self.generator.choice(MODEL_NAMES))
+
+    def wait_for_run(self, run):
+        """Return the results of `run`, after reading the document of each one that has any."""
+        workload, client = self.workload, self.clients[0]
+        while run and run["status"] == "running":
+            run = workload.retry_call(client, "get_run", run_id=run["run_id"])
+        for result in (results := run["results"] if run else []):
+            if result["status"] in ("published", "held"):
+                request = {"name": result["model"], "delivery": result["delivery"]}
+                workload.retry_call(client, "get_model_result", **request)
+        return results
+
+    def send_commit(self, client, request, version_count):
+        """Two of three deliveries are committed by a run."""
+        if version_count % 3 == 0:
+            return super().send_commit(client, request, version_count)
+        outcome, run = self.workload.commit_and_run(client, request)
+        self.wait_for_run(run)
+        return outcome or (run and {"status": "committed", "snapshot": run["snapshot"]})
 
     def start_clients(self):
         workload = self.workload
@@ -73,6 +115,7 @@ class NightlyProducer(Producer):
     def run_next_delivery(self):
         self.run_delivery(self.draw_delivery())
         self.retry_unchanged_commit()
+        self.run_models()
         self.refit_models()
         previous_parts, parts = self.disks.versions[-2:]
         if set(previous_parts) - set(parts):
@@ -127,14 +170,16 @@ class NightlyProducer(Producer):
                 self.generator.choice(self.retry_clients), "commit_dataset", **request
             )
 
-    def publish_statements(self):
+    def publish_statements(self, blocks):
         """The commit that adds the partition column `_batch` must declare its type."""
         had_column, has_column = (
             any(part.has_batch_directory for part in parts) for parts in self.disks.versions[-2:]
         )
         if has_column and not had_column:
-            self.statements = [x | {"column_types": {"_batch": "number"}} for x in self.statements]
-        super().publish_statements()
+            for statement in self.statements:
+                for fields in statement.get("deliveries", [statement]):
+                    fields["column_types"] = {"_batch": "number"}
+        super().publish_statements(blocks)
 
     def commit_statement(self, version_count):
         self.retry_unchanged_commit()  # with the next night's files on the disks

@@ -8,7 +8,7 @@ import pytest
 
 from tests.history.checker import find_violations
 from tests.history.history import History
-from tests.history.nightly import checks, oracle
+from tests.history.nightly import checks, oracle, run_checks
 from tests.history.nightly.producer import NightlyProducer
 from tests.history.nightly.tables import DATASET
 from tests.history.recorder import read_events
@@ -39,9 +39,10 @@ def test_every_kind_of_delivery_passes(recorded_events):
     assert find_violations(History(recorded_events)) == {}
     summary = checks.summarize_nights(History(recorded_events, DATASET))
     assert summary["deliveries"].keys() == KINDS | {"initial"}
-    assert {"repeated_rows", "temporary_files"} <= summary["commit_obstacles"].keys()
+    assert {"repeated_rows", "unfinished_delivery"} <= summary["commit_obstacles"].keys()
     assert summary["refusals"].keys() == {"separation", "unreachable_blocks"}
     assert summary["repeated_keys"] > 0
+    assert summary["results_of_runs"].keys() == {"published", "held", "refused"}
 
 
 def get_limit(result, name):
@@ -133,3 +134,53 @@ def test_check_detects_each_edit(recorded_events, kind, apply_edit, check):
         if call["operation"] == "get_result" and not call["error"]:
             call["response"] = json.dumps(job.result)
     assert any(job.id in message for message in check(History(events, DATASET)))
+
+
+def find_run_result(history, kind):
+    """Return the last observation of the first model's result for the first delivery of `kind`."""
+    snapshot = next(x["snapshot"] for x in history.deliveries if x.get("kind") == kind)
+    results = [result for _, result in run_checks.list_run_results(history)]
+    return [x for x in results if (x["snapshot"], x["model"]) == (snapshot, "model-0")][-1]
+
+
+def shift_documents(history):
+    for call, text in history.list_responses("get_model_result"):
+        shift_estimate(document := json.loads(text))
+        call["response"] = json.dumps(document)
+
+
+def get_last_listing(history):
+    return history.list_responses("list_model_results")[-1][1]["results"]
+
+
+RUN_EDITS = {
+    "drift": (shift_documents, run_checks.check_run_results),
+    "published_defect": (
+        lambda x: find_run_result(x, "day_without_claims").update(status="published"),
+        run_checks.check_run_results,
+    ),
+    "other_snapshot": (
+        lambda x: find_run_result(x, "month").update(snapshot=x.deliveries[0]["snapshot"]),
+        run_checks.check_run_results,
+    ),
+    "held_after_correction": (
+        lambda x: find_run_result(x, "timestamps").update(status="held"),
+        run_checks.check_run_results,
+    ),
+    "refused_delivery": (
+        lambda x: find_run_result(x, "month").update(status="refused", message="separation"),
+        run_checks.check_run_results,
+    ),
+    "lost_result": (lambda x: get_last_listing(x).pop(), run_checks.check_published_results),
+    "replaced_result": (
+        lambda x: get_last_listing(x)[-1].update(job_id="other"),
+        run_checks.check_published_results,
+    ),
+}
+
+
+@pytest.mark.parametrize(("apply_edit", "check"), RUN_EDITS.values(), ids=RUN_EDITS)
+def test_check_detects_each_edit_of_a_run(recorded_events, apply_edit, check):
+    history = History(copy.deepcopy(recorded_events), DATASET)
+    apply_edit(history)
+    assert list(check(history))
