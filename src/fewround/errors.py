@@ -18,6 +18,7 @@ ReasonCode = Literal[
     "unreachable_blocks",
     "uncommitted_changes",
     "expired_snapshot",
+    "repeated_rows",
     "limit_exceeded",
     "commit_refused",
     "invalid_configuration",

@@ -15,15 +15,13 @@ from fewround import mapped_arrays
 from fewround.coordinator.hashing import collector, exchanges
 from fewround.coordinator.hashing.index_cache import HashIndexCache
 from fewround.datasets import hash_index
-from fewround.datasets.difference import compute_difference
 from fewround.datasets.hash_runs import concatenate_entries
-from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.schema_rule import SchemaChange
-from fewround.protocol.api import CommitRequest
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.hash_samples import add_rate_margin
 from fewround.store.changelog import NO_BLOCKS
 from fewround.store.records import DatasetRecord
+from tests.support.commits import create_difference
 from tests.support.repeats import create_index, sample_files
 from tests.support.stores import create_file, run_in_event_loop
 
@@ -68,8 +66,8 @@ class Site:
 
     async def commit(self, coordinator, store_id="store"):
         """Return the paths of a refusal."""
-        replicas = ReplicaIndex(DATASET, {"worker": Inventory(tuple(self.files.values()))})
-        difference = compute_difference(DATASET, self.blocks, set(), CommitRequest(), replicas)
+        inventories = {"worker": Inventory(tuple(self.files.values()))}
+        difference = create_difference(DATASET, inventories, self.blocks)
         driver = SimpleNamespace(core=SimpleNamespace(jobs={}))
         comparison = await coordinator.samples.compare_rows(
             driver, store_id, difference, SchemaChange(difference)

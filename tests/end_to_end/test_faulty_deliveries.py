@@ -26,6 +26,7 @@ def test_claim_free_period_of_aggregated_rows_is_refused(tmp_path):
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         fit = cluster.client.fit("motor", "claims ~ C(month)")
         write_file(tmp_path, "december.parquet", month=[202412] * 6, claims=[0] * 6)
+        cluster.client.create_dataset("motor", 1, row_identity="none")
         cluster.client.commit_dataset("motor")
         result = cluster.run_json("refit", fit.job_id, exit_code=None)
     assert result["status"] == "refused", result["changes"]["new_blocks"]

@@ -28,7 +28,7 @@ def create_dataset(cluster, name):
     """Commit one file on each worker, and return the path of the first."""
     write_table(SECOND, cluster.data_root / "w1" / name / "second.parquet")
     path = write_table(FIRST, cluster.data_root / "w0" / name / "first.parquet")
-    cluster.client.create_dataset(name, 2)
+    cluster.client.create_dataset(name, 2, row_identity="none")
     cluster.client.commit_dataset(name)
     return path
 

@@ -7,10 +7,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from fewround.client.errors import CommitRefusedError
-from fewround.errors import RefusalError
 from tests.support.cluster import run_cluster
-
-ROW_COUNT = 2000
+from tests.support.repeated_files import ROW_COUNT, Site, create_cells, create_policies
 
 
 @pytest.fixture(scope="module")
@@ -22,63 +20,9 @@ def cluster(tmp_path_factory):
         yield running
 
 
-class Site:
-    def __init__(self, cluster, name):
-        self.cluster, self.name = cluster, name
-
-    def get_path(self, path, worker="w0"):
-        file = self.cluster.data_root / worker / self.name / path
-        file.parent.mkdir(parents=True, exist_ok=True)
-        return file
-
-    def write_file(self, path, table, worker="w0", **options):
-        pq.write_table(table, self.get_path(path, worker), **options)
-
-    def commit_tables(self, tables, **settings):
-        for index, table in enumerate(tables):
-            self.write_file(f"part-{index}", table, f"w{index % 2}")
-        self.cluster.client.create_dataset(self.name, 2, **settings)
-        return self.commit()
-
-    def commit(self, **options):
-        return self.cluster.client.commit_dataset(self.name, **options)["row_count"]
-
-    def expect_refusal(self, code="repeated_rows", **options):
-        with pytest.raises(CommitRefusedError) as refusal:
-            self.commit(**options)
-        (obstacle,) = refusal.value.outcome["obstacles"]
-        assert obstacle["code"] == code
-        return obstacle
-
-
 @pytest.fixture
 def site(cluster, request):
     return Site(cluster, request.node.name.replace("[", "-").replace("]", ""))
-
-
-def create_policies(seed, loaded_at=0):
-    generator = np.random.default_rng(seed)
-    return pa.table(
-        {
-            "policy_id": seed * ROW_COUNT + np.arange(ROW_COUNT),
-            "claims": generator.poisson(0.2, ROW_COUNT),
-            "exposure": generator.random(ROW_COUNT).astype(np.float32),
-            "area": generator.choice(["A", "B", "é", None], ROW_COUNT).tolist(),
-            "loaded_at": np.full(ROW_COUNT, loaded_at, "datetime64[s]"),
-        }
-    )
-
-
-def create_cells(seed, row_count=ROW_COUNT):
-    """Rows without an identifier: every table has the same 36 distinct rows."""
-    generator = np.random.default_rng(seed)
-    return pa.table(
-        {
-            "claims": generator.integers(3, size=row_count),
-            "exposure": generator.choice([0.25, 1.0, np.nan], row_count),
-            "area": generator.choice(["A", "B", "é", None], row_count).tolist(),
-        }
-    )
 
 
 POLICIES = [create_policies(seed) for seed in range(4)]
@@ -111,8 +55,8 @@ def test_overwrite_with_stable_names_commits_only_when_it_has_finished(site):
             f"part-{index}", shuffled.slice(index * ROW_COUNT, ROW_COUNT), f"w{index % 2}"
         )
         if index < 3:
-            site.expect_refusal(expect_rows=total)
-    assert site.commit() == total
+            site.expect_refusal(remove=f"part-[0-{index}]", expect_rows=total)
+    assert site.commit(remove="part-*", expect_rows=total) == total
 
 
 def test_leftover_parts_refuse_a_first_commit(site):
@@ -151,7 +95,7 @@ def test_key_ignores_the_load_timestamp_and_can_be_set_later(site):
     assert site.expect_refusal()["paths"] == ["part-1", "retry"]
     site.get_path("retry").unlink()
     site.write_file("part-1", create_policies(1, loaded_at=60), "w1")
-    assert site.commit() == total
+    assert site.commit(remove="part-1", expect_rows=total) == total
 
 
 def test_distinct_records_commit_once_the_key_is_corrected(site):
@@ -296,31 +240,37 @@ def test_type_check_that_cannot_run_refuses_the_commit(site):
 def test_stale_parent_changes_no_column_type(site):
     site.commit_tables(POLICIES)
     site.commit(column_types={"claims": "text"})
-    obstacle = site.expect_refusal("stale_parent", parent="none", column_types={"claims": "number"})
-    assert obstacle["columns"] == ["claims"]
+    site.expect_refusal("stale_parent", parent="none", column_types={"claims": "number"})
+    assert site.cluster.client.get_dataset(site.name)["column_types"]["claims"] == "text"
     site.commit(parent="none", column_types={"claims": "text"})
 
 
-@pytest.mark.xfail(raises=CommitRefusedError, strict=True, reason="Equal bytes are one block.")
-def test_allow_repeats_accepts_a_file_with_the_bytes_of_another(site):
+def test_file_with_the_bytes_of_another_counts_once_it_has_other_bytes(site):
     total = site.commit_tables([POLICIES[0], POLICIES[1][:40]])
     site.write_file("february", POLICIES[1][:40])
-    site.commit(allow_repeats="february", expect_rows=total + 40)
+    delivery = site.create_delivery("first", "february", options=["--allow-repeats=february"])
+    assert (
+        "needs other bytes" in site.expect_refusal("invalid_change", delivery=delivery)["message"]
+    )
+    site.write_file("february", POLICIES[1][:40].replace_schema_metadata({"month": "2"}))
+    delivery = site.create_delivery("second", "february", options=["--allow-repeats=february"])
+    assert site.commit(delivery=delivery) == total + 40
 
 
-@pytest.mark.xfail(raises=CommitRefusedError, strict=False, reason="A retry leaves the same files.")
-def test_small_equal_months_without_a_month_column_need_no_option(site):
-    month = POLICIES[0].select(["claims", "exposure"])[:24]
-    site.commit_tables([month.replace_schema_metadata({"month": str(x)}) for x in range(24)])
+def test_equal_months_without_a_month_column_commit_with_allow_repeats(site):
+    month = POLICIES[0].select(["claims", "exposure"])[:100]
+    with pytest.raises(CommitRefusedError, match="--allow-repeats"):
+        site.commit_tables([month.replace_schema_metadata({"month": str(x)}) for x in range(24)])
+    assert site.commit(allow_repeats="part-*") == 2400
 
 
-def test_removed_file_that_is_delivered_again_refuses_a_fit(site):
-    site.commit_tables(POLICIES)
+def test_removed_file_that_is_delivered_again_needs_a_statement(site):
+    total = site.commit_tables(POLICIES)
     site.get_path("part-0").unlink()
-    site.commit(remove=["part-0"])
+    site.commit(remove=["part-0"], expect_rows=total - ROW_COUNT)
     site.write_file("part-0", POLICIES[0])
-    with pytest.raises(RefusalError, match="not committed: part-0"):
-        site.cluster.client.fit(site.name, "claims ~ 1")
+    assert site.expect_refusal("ambiguous_changes")["paths"] == ["part-0"]
+    assert site.commit(reinstate="part-0", expect_rows=total) == total
 
 
 def test_compaction_of_common_values_is_refused_until_its_input_is_deleted(site):
@@ -385,7 +335,7 @@ def test_block_list_states_the_paths_and_hashes(site, tmp_path):
     (tmp_path / "list").write_text(site.cluster.run_command("block", "list", output).stdout)
     words = ["dataset", "commit", site.name, "--files", tmp_path / "list"]
     site.write_file("month=1/a b", create_policies(6))
-    assert "missing_listed_files" in site.cluster.run_command(*words, exit_code=3).stdout
+    assert "missing_blocks" in site.cluster.run_command(*words, exit_code=3).stdout
     site.write_file("month=1/a b", create_policies(5))
     assert site.cluster.run_json(*words)["row_count"] == 5 * ROW_COUNT
     (output / "_temporary").mkdir()

@@ -47,6 +47,7 @@ def test_replica_that_returns_with_a_removed_file_refuses_nothing(tmp_path):
     for worker in ("w1", "w2"):
         write_month(tmp_path, worker, "m1/run-1", 0)
     with run_cluster(tmp_path / "data", tmp_path / "state", replica_count=2) as cluster:
+        cluster.client.create_dataset("claims", 2, 2, row_identity="none")
         paths = [write_month(tmp_path, worker, "m2/run-1", 1) for worker in ("w1", "w2")]
         cluster.kill("w2")
         cluster.client.commit_dataset("claims", expect_rows=2 * ROW_COUNT)
@@ -64,6 +65,7 @@ def test_repair_of_both_replicas_keeps_a_committed_correction(tmp_path):
         write_month(tmp_path, worker, "m1", 0)
         write_month(tmp_path, worker, "m2", 1)
     with run_cluster(tmp_path / "data", tmp_path / "state", replica_count=2) as cluster:
+        cluster.client.create_dataset("claims", 2, 2, row_identity="none")
         cluster.kill("w1")
         expected = write_month(tmp_path, "w2", "m2", 2).read_bytes()
         commit_correction(cluster)

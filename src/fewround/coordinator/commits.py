@@ -1,6 +1,7 @@
 """The steps of a commit that involve workers: the scan, and the comparison of rows."""
 
 import asyncio
+import dataclasses
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -19,6 +20,7 @@ from fewround.coordinator.datasets import (
 )
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.hashing.collector import HashSampleCollector
+from fewround.coordinator.hashing.deferred import DeferredComparisons
 from fewround.coordinator.replica_cache import ReplicaCache
 from fewround.datasets.difference import Difference
 from fewround.datasets.list_resolver import has_all_hashes
@@ -45,6 +47,7 @@ class Leader(Protocol):
     repository: Repository
     driver: Driver
     hash_samples: HashSampleCollector
+    deferred_comparisons: DeferredComparisons
     replicas: ReplicaCache
     commit_locks: defaultdict[str, asyncio.Lock]
     under_replicated_counts: dict[str, int]
@@ -194,7 +197,10 @@ async def _commit_inventories(
             report_candidate,
         )
         leader.check_serving()
-        return comparison
+        deferred = leader.deferred_comparisons.create_record(
+            difference.dataset, difference.request.allow_repeats, comparison.is_complete
+        )
+        return dataclasses.replace(comparison, deferred=deferred)
 
     # Includes the inventories that jobs have scanned.
     locations = leader.driver.core.get_locations(name)

@@ -26,7 +26,7 @@ from fewround.protocol.commit import CommitOutcome, Obstacle
 from fewround.protocol.datasets import Inventory, Snapshot
 from fewround.protocol.deliveries import Delivery, DeliveryRecord, RowIdentity
 from fewround.store.interface import StoreFullError
-from fewround.store.records import DatasetRecord, HeldBlock
+from fewround.store.records import DatasetRecord, DeferredComparison, HeldBlock
 from fewround.store.repository import Repository
 
 # Entries of a dry run's proposal. Encoding more would block the leader's event loop.
@@ -40,6 +40,7 @@ class RowComparison:
     row_identity: RowIdentity | None = None  # if the comparison has chosen it
     is_complete: bool = True  # False if some kept blocks had neither a sample nor a holder
     repeated_share: float | None = None  # of the rows that have decided `row_identity`
+    deferred: DeferredComparison | None = None  # what is left to compare in the next snapshot
 
 
 CompareRows = Callable[[Difference, SchemaChange], Awaitable[RowComparison]]
@@ -127,6 +128,7 @@ async def commit_dataset(
         submitter=submitter,
         request_id=request.request_id,
         row_identity=comparison.row_identity,
+        deferred_comparison=comparison.deferred,
         table_state=resolution.tables,
         committed_members=[worker for worker in members if changes.replicas.files.get(worker)],
     )
@@ -345,7 +347,9 @@ def _create_outcome(
     if outcome.changes or (change and change.has_stated_change) or dataset.latest_snapshot is None:
         outcome = replace(outcome, status="committed", column_types=column_types)
     outcome = replace(
-        add_findings(outcome, candidate.changes), row_identity=comparison.row_identity
+        add_findings(outcome, candidate.changes),
+        row_identity=comparison.row_identity,
+        repeated_share=comparison.repeated_share,
     )
     if comparison.obstacles:
         return replace(outcome, status="refused", obstacles=comparison.obstacles)

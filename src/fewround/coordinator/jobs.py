@@ -26,6 +26,7 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.early_run import EarlyRun
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.execution import Execution
+from fewround.coordinator.hashing.deferred import DeferredComparisons
 from fewround.coordinator.levels_cache import LevelsCache
 from fewround.coordinator.manifests.assignments import LogHead, prepare_log
 from fewround.coordinator.manifests.block_lists import BlockLists
@@ -122,7 +123,12 @@ class JobService:
     """
 
     def __init__(
-        self, repository: Repository, driver: Driver, create_task: CreateTask, run_commit: RunCommit
+        self,
+        repository: Repository,
+        driver: Driver,
+        create_task: CreateTask,
+        run_commit: RunCommit,
+        deferred_comparisons: DeferredComparisons,
     ) -> None:
         self.active: dict[str, _ActiveJob] = {}
         self.attempts = JobAttempts(repository, self.active, self._is_waiting)
@@ -132,6 +138,7 @@ class JobService:
         self._create_task = create_task
         self._run_commit = run_commit
         self._submission_check = SubmissionCheck(repository, driver)
+        self._deferred_comparisons = deferred_comparisons
         self._levels = LevelsCache()
         self._latest_commits: dict[str, LatestCommit] = {}  # by dataset
         self._submission_lock = _JobLock()
@@ -447,6 +454,7 @@ class JobService:
             if result is None:
                 snapshot = await self._load_snapshot(status)
                 result = await self._execute_job(status, submission, snapshot)
+            await self._deferred_comparisons.check_snapshot(status.dataset, status.snapshot)
             assert job.execution
             manifest = replace(result.manifest, submitter=status.submitter)
             held = await self._list_held_deliveries(status)

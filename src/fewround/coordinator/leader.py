@@ -24,6 +24,7 @@ from fewround.coordinator.core.events import (
 from fewround.coordinator.core.worker_registry import LATE_SECONDS, Liveness
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.hashing.deferred import DeferredComparisons
 from fewround.coordinator.history.block_states import BlockStates
 from fewround.coordinator.jobs import JobService
 from fewround.coordinator.members import MemberRecorder
@@ -91,8 +92,16 @@ class Leader:
         self.driver = Driver(repository.epoch, self._send_message, plans.locations)
         self.driver.core.planner.inherit_plans(plans.planner)
         self._tasks = asyncio.TaskGroup()
+        self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self.deferred_comparisons = DeferredComparisons(
+            repository, self.driver, caches.hash_samples, self.commit_locks
+        )
         self.jobs = JobService(
-            repository, self.driver, self._tasks.create_task, partial(run_commit, self)
+            repository,
+            self.driver,
+            self._tasks.create_task,
+            partial(run_commit, self),
+            self.deferred_comparisons,
         )
         self.runs = RunService(
             repository,
@@ -105,7 +114,6 @@ class Leader:
             self.jobs.begin_assignment_log(dataset, head)
         self.hash_samples = caches.hash_samples
         self.replicas = caches.replicas
-        self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self.under_replicated_counts: dict[str, int] = {}  # by dataset, at its last count
         self.refused_commits = LruCache[tuple[str, str], CommitOutcome](_REFUSED_COMMIT_COUNT)
         self.accepted_commits = LruCache[tuple[str, str], CommitOutcome](_ACCEPTED_COMMIT_COUNT)

@@ -104,6 +104,7 @@ class CommitOutcome(Struct, frozen=True, kw_only=True, omit_defaults=True):
     superseded: list[str] = []  # the names of a backlog's earlier deliveries
     proposal: Delivery | None = None  # of a dry run: the changes that the disks appear to have
     row_identity: RowIdentity | None = None  # if this commit has chosen it
+    repeated_share: float | None = None  # of the sampled rows by which it has chosen
     table_versions: dict[str, int] = {}  # by Delta table, the version that the snapshot has
 
 

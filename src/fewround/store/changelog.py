@@ -14,7 +14,13 @@ from fewround.protocol.block_table import Block, PackedBlocks, get_identity
 from fewround.protocol.commit import SnapshotSummary
 from fewround.protocol.schema import Schema
 from fewround.store.identities import pack_identities
-from fewround.store.records import BlockChanges, DatasetRecord, HeldBlock, SnapshotRecord
+from fewround.store.records import (
+    BlockChanges,
+    DatasetRecord,
+    DeferredComparison,
+    HeldBlock,
+    SnapshotRecord,
+)
 
 BlockTable = Mapping[str, HeldBlock]  # by identity
 
@@ -61,6 +67,7 @@ def create_entry(
     schema: Schema | None = None,
     submitter: str | None = None,
     request_id: str | None = None,
+    deferred_comparison: DeferredComparison | None = None,
 ) -> LogEntry:
     """Return the entry that turns `previous` into `blocks`. `schema` is given if it changes."""
     previous, blocks = pack_blocks(previous), pack_blocks(blocks)
@@ -97,7 +104,12 @@ def create_entry(
     snapshot_id = compute_snapshot_id(dataset, blocks, schema)
     summary = SnapshotSummary(snapshot_id, committed_at, len(blocks), blocks.row_count, submitter)
     snapshot = SnapshotRecord(
-        summary, dataset.checkpoint_sequence, sequence, schema=schema, request_id=request_id
+        summary,
+        dataset.checkpoint_sequence,
+        sequence,
+        schema=schema,
+        request_id=request_id,
+        deferred_comparison=deferred_comparison,
     )
     snapshots = dataset.snapshots | {snapshot_id: snapshot}
     dataset = replace(dataset, latest_snapshot=snapshot_id, snapshots=snapshots)

@@ -102,6 +102,13 @@ class BlockChanges(Struct, frozen=True, array_like=True):
     has_tables: bool = False  # before format 5, other fields follow a block's `locations`
 
 
+class DeferredComparison(Struct, frozen=True, array_like=True):
+    """The blocks added since `base_snapshot` may not have been compared with all kept ones."""
+
+    base_snapshot: str
+    allow_repeats: tuple[str, ...]  # the globs of the commits since
+
+
 class SnapshotRecord(Struct, frozen=True, array_like=True):
     """A snapshot is the result of the log entries from `checkpoint_sequence` to `sequence`."""
 
@@ -113,6 +120,7 @@ class SnapshotRecord(Struct, frozen=True, array_like=True):
     schema: Schema | None = None  # only if it differs from that of the previous snapshot
     is_compaction: bool = False  # unused since format 5
     request_id: str | None = None  # see `CommitRequest`
+    deferred_comparison: DeferredComparison | None = None  # see `coordinator.hashing.deferred`
 
 
 class KeyedCommit(Struct, frozen=True, array_like=True):

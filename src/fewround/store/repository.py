@@ -52,6 +52,7 @@ from fewround.store.records import (
     REFUSAL_PREFIX,
     SNAPSHOT_PREFIX,
     DatasetRecord,
+    DeferredComparison,
     HeldBlock,
     KeyedCommit,
     RefusedCommit,
@@ -321,6 +322,7 @@ class Repository(JobRepository):
         submitter: str | None = None,
         request_id: str | None = None,
         row_identity: RowIdentity | None = None,
+        deferred_comparison: DeferredComparison | None = None,
         table_state: TableState | None = None,
         committed_members: Collection[str] = (),
     ) -> DatasetRecord:
@@ -361,6 +363,7 @@ class Repository(JobRepository):
         entry = await asyncio.to_thread(
             create_entry,
             *(dataset, previous, blocks, committed_ids, time.time(), schema, submitter, request_id),
+            deferred_comparison,
         )
         committed_ids = await asyncio.to_thread(committed_ids.merge_new, entry.new_identities)
         audit = audit_write(  # here, because a cancelled job does not wait for this write

@@ -106,7 +106,9 @@ class HashExchanges:
         samples = await asyncio.to_thread(_join_samples, blocks, aggregate.samples)
         if len(samples) < len(blocks):
             block = next(block for block in blocks if block.id not in samples)
-            raise HashingError([(block.path, block.holders[0], "a reply lacks its sample")], set())
+            raise HashingError(
+                [(block.path, ", ".join(block.holders), "a reply lacks its sample")], set()
+            )
         return samples
 
     async def _run_exchange(self, request: HashRequest, blocks: dict[str, HeldBlock]) -> Aggregate:
@@ -175,7 +177,7 @@ class HashExchanges:
                 ),
             )
             for block in map(blocks.__getitem__, {rows[0] for rows in exchange.unreachable})
-            for worker in block.holders
+            for worker in block.holders or ["any worker"]
         ]
 
 
@@ -233,7 +235,10 @@ def group_blocks(blocks: Sequence[HeldBlock], maximum_hash: int) -> list[Sequenc
     groups: list[tuple[list[HeldBlock], defaultdict[str, float]]] = []  # with each holder's size
     for block, size in zip(blocks, sizes, strict=True):
         for group in groups:
-            if max(map(group[1].__getitem__, block.holders)) + size <= _MAXIMUM_REPLY_HASHES:
+            if (
+                max(map(group[1].__getitem__, block.holders), default=0) + size
+                <= _MAXIMUM_REPLY_HASHES
+            ):
                 break
         else:
             groups.append(group := ([], defaultdict(float)))
