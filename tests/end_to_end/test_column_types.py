@@ -503,3 +503,17 @@ def test_number_is_a_label_only_where_that_is_declared(dataset, term, is_partiti
     assert fit.predict(numbers, column_types={"x": "text"}).equals(fit.predict(texts))
     evaluation = fewround.evaluate(fit, numbers, column_types={"x": "text"})
     assert evaluation["expected"] == pytest.approx(fit.predict(texts).sum())
+
+
+@pytest.mark.parametrize("is_ordered", [False, True])
+def test_directories_are_compared_in_their_declared_order(dataset, is_ordered):
+    """Directories store no order, so these may be the months of a fiscal year."""
+    months = ["11", "12", "01"]
+    frame = create_frame(0, months, is_ordered)
+    frame.to_parquet(dataset.cluster.data_root / "w0" / dataset.name, partition_cols=["x"])
+    dataset.commit()
+    with pytest.raises(fewround.RefusalError, match="has no order"):
+        dataset.client.fit(dataset.name, "claims ~ 1", where="x >= '12'")
+    dataset.commit(column_types={"x": "<".join(months)})
+    fit = dataset.client.fit(dataset.name, "claims ~ 1", where="x >= '12'")
+    assert fit.nobs == (frame.x != "11").sum()

@@ -489,3 +489,16 @@ def test_legacy_severity_conflicts_with_a_new_fit_only_beside_int96(tmp_path, us
             assert evaluation["expected"] == pytest.approx(
                 fit.predict(frame) @ severity.predict(frame)
             )
+
+
+def test_time_before_1900_in_a_piece_of_an_earlier_release_is_refused(tmp_path, monkeypatch):
+    """That release dropped the footer's record of Spark's legacy calendar."""
+    frame, path = remove_zone(create_policies()), tmp_path / "original.parquet"
+    frame.loc[0, "start"] = pd.Timestamp("1753-01-01")
+    write_pandas_file(path, frame, uses_int96=False)
+    monkeypatch.setattr("fewround.storage.split.PIECE_VERSION", 0)
+    split_block(path, 2, tmp_path / "data/worker/claims")
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        assert cluster.client.fit("claims", FORMULA, where="id > 0").nobs == len(frame) - 1
+        with pytest.raises(fewround.RefusalError, match="block split"):
+            cluster.client.fit("claims", "claims ~ year(start)")

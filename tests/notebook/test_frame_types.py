@@ -111,7 +111,7 @@ def test_extract_compares_an_ordered_partition_only_if_it_has_periods(tmp_path):
     table = pyarrow.dataset.dataset(tmp_path, partitioning="hive").to_table()
     assert len(fewround.fit(table, "y ~ risk").params) == 3
     assert fewround.fit(table, "y ~ 1", where="month >= '2030-12'").nobs == 2
-    with pytest.raises(fewround.RefusalError, match="ordered categorical"):
+    with pytest.raises(fewround.RefusalError, match="has no order"):
         fewround.fit(table, "y ~ 1", where="risk >= 'medium'")
     assert fewround.fit(table, "y ~ 1", where="code_points(risk) >= 'm'").nobs == 1
 

@@ -246,24 +246,6 @@ def test_fit_of_release_0_4_0_reads_int96_in_utc(tmp_path):
         model.predict(table)
 
 
-@pytest.mark.parametrize(
-    ("label", "has_unstored_order"),
-    [
-        ("low", True),
-        ("2024M1", True),
-        ("01", True),
-        ("012025", True),
-        ("202501", False),
-        ("2024-01", False),
-    ],
-)
-def test_ordered_partition_column_has_no_stored_order(tmp_path, label, has_unstored_order):
-    frame = pd.DataFrame({"x": pd.Categorical([label], ordered=True), "y": 1})
-    frame.to_parquet(tmp_path, partition_cols=["x"])
-    (path,) = tmp_path.rglob("*.parquet")
-    assert read_definitions(path, ["x"])["x"].has_unstored_order == has_unstored_order
-
-
 def test_category_named_none_is_a_label_in_a_partition_column(tmp_path):
     pd.DataFrame({"x": pd.Categorical(["None"]), "y": 1}).to_parquet(tmp_path, partition_cols=["x"])
     (path,) = tmp_path.rglob("*.parquet")

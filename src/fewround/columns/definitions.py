@@ -46,9 +46,6 @@ _PARTITION_FLOAT = re.compile(
 )
 # What writers put in a directory's name for a null. In a column of text, each is a label.
 PARTITION_NULLS = frozenset({"", "NULL", "null", "None", "nan", "-nan", "NaN", "NaT", "<NA>"})
-# Periods that begin with the year, such as 2024-01 and 2024Q1, which code points sort. Other digits
-# may have any order, as the months of a fiscal year do.
-SORTABLE_LABEL = re.compile(r"(19|20)\d\d(\d{4}|[-/ ]?([QH]\d|[WM]?\d\d))?")
 _KIND_PRECEDENCE: tuple[LogicalKind, ...] = ("timestamp", "date", "number", "boolean", "text")
 _TABLE_INSTANTS = "timestamp"  # a `ColumnDefinition.table_type`
 

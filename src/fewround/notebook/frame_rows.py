@@ -19,7 +19,7 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FRAME_BLOCK_ID
 from fewround.protocol.rows import Batch, Categories, Column
 from fewround.resources import count_usable_cores
-from fewround.storage.categoricals import is_marked_categorical, is_marked_ordered
+from fewround.storage.categoricals import is_marked_categorical
 
 _BATCH_ROW_COUNT = 2**20
 _MAXIMUM_THREAD_COUNT = 8  # more would contend for the interpreter lock
@@ -56,8 +56,6 @@ class Frame:
                 orders[name] = (
                     _merge_categories(name, table[name]) if is_dictionary else Categories((), False)
                 )
-            elif is_marked_ordered(table.schema, name):  # a partition column of an extract
-                orders[name] = Categories((), True)
         return orders
 
     def iterate_numeric_columns(self) -> Iterator[tuple[str, FloatArray]]:

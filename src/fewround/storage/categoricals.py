@@ -25,11 +25,6 @@ def is_marked_categorical(schema: pa.Schema, name: str) -> bool:
     return name in _collect_marks(read_pandas_columns(schema), {name: schema.field(name)})
 
 
-def is_marked_ordered(schema: pa.Schema, name: str) -> bool:
-    """Return whether pandas wrote the column as an ordered categorical, whatever its type now."""
-    return _collect_marks(read_pandas_columns(schema), {}).get(name, False)
-
-
 def _collect_marks(
     pandas_columns: Mapping[str, PandasColumn], fields: Mapping[str, pa.Field]
 ) -> dict[str, bool]:

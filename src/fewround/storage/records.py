@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fewround.columns.definitions import SORTABLE_LABEL, describe_field, describe_partition
+from fewround.columns.definitions import describe_field, describe_partition
 from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.parquet.footer import ChunkLocation, locate_chunks
 from fewround.protocol.datasets import Piece
@@ -214,8 +214,6 @@ def _encode_file_schema(
             schema[name] = replace(definition, type=replace(definition.type, is_factor=True))
         elif name in stored:
             text_names.append(name)
-        elif categoricals[name] and not SORTABLE_LABEL.fullmatch(dict(partitions)[name] or ""):
-            schema[name] = replace(definition, has_unstored_order=True)
     categories, unstored_names = _read_categories(file, metadata, text_names)
     unstored_names += [x.name for x in arrow_schema if UNSTORED_ORDER_KEY in (x.metadata or {})]
     for name in stored.keys() & unstored_names:

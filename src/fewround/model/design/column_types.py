@@ -196,8 +196,8 @@ def find_declared_scale(roles: Roles, expression: Expression) -> int | None:
 
 
 def add_column_types(roles: Roles, types: Mapping[str, ColumnType]) -> Roles:
-    """Return `roles` with `types`. A column that has a type keeps it, and may only gain labels."""
-    kept = {name: _extend_order(item, types.get(name, item)) for name, item in roles.column_types}
+    """Return `roles` with `types`. A column keeps its type, but gains what new inputs need."""
+    kept = {name: _extend_type(item, types.get(name, item)) for name, item in roles.column_types}
     return replace(roles, column_types=tuple(sorted({**types, **kept}.items())))
 
 
@@ -210,7 +210,9 @@ def adapt_column_types(roles: Roles, sources: Mapping[str, ColumnType | None]) -
     return replace(roles, column_types=tuple(types))
 
 
-def _extend_order(kept: ColumnType, other: ColumnType) -> ColumnType:
+def _extend_type(kept: ColumnType, other: ColumnType) -> ColumnType:
+    if kept.scale is None and kept.kind == other.kind and other.declared_scale is None:
+        kept = replace(kept, scale=other.scale)
     labels = set(kept.order or ())
     is_extension = labels and tuple(x for x in other.order or () if x in labels) == kept.order
     return replace(kept, order=other.order) if kept.order is None or is_extension else kept

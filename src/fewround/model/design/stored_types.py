@@ -6,11 +6,14 @@ So a stored type that no model can use, or too few digits, refuse nothing in an 
 import math
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 from msgspec import structs
+from numpy.typing import NDArray
 
 from fewround.columns.definitions import LOGICAL_KINDS
+from fewround.columns.infinite_times import mark_infinite_times
 from fewround.columns.logical_types import CHAR, JULIAN_TYPES, PIECE_TIMESTAMP, is_honoured
 from fewround.columns.operations import MICROSECONDS_PER_DAY, count_rows, get_entries
 from fewround.columns.row_loops import restore_decimals
@@ -58,11 +61,12 @@ def apply_stored_type(column: Column, column_type: ColumnType) -> Column:
     if column_type.is_raw or not stored_type:
         return column
     if stored_type == PIECE_TIMESTAMP:
-        if column_type.has_local_zone and column_type.source_zone != UTC_ZONE:
+        needs_zone = column_type.has_local_zone and column_type.source_zone != UTC_ZONE
+        if needs_zone or count_rows(column, _mark_early_times(column)):
             raise ConversionError(
-                "has no time zone in a piece that an earlier release wrote, so it may be in UTC or"
-                f" in {column_type.time_zone}. Run `block split` on the original file again, and"
-                " replace the block's piece-*.parquet files with the new ones."
+                "is in a piece of an earlier release, which lacks the time zone and the calendar of"
+                " its writer. Run `block split` on the original file again, and replace the"
+                " block's piece-*.parquet files with the new ones."
             )
     elif stored_type == CHAR and column_type.kind == "text" and not column_type.is_padded:
         if count_rows(column, get_entries(trim_padding(column)) != get_entries(column)):
@@ -72,9 +76,15 @@ def apply_stored_type(column: Column, column_type: ColumnType) -> Column:
     return column
 
 
-def _apply_session_zone(column: Column, column_type: ColumnType) -> Column:
-    times = get_entries(column).astype(np.int64)
+def _mark_early_times(column: Column) -> NDArray[np.bool_]:
+    """Return which entries are finite and before 1900."""
+    times = get_entries(column).astype(np.int64, copy=False)
     is_early = times < FIRST_ZONED_DAY * MICROSECONDS_PER_DAY
+    return is_early & ~mark_infinite_times(times) if is_early.any() else is_early
+
+
+def _apply_session_zone(column: Column, column_type: ColumnType) -> Column:
+    is_early = _mark_early_times(column)
     if (
         column_type.source_zone == UTC_ZONE
         or column_type.is_raw
@@ -88,6 +98,7 @@ def _apply_session_zone(column: Column, column_type: ColumnType) -> Column:
             " zone, but the file does not record it. With that zone as ZONE,",
             format_type(structs.replace(column_type, kind=kind, source_zone="ZONE")),
         )
+    times = get_entries(column).astype(np.int64)
     times[is_early] = change_session_zone(times[is_early], zone)
     return _replace_entries(column, times)
 
@@ -136,7 +147,7 @@ def apply_scale(column: Column, scale: Scale | None) -> Column:
         return _replace_entries(column, np.where(has_digits, numbers.round(scale), numbers))
 
 
-def _replace_entries(column: Column, entries: np.ndarray) -> Column:
+def _replace_entries(column: Column, entries: NDArray[Any]) -> Column:
     if column.dictionary is None:
         return replace(column, values=entries, bounds=None)
     return replace(column, dictionary=entries)

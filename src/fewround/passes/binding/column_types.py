@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from fewround.columns.decimals import parse_decimals
 from fewround.columns.definitions import (
     LOGICAL_KINDS,
-    SORTABLE_LABEL,
     apply_declaration,
     apply_writer_types,
     describe_partition,
@@ -16,7 +15,7 @@ from fewround.columns.definitions import (
 from fewround.columns.operations import get_used_entries, is_entirely_null, mark_nan_as_null
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import Label
-from fewround.protocol.rows import Batch, Categories, Column
+from fewround.protocol.rows import Batch, Column
 from fewround.protocol.schema import ColumnDefinition, ColumnType, Schema, decode_schema
 
 EncodedDefinitions = dict[str, set[Label]]  # by column, each `ColumnDefinition` as JSON
@@ -38,10 +37,8 @@ class ColumnTypesRequest(ColumnRequest[EncodedDefinitions], frozen=True):
         for name, stored_column in batch.columns.items():
             column = parse_decimals(stored_column)
             categories = batch.categories.get(name)
-            lacks_order = categories == Categories((), True) and column.kind == "string"
-            describe_column = _describe_ordered_partition if lacks_order else _describe_column
-            for definition in describe_column(column):
-                if categories and not lacks_order:
+            for definition in _describe_column(column):
+                if categories:
                     column_type = replace(definition.type, is_factor=column.kind != "string")
                     definition = replace(
                         definition,
@@ -92,12 +89,6 @@ def decode_definitions(definitions: set[Label]) -> list[ColumnDefinition]:
 
 def _encode_definition(definition: ColumnDefinition) -> str:
     return msgspec.json.encode(definition).decode()
-
-
-def _describe_ordered_partition(column: Column) -> Iterator[ColumnDefinition]:
-    for text in map(str, get_used_entries(column)):
-        has_unstored_order = not SORTABLE_LABEL.fullmatch(text)
-        yield replace(describe_partition(text, "text"), has_unstored_order=has_unstored_order)
 
 
 def _describe_column(column: Column) -> Iterator[ColumnDefinition]:

@@ -67,10 +67,10 @@ def bind_column_types(
     for name in types.keys() & decimal_names:
         if types[name].kind == "number" and types[name].scale is None:
             types[name] = replace(types[name], scale="shortest")
-    roles = replace(roles, column_types=tuple((name, types[name]) for name in saved))
+    roles = replace(roles, column_types=tuple(saved.items()))
     for name in schema.keys() & ordered_names:
         if schema[name].type.kind == types[name].kind == "text":
-            types[name] = replace(types[name], order=_choose_order(name, schema[name], roles))
+            types[name] = replace(types[name], order=_choose_order(schema[name]))
         elif schema[name].type.kind != "text":
             _check_ascending_order(name, schema[name])
     return add_column_types(roles, types), schema
@@ -213,19 +213,9 @@ def check_exact_levels(observed: Factor, saved: Factor | None, roles: Roles) -> 
             raise RefusalError("invalid_value", message, [observed.name])
 
 
-def _has_saved_order(name: str, roles: Roles) -> bool:
-    return any(key == name and x.order is not None for key, x in roles.column_types)
-
-
-def _choose_order(name: str, definition: ColumnDefinition, roles: Roles) -> tuple[str, ...]:
+def _choose_order(definition: ColumnDefinition) -> tuple[str, ...]:
     """Ascending, padded periods such as `2024-01` need no order to compare with any other."""
     labels = [] if definition.is_unordered else list(map(str, definition.categories))
-    if definition.has_unstored_order and not (labels or _has_saved_order(name, roles)):
-        message = (
-            f"Column {name!r} is an ordered categorical, but its files do not store the order that"
-            f" < and > need. Declare it, as in {describe_declaration(name, 'low<medium<high')}."
-        )
-        raise RefusalError("invalid_model", message, [name])
     return () if labels == sorted(labels) and find_automatic_formats(labels) else tuple(labels)
 
 
