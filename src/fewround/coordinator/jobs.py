@@ -33,6 +33,7 @@ from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import create_stored_result
 from fewround.coordinator.models import decisions, records
 from fewround.coordinator.models.lineage import Lineage
+from fewround.coordinator.removed_files import describe_removed_blocks
 from fewround.coordinator.submission_check import CheckResult, SubmissionCheck
 from fewround.errors import Reason, RefusalError, abbreviate_names, create_reason
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
@@ -610,9 +611,11 @@ class JobService:
         """With `is_committed`, `snapshot` is the candidate of an `EarlyRun`."""
         repository, has_commit = self._repository, _get_commit(submission) is not None
         fits, new_blocks = await catalog.load_fits(repository, submission), None
-        kind, deliveries = get_job_kind(submission), {}
+        kind, deliveries, removed_blocks = get_job_kind(submission), {}, None
         if kind.previous_field and (previous := fits.get(kind.previous_field)):
             new_blocks = await catalog.list_new_blocks(repository, previous, snapshot)
+            if new_blocks is not None:
+                removed_blocks = await describe_removed_blocks(repository, previous, snapshot)
             if status.model and new_blocks:
                 deliveries = await self.lineage.group_new_blocks(
                     status.dataset, previous.snapshot, snapshot.id
@@ -644,7 +647,10 @@ class JobService:
         levels = self._levels if kind.uses_cached_levels else LevelsCache()
         execution = Execution(self._driver, job, program, set(members), levels, is_committed)
         self.active[status.job_id].execution = execution
-        return await execution.run_job(partial(self.attempts.wait_for_turn, status))
+        result = await execution.run_job(partial(self.attempts.wait_for_turn, status))
+        if isinstance(result, FitResult) and result.changes:
+            result.changes.removed_blocks = removed_blocks
+        return result
 
     def _get_latest_commit(self, dataset: str) -> LatestCommit:
         """Return the same object until the dataset changes."""
