@@ -81,7 +81,8 @@ def main():
 
         def commit_delivery():
             write_delivery(data_directory / DATASET, generator)
-            cluster.run_command("dataset", "commit", DATASET)
+            statement = "--remove", "*", "--expect-rows", FILE_COUNT * ROW_COUNT
+            cluster.run_command("dataset", "commit", DATASET, *statement)
 
         growths = (
             measure_growth("fits", arguments.fits, lambda: cluster.fit("claims ~ x"), worker),

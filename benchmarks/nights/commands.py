@@ -14,6 +14,15 @@ from support import DATASET, run_command, start_cluster
 IDLE_SECONDS = 3.0  # workers start to prepare their sums within this time
 
 
+def list_versions(data_root):
+    """Return each copy's path in its dataset with its worker and time."""
+    return {
+        (path.relative_to(directory).as_posix(), directory, path.stat().st_mtime_ns)
+        for directory in data_root.glob(f"*/{DATASET}")
+        for path in directory.rglob("*.parquet")
+    }
+
+
 def measure_cpu_seconds(cluster):
     """Return the CPU time of the nodes and their children, by role."""
     roles = {node["pid"]: node["role"] for node in json.loads(cluster.config.read_text())["nodes"]}
@@ -83,14 +92,15 @@ def iterate_nights(arguments, directory, producer_class, incidents=(), refit_wor
             if incident := incidents.get(night):
                 incident(cluster, data_root)
             suffix = f", after {incident.__name__}" if incident else ""
+            before = list_versions(data_root)
             row_count = producer.deliver_files(night)
+            removed = sorted({path for path, *_ in before - list_versions(data_root)})
+            statement = "--expect-rows", row_count, *(f"--remove={path}" for path in removed)
             if night in failover_nights:
                 cluster.signal_leader(signal.SIGKILL)
                 suffix = ", right after a failover"
             result_path.replace(previous_path)
-            _, commit_timing = time_command(
-                cluster, "dataset", "commit", DATASET, "--expect-rows", row_count
-            )
+            _, commit_timing = time_command(cluster, "dataset", "commit", DATASET, *statement)
             document, timing = time_command(
                 cluster, "refit", previous_path, *refit_words, "--output", result_path
             )

@@ -38,6 +38,10 @@ def retry_pyarrow_append(dataset):
     dataset.expect_commit("its file is deleted", [first, second])
 
 
+def state_rewrite(table):
+    return "--remove", "*", "--expect-rows", len(table)
+
+
 def leave_pyarrow_parts(dataset):
     table = generate_policies(1)
     write_parts(table, dataset.directory, 10_000)
@@ -45,7 +49,7 @@ def leave_pyarrow_parts(dataset):
     write_parts(table, dataset.directory, 14_000)
     dataset.expect_refusal("overwritten by three parts")
     (dataset.directory / "part-3.parquet").unlink()
-    dataset.expect_commit("the fourth is deleted", [table], "--expect-rows", len(table))
+    dataset.expect_commit("the fourth is deleted", [table], *state_rewrite(table))
 
 
 def interrupt_pyarrow_overwrite(dataset):
@@ -53,9 +57,9 @@ def interrupt_pyarrow_overwrite(dataset):
     write_parts(table, dataset.directory, 10_000)
     dataset.expect_commit("four parts", [table])
     write_parts(table.sort_by("age").slice(0, 20_000), dataset.directory, 10_000)
-    dataset.expect_refusal("two are overwritten in another order", "--expect-rows", len(table))
+    dataset.expect_refusal("two are overwritten in another order", *state_rewrite(table))
     write_parts(table.sort_by("age"), dataset.directory, 10_000)
-    dataset.expect_commit("all are overwritten", [table])
+    dataset.expect_commit("all are overwritten", [table], *state_rewrite(table))
 
 
 def deliver_policy_months(dataset, columns, path_template):

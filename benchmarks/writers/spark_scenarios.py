@@ -74,7 +74,8 @@ def compact_some_files(dataset):
     delete_files(inputs)
     dataset.expect_refusal("and the inputs are deleted")
     hidden.rename(outputs[1])
-    dataset.expect_commit("both outputs have arrived", [table], "--expect-rows", len(table))
+    statement = "--expect-rows", len(table), *(f"--remove={path.name}" for path in inputs)
+    dataset.expect_commit("both outputs have arrived", [table], *statement)
 
 
 def commit_during_spark_job(dataset):

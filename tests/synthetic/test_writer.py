@@ -8,6 +8,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
+from xxhash import xxh3_128_hexdigest
 
 from fewround.synthetic.generator import Population
 from fewround.synthetic.layout import plan_files
@@ -107,6 +108,9 @@ def test_night_adds_files_and_restates_only_claims(tmp_path):
     old_rows = read_pooled_rows(tmp_path, "claims").to_pandas().set_index("policy_id")
     write_dataset(tmp_path, settings, night=1)
     after = read_files(tmp_path)
+    entries = (tmp_path / "claims.night-1.txt").read_text().split()
+    changed = {xxh3_128_hexdigest(after[path]) for path in after if after[path] != before.get(path)}
+    assert len(entries) == 8 and set(entries[::2]) <= changed
     assert len(after.keys() - before.keys()) == 2
     assert sum(after[path] != content for path, content in before.items()) == 2
     rows = read_pooled_rows(tmp_path, "claims").to_pandas().set_index("policy_id")

@@ -18,7 +18,7 @@ from fewround.client.text import format_count, format_table
 from fewround.client.validation import reword_expectation
 from fewround.synthetic.partition import partition_table
 from fewround.synthetic.settings import Layout, Settings
-from fewround.synthetic.writer import get_model_path, get_truth_path, write_dataset
+from fewround.synthetic.writer import get_list_path, get_model_path, get_truth_path, write_dataset
 from fewround.tabular.control_totals import check_control_total
 from fewround.tabular.table_files import read_table
 
@@ -118,7 +118,8 @@ def run_synth(arguments: argparse.Namespace) -> int:
         paths = {"model_path": str(model_path), "truth_path": str(truth_path)}
         print_json({"dataset": settings.dataset} | msgspec.structs.asdict(summary) | paths)
         return 0
-    commit_command = f"fewround dataset commit {settings.dataset}"
+    list_path = shlex.quote(str(get_list_path(data_root, settings.dataset, arguments.night)))
+    commit_command = f"fewround dataset commit {settings.dataset} --files {list_path} --incremental"
     print_text(
         f"Wrote {format_count(summary.file_count, 'file')} to {data_root}: "
         f"{format_count(summary.row_count, 'row')} and {summary.byte_count / 1e6:,.1f} MB, "

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.globs import get_literal_prefix, iterate_matches, match_globs
 from fewround.datasets.key_sets import update_keys
+from fewround.datasets.path_index import PathIndex
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.records import HeldBlock
@@ -72,11 +73,17 @@ class DiskChanges:
     def iterate_committed(self, kind: Kind) -> Iterator[tuple[str, HeldBlock]]:
         return ((key, self.blocks[key]) for key in self._keys[kind])
 
-    def find_matches(self, globs: Sequence[str]) -> dict[str, HeldBlock]:
-        """Return the snapshot's entries that `globs` match, as `iterate_matches` would.
+    def find_matches(self, globs: Sequence[str], paths: PathIndex) -> dict[str, HeldBlock]:
+        """Return the snapshot's entries that `globs` match. `paths` must index the snapshot."""
+        patterns = [glob for glob in globs if get_literal_prefix(glob) != glob]
+        named = {block.id: block for glob in globs for block in paths.find_blocks(glob)}
+        return named | (self._search_patterns(patterns) if patterns else {})
 
-        A block that is neither absent, moved nor split has a file at its path, so a search of the
-        workers' sorted files takes time only for the matches.
+    def _search_patterns(self, globs: Sequence[str]) -> dict[str, HeldBlock]:
+        """Return what `iterate_matches` yields, in time for only the matches if they are few.
+
+        A block that is neither absent, moved nor split has a file at its path, and the workers'
+        files are sorted.
         """
         replicas, prefixes = self.replicas, set(map(get_literal_prefix, globs))
         searches = (

@@ -53,7 +53,7 @@ class _ListResolver:
         self._request, self._changes, self._paths = request, changes, paths
         self._replicas, self._parent = changes.replicas, changes.blocks
         self._workers = {*self._replicas.dataset.members, *self._replicas.inventories}
-        self._removed = changes.find_matches(request.remove)
+        self._removed = changes.find_matches(request.remove, paths)
         self._listed: dict[str, Addition] = {}  # by identity
         self._overwritten: dict[str, HeldBlock] = {}  # those whose path has another stated hash
         self._contested: dict[str, HeldBlock] = {}  # those whose path has a new file, and no hash

@@ -104,7 +104,7 @@ class _ScanResolver:
         self._request, self._changes, self._paths = request, changes, paths
         self._replicas, self._dataset = changes.replicas, changes.replicas.dataset
         self._has_count = request.expect_rows is not None
-        self._removed = changes.find_matches(request.remove)
+        self._removed = changes.find_matches(request.remove, paths)
         self._findings = PathFindings(request, changes)
         self._additions = _Additions()
         self._path_hashes = array("q")  # of the additions with rows

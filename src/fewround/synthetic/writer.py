@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from fewround.files import TEMPORARY_NAME, write_atomically
+from fewround.storage.records import inspect_file
 from fewround.synthetic.generator import Population
 from fewround.synthetic.layout import FilePlan, get_worker_name, plan_delivery, plan_files
 from fewround.synthetic.portfolio import MAIN_FORMULA, REGION, TERRITORY_FORMULA
@@ -45,12 +46,17 @@ def get_model_path(data_root: Path, dataset: str) -> Path:
     return data_root / f"{dataset}.toml"
 
 
+def get_list_path(data_root: Path, dataset: str, night: int) -> Path:
+    return data_root / f"{dataset}.night-{night}.txt"
+
+
 def write_dataset(
     data_root: Path, settings: Settings, worker_index: int | None = None, night: int = 0
 ) -> WriteSummary:
     """Write the missing files of every worker, or of `worker_index` alone.
 
-    A `night` above 0 writes that night's delivery instead, which replaces the restated files.
+    A `night` above 0 writes that night's delivery instead, which replaces the restated files,
+    and lists its files with their hashes at `get_list_path`.
     Raises FileExistsError if `data_root` has a dataset of this name from other settings.
     """
     check_counts(settings, worker_index)
@@ -65,7 +71,21 @@ def write_dataset(
     write = functools.partial(write_copies, data_root, population, worker_index)
     with create_executor(len(plans)) as executor:
         counts = executor.map(write, plans, chunksize=PROCESS_BATCH_SIZE)
-        return WriteSummary(*map(sum, zip((0, 0, 0), *counts, strict=True)))
+        summary = WriteSummary(*map(sum, zip((0, 0, 0), *counts, strict=True)))
+        if night:
+            format_entry = functools.partial(format_list_entry, data_root, settings, worker_index)
+            lines = executor.map(format_entry, plans, chunksize=PROCESS_BATCH_SIZE)
+            publish_file(get_list_path(data_root, settings.dataset, night), "".join(lines).encode())
+    return summary
+
+
+def format_list_entry(
+    data_root: Path, settings: Settings, worker_index: int | None, plan: FilePlan
+) -> str:
+    """Return the line of `--files` for a file that has been written."""
+    worker = get_worker_name(plan.holders[0] if worker_index is None else worker_index)
+    file = inspect_file(data_root / worker / settings.dataset, plan.path)
+    return f"{file.block_id}  {plan.path}\n"
 
 
 def create_executor(file_count: int) -> Executor:
