@@ -57,6 +57,12 @@ def emulate_nights(arguments, directory):
     return emulated.iterate_nights(arguments, directory)
 
 
+def emulate_whole_lists(arguments, directory):
+    from nights import whole_lists  # it also imports internal modules
+
+    return whole_lists.iterate_nights(arguments, directory)
+
+
 def iterate_runs(arguments, root):
     """Yield each step's index and `Night`. The clusters of several `--files` take turns."""
     with ExitStack() as stack:
@@ -97,6 +103,7 @@ CASES = {
     ),
     "simulated_year": Case(simulate_nights, {"rows": "4e10"}),
     "emulated": Case(emulate_nights, {"rows": "4e10", "workers": 800, "cores": 32, "nights": 5}),
+    "whole_lists": Case(emulate_whole_lists, {"rows": "4e10", "workers": 100, "nights": 3}),
     "spark": Case(spark.iterate_nights, {"rows": 180_000, "nights": 30}),
 }
 
