@@ -20,6 +20,7 @@ __all__ = [
     "evaluate",
     "fit",
     "terms",
+    "vacuum_directory",
 ]
 __version__ = "0.5.0"
 
@@ -32,6 +33,7 @@ if TYPE_CHECKING:
     from fewround.client.fit import Fit, RateChangeError
     from fewround.errors import RefusalError
     from fewround.notebook.functions import describe, evaluate, fit, terms
+    from fewround.producer.vacuum import vacuum_directory
     from fewround.producer.writer import DeliveryWriter
 
 _MODULES = {
@@ -39,6 +41,7 @@ _MODULES = {
     "ClientError": "fewround.client.errors",
     "CommitRefusedError": "fewround.client.errors",
     "DeliveryWriter": "fewround.producer.writer",
+    "vacuum_directory": "fewround.producer.vacuum",
     "Fit": "fewround.client.fit",
     "RateChangeError": "fewround.client.fit",
     "RefusalError": "fewround.errors",

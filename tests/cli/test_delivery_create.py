@@ -49,6 +49,11 @@ def test_paths_select_files_and_directories(blocks, tmp_path, prefix):
     assert delivery.remove_globs == ("month=2/*",)
 
 
+def test_the_root_may_have_an_equals_sign(blocks):
+    Path("out").rename("night=2")
+    assert create_delivery("night=2/.").additions[0].block_id == blocks[PATHS[0]]
+
+
 def test_a_part_or_a_removal_may_have_no_file():
     Path("empty").mkdir()
     assert create_delivery("empty", "--part-index", "1", "--part-count", "2").part_index == 1
@@ -60,6 +65,7 @@ def test_a_part_or_a_removal_may_have_no_file():
     ("prepare", "words", "exit_code", "cause"),
     [
         (lambda: None, ["absent"], 2, "not a directory"),
+        (lambda: None, ["out/month=1/"], 2, "as in `out month=1`"),
         (lambda: None, ["out", "month=9"], 2, "does not exist"),
         (lambda: None, ["out", "_retained"], 2, "workers skip it"),
         (lambda: None, ["out", ".."], 2, "not in the directory"),

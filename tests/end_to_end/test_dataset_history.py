@@ -1,12 +1,13 @@
 """A dataset's history, tags, reverts, vacuums, settings and deletion."""
 
 import shutil
+from types import SimpleNamespace
 
 import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable, write_deltalake
 
-from fewround import ClientError, RefusalError
-from fewround.producer.vacuum import vacuum_directory
+from fewround import ClientError, RefusalError, vacuum_directory
 from tests.support.cluster import run_cluster, wait_until
 from tests.support.producers import FORMULA, MONTH_ROW_COUNT, Producer, create_month
 
@@ -147,7 +148,20 @@ def test_each_refused_revert_has_a_remedy(cluster, producer):
     assert producer.list_block_ids() == producer.list_block_ids("n1")
 
 
-def test_a_tagged_fit_is_recomputed_until_an_erasure(cluster, producer):
+def test_a_delta_table_is_reverted_by_its_log(cluster, producer):
+    client, name = cluster.client, producer.dataset
+    for delivery in ("n1", "bad"):
+        write_deltalake(producer.directory, create_month(delivery), mode="overwrite")
+        client.commit_dataset(name, delivery_name=delivery)
+    with pytest.raises(ClientError, match="RESTORE"):
+        client.revert_delivery(name, "bad")
+    DeltaTable(producer.directory).restore(0)
+    words = "dataset", "commit", name, "--table", "worker-1", "--table-version", 2
+    assert ": version 2" in cluster.run_command(*words).stdout
+    assert producer.list_block_ids() == producer.list_block_ids("n1")
+
+
+def test_a_tagged_fit_is_recomputed_until_an_erasure(cluster, producer, tmp_path):
     client, name = cluster.client, producer.dataset
     snapshots = [producer.commit_delivery(f"n{night}", 1, night) for night in (2, 3, 4, 5)]
     fit = client.fit(name, FORMULA, snapshot="n3")
@@ -184,7 +198,9 @@ def test_a_tagged_fit_is_recomputed_until_an_erasure(cluster, producer):
         in cluster.run_command("verify", fit.job_id, "--recompute", exit_code=3).stderr
     )
     assert client.get_fit(fit.job_id).document == fit.document
-    assert client.fit(name, FORMULA).nobs == 5 * MONTH_ROW_COUNT
+    for command in ("report", "tables"):
+        cluster.run_command(command, fit.job_id, "--output", tmp_path / command)
+    assert client.refit(fit).nobs == 5 * MONTH_ROW_COUNT
 
 
 def test_a_published_fit_is_recomputed_after_a_vacuum(cluster, producer):
@@ -249,12 +265,13 @@ def test_block_vacuum_keeps_a_block_that_a_concurrent_commit_reinstates(
         f'{{"add": "{old["id"]}", "path": "{old["path"]}"}}'
     )
 
-    def classify_and_commit(block_ids):
+    def classify_and_commit(_, block_ids):
         states = client.classify_blocks(name, block_ids)
         client.commit_dataset(name, delivery=path)
         return states
 
-    assert vacuum_directory(producer.directory, classify_and_commit, False).deleted == []
+    racing_client = SimpleNamespace(classify_blocks=classify_and_commit)
+    assert vacuum_directory(producer.directory, name, racing_client).deleted == []
     assert client.fit(name, FORMULA).nobs == 2 * MONTH_ROW_COUNT
 
 
@@ -318,3 +335,38 @@ def test_a_deleted_name_starts_empty(cluster, restarts, tmp_path):
     )
     configuration = cluster.state_directory / "coordinator.toml"
     cluster.run_command("store", "backup", tmp_path / "backup", "--config", configuration)
+
+
+def test_a_standby_knows_the_tags_expiry_and_deletion(tmp_path):
+    (tmp_path / "data/worker-1").mkdir(parents=True)
+    with run_cluster(tmp_path / "data", tmp_path / "state", coordinator_count=3) as cluster:
+        client, producer = cluster.client, Producer(cluster, "claims")
+        standbys = {f"coordinator-{number}" for number in (1, 2, 3)} - {cluster.get_leader()}
+        producer.commit_delivery("n1", 1)
+        last = producer.commit_delivery("n2", 1, 2)
+        fit = client.fit("claims", FORMULA)
+        for standby in standbys:
+            wait_until(lambda: last in cluster.get_node(standby).log_path.read_text())  # noqa: B023
+        for standby in standbys:  # they keep the deleted dataset's state in their caches
+            cluster.pause(standby)
+        client.delete_dataset("claims")
+        client.create_dataset("claims", 1)
+        client.commit_dataset("claims", delivery_name="n2")
+        snapshots = [producer.commit_delivery(name, 1) for name in ("n3", "n4")]
+        client.tag_snapshot("claims", "filed", "n3")
+        client.vacuum_dataset("claims", 1)
+        cluster.kill(cluster.get_leader())
+        for standby in standbys:
+            cluster.resume(standby)
+
+        entries = client.get_history("claims")["snapshots"]
+        states = [(entry["tags"], entry["is_expired"]) for entry in entries]
+        assert states == [([], False), (["filed"], False), ([], True)]
+        assert len(vacuum_blocks(cluster, producer)["unknown"]) == 1  # of the deleted dataset
+        assert producer.list_retained_names() == ["n2", "n4"]
+        assert (
+            client.fit("claims", FORMULA, snapshot="filed").result.manifest.snapshot == snapshots[0]
+        )
+        producer.commit_delivery("n5", 3)
+        assert client.fit("claims", FORMULA).nobs == 3 * MONTH_ROW_COUNT
+        assert client.get_fit(fit.job_id).document == fit.document

@@ -145,7 +145,7 @@ def test_a_delivery_in_a_chain_states_its_glob(directory):
         writer.remove_files("month=1/*")
         writer.remove_files("month=0/*", missing_ok=True)
     delivery = read_delivery(writer.path)
-    assert (delivery.removals, delivery.remove_globs) == ((), ("month=1/*",))
+    assert (delivery.removals, delivery.remove_globs) == ((), ("month=1/*", "month=0/*"))
     assert (directory / "_retained/n2/month=1/old.parquet").exists()
 
 

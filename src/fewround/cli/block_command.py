@@ -4,7 +4,6 @@ import re
 from argparse import ArgumentParser, Namespace
 from collections import Counter
 from collections.abc import Iterable
-from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -111,8 +110,13 @@ def run_block_vacuum(arguments: Namespace) -> int:
     if not (directory := arguments.directory).is_dir():
         raise UsageError(f"{directory} is not a directory")
     dataset = directory.resolve().name if arguments.dataset is None else arguments.dataset
-    classify_blocks = partial(create_client(arguments).classify_blocks, dataset)
-    report = vacuum_directory(directory, classify_blocks, arguments.dry_run)
+    report = vacuum_directory(
+        directory,
+        dataset,
+        create_client(arguments),
+        dry_run=arguments.dry_run,
+        may_start_processes=True,
+    )
     verb = "Dry run: would delete" if arguments.dry_run else "Deleted"
     lines = [
         *format_section(verb, report.deleted),

@@ -25,9 +25,7 @@ from fewround.storage.path_encoding import decode_path
 
 
 def add_delivery_create_arguments(parser: ArgumentParser) -> None:
-    parser.add_argument(
-        "directory", type=Path, metavar="DIRECTORY", help="the root of the producer's output"
-    )
+    parser.add_argument("directory", metavar="DIRECTORY", help="the root of the producer's output")
     parser.add_argument(
         "paths", nargs="*", metavar="PATH", help="files or directories in it (default: all)"
     )
@@ -49,9 +47,15 @@ def add_delivery_create_arguments(parser: ArgumentParser) -> None:
 
 
 def run_delivery_create(arguments: Namespace) -> int:
-    directory = arguments.directory
-    if not directory.is_dir():
-        raise UsageError(f"{directory} is not a directory")
+    directory = Path(arguments.directory)
+    if not (arguments.directory and directory.is_dir()):
+        raise UsageError(f"{arguments.directory!r} is not a directory")
+    if "=" in arguments.directory.rstrip("/").rpartition("/")[2]:
+        raise UsageError(
+            f"{directory} may be a partition, whose value is part of each block's id. If it is, "
+            f"pass the dataset's directory first, as in `{directory.parent} {directory.name}`. "
+            f"If it is the dataset's directory, write it as `{directory}/.`."
+        )
     if (directory / LOG_DIRECTORY).exists():
         raise UsageError(
             f"{directory} is a Delta table, whose log states its files. Commit it with "

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from fewround.cli.arguments import UsageError
 from fewround.client.settings import find_ca_file
 
-_NAME_ARGUMENTS = ("dataset", "job", "column")  # never paths, even if a file has that name
+_NAME_ARGUMENTS = ("dataset", "job", "column", "name")  # never paths, even if such a file exists
 
 
 def check_output_argument(arguments: Namespace, words: list[str]) -> None:

@@ -161,6 +161,9 @@ def _skip_impossible_evaluation() -> Iterator[None]:
     try:
         yield
     except RefusalError as error:
+        if error.reason.code == "expired_snapshot":
+            print_notice(f"{notice} the fit's snapshot has expired.")
+            return
         if error.reason.code != "unreachable_blocks":
             raise
         paths = escape_text(abbreviate_names(error.reason.terms))

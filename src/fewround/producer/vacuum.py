@@ -3,10 +3,12 @@
 import os
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec import Struct
 
+from fewround.client.client import Client
 from fewround.producer.journal import JOURNAL_DIRECTORY, acquire_lock
 from fewround.producer.listing import inspect_files
 from fewround.protocol.deliveries import RETAINED_DIRECTORY
@@ -28,21 +30,31 @@ class VacuumReport(Struct, frozen=True, kw_only=True):
 
 
 def vacuum_directory(
-    directory: Path, classify_blocks: ClassifyBlocks, dry_run: bool
+    directory: str | os.PathLike[str],
+    dataset: str,
+    client: Client,
+    *,
+    dry_run: bool = False,
+    may_start_processes: bool = False,
 ) -> VacuumReport:
-    """Delete the files below `_retained/` whose blocks `classify_blocks` calls "expired".
+    """Delete the files below `_retained/` that only expired snapshots of `dataset` have.
 
     A commit may reinstate such a block at any time. So its file is first hidden from workers, and
     is deleted only if the block is still expired after every commit that could have seen it.
+    `may_start_processes` hashes many small files faster, but imports the main module again.
     """
+    directory, classify_blocks = Path(directory), partial(client.classify_blocks, dataset)
+    if not directory.is_dir():
+        raise NotADirectoryError(f"{directory} is not a directory")
+    hash_files = partial(_hash_retained_files, directory, may_start_processes)
     if dry_run or not (directory / RETAINED_DIRECTORY).is_dir():
-        return _create_report(directory, _hash_retained_files(directory), classify_blocks)
+        return _create_report(directory, hash_files(), classify_blocks)
     hidden_directory = directory / _DELETION_DIRECTORY
     if (lock := acquire_lock(directory / JOURNAL_DIRECTORY / _VACUUM_NAME)) is None:
         raise BlockingIOError(f"Another `block vacuum` of {directory} is running.")
     with lock:
         _restore_files(hidden_directory, directory)  # those of an interrupted call
-        block_ids = _hash_retained_files(directory)
+        block_ids = hash_files()
         report = _create_report(directory, block_ids, classify_blocks)
         try:
             for path in report.deleted:
@@ -62,14 +74,14 @@ def vacuum_directory(
     )
 
 
-def _hash_retained_files(directory: Path) -> dict[str, str]:
+def _hash_retained_files(directory: Path, may_start_processes: bool) -> dict[str, str]:
     """Return the block id of each retained file, which is empty if the file cannot be read."""
     paths = [
         f"{RETAINED_DIRECTORY}/{path}"
         for path in _list_files(directory / RETAINED_DIRECTORY)
         if not path.startswith(f"{_VACUUM_NAME}/")
     ]
-    results = inspect_files(directory, paths, may_start_processes=True)
+    results = inspect_files(directory, paths, may_start_processes)
     return {path: "" if isinstance(item, str) else item.block_id for path, item in results.items()}
 
 

@@ -1,6 +1,7 @@
 """`DeliveryWriter`: a producer's new and removed files, and the delivery that states them."""
 
 import itertools
+import operator
 import os
 import shutil
 from collections.abc import Callable, Iterable, Mapping
@@ -67,7 +68,7 @@ class DeliveryWriter:
                 "name": name,
                 "previous": previous,
                 "parent": parent,
-                "row_count": None if expect_rows is None else expect_rows.__index__(),
+                "row_count": None if expect_rows is None else operator.index(expect_rows),
                 "is_full_list": full,
                 "remove_globs": list_strings(remove),
                 "reinstate": list_strings(reinstate),
@@ -166,7 +167,7 @@ class DeliveryWriter:
             raise FileNotFoundError(f"No earlier file in {self._directory} matches {glob!r}.")
         self._globs.append(glob)
         self._matched_paths.update(paths)
-        if paths and not by_id and (self._header.previous or self._header.parent):
+        if not by_id and (self._header.previous or self._header.parent):
             self._stated_globs.append(glob)
         return paths
 

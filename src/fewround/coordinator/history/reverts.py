@@ -11,7 +11,7 @@ from fewround.protocol.block_table import Block, get_identity
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.deliveries import Addition, Delivery
 from fewround.protocol.history import RevertRequest
-from fewround.store.records import DatasetRecord
+from fewround.store.records import DatasetRecord, HeldBlock
 from fewround.store.repository import Repository
 
 _NAME_PREFIX = "revert-"
@@ -31,7 +31,8 @@ async def create_revert(repository: Repository, name: str, request: RevertReques
             f"Snapshot {snapshot_id} is the first of dataset {name!r}, so no earlier state exists. "
             "Commit a delivery that replaces its files, or run `fewround dataset delete`.",
         )
-    new_name = request.name or f"{_NAME_PREFIX}{request.delivery}"[:_MAXIMUM_NAME_LENGTH]
+    default_name = _NAME_PREFIX + request.delivery.replace("/", "-")  # an old key may have a slash
+    new_name = request.name or default_name[:_MAXIMUM_NAME_LENGTH]
     parent = await repository.load_snapshot(name, parent_id)
     snapshot = await repository.load_snapshot(name, snapshot_id)
     latest = await repository.load_snapshot(name, dataset.latest_snapshot or "")
@@ -39,6 +40,7 @@ async def create_revert(repository: Repository, name: str, request: RevertReques
     def create_delivery() -> Delivery:
         removed, added = snapshot.compare_blocks(parent)
         if new_name not in dataset.deliveries:
+            _check_plain_files(dataset, [(parent, removed), (snapshot, added)])
             _check_unchanged_since(dataset, snapshot_id, latest, removed, added)
             if dataset.is_expired(parent_id) and removed:
                 raise ApiError(
@@ -75,7 +77,8 @@ def _resolve_target(dataset: DatasetRecord, target: str) -> str:
     # A commit without changes gives its names the latest snapshot too, but at a later time.
     commit = record.snapshot, dataset.snapshots[record.snapshot].summary.committed_at
     deliveries = dataset.deliveries.values()
-    backlog = [item.name for item in deliveries if (item.snapshot, item.committed_at) == commit]
+    records = [item for item in deliveries if (item.snapshot, item.committed_at) == commit]
+    backlog = [item.name for item in records[: 1 + sum(item.is_superseded for item in records)]]
     if target not in backlog:
         raise ApiError("conflict", f"Delivery {target!r} changed no file, so nothing is undone.")
     if len(backlog) > 1:
@@ -86,6 +89,18 @@ def _resolve_target(dataset: DatasetRecord, target: str) -> str:
             f"`fewround dataset revert {dataset.name} {record.snapshot}`.",
         )
     return record.snapshot
+
+
+def _check_plain_files(dataset: DatasetRecord, changes: list[tuple[Snapshot, list[Block]]]) -> None:
+    """Raise `ApiError` if a Delta table has a changed block, which its log would change again."""
+    for snapshot, blocks in changes if dataset.table_state.tables else ():
+        entries = snapshot.table.entries.create_view(HeldBlock)
+        if any(entries[get_identity(b.id, b.path, b.row_count)].table for b in blocks):
+            raise ApiError(
+                "conflict",
+                "These changes are those of a Delta table, whose log states its files. RESTORE "
+                "the table's earlier version, and commit it with --table WORKER.",
+            )
 
 
 def _check_unchanged_since(
