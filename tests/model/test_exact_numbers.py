@@ -183,13 +183,6 @@ def test_value_that_may_be_a_widened_float32_of_a_level_needs_a_scale():
     assert list(fit.predict({"x": np.float32([1048576.2])})) == pytest.approx([3], rel=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the powers cannot be centred")
-def test_raw_powers_of_a_year_interact_without_main_effects():
-    indices = np.arange(600)
-    columns = {"a": indices % 3, "year": 2015 + indices % 10, "y": 1 + indices % 7}
-    assert len(fewround.fit(columns, "y ~ C(a):poly(year, 2, raw=True)").params) == 7
-
-
 def test_main_effect_fits_the_raw_powers_of_a_year_by_level():
     indices = np.arange(600)
     columns = {"a": indices % 3, "year": 2015 + indices % 10}

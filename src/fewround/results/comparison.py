@@ -21,7 +21,7 @@ from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.average_levels import AVERAGE_LEVEL, has_average_level
-from fewround.model.design.design import Design, Factor, Term, Variable
+from fewround.model.design.design import Design, Factor, Term, Variable, restore_cells
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import Label
 from fewround.protocol.commit import Change
@@ -157,7 +157,7 @@ class _IndexedFit:
 
 def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
     """Return the changes from `first` to `second`, with shifts in standard errors of `first`."""
-    old_design, new_design = load_model(first)[0], load_model(second)[0]
+    old_design, new_design = (restore_cells(load_model(fit)[0]) for fit in (first, second))
     old_merged, new_merged = (
         merge_factors(design, only_shrunk=True) for design in (old_design, new_design)
     )

@@ -14,7 +14,7 @@ from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import EvaluationError
 from fewround.model.average_levels import AVERAGE_LEVEL, find_open_factors, has_average_level
-from fewround.model.design.design import Design, Factor, Term, Variable
+from fewround.model.design.design import Design, Factor, Term, Variable, restore_cells
 from fewround.model.design.periods import map_later_periods
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray, Label
@@ -81,6 +81,7 @@ class FittedModel:
     def __init__(self, fit: FitResult, evaluations: Sequence[EvaluationResult] = ()) -> None:
         check_evaluations(fit, evaluations)
         design, self.coefficients = load_model(fit)
+        design = restore_cells(design)
         self.design, self._derived = derive_columns(merge_factors(design))
         self._integer_names = list_integer_columns(design, self._derived)
         self.ratio_name = RATIO_NAMES.get(str(fit.model.link))

@@ -13,7 +13,14 @@ import numpy as np
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_summands
 from fewround.expressions.source_text import find_source_text
-from fewround.model.design.design import Design, Factor, Term, Variable, has_basis_column
+from fewround.model.design.design import (
+    Design,
+    Factor,
+    Term,
+    Variable,
+    has_basis_column,
+    restore_cells,
+)
 from fewround.model.design.periods import find_latest_period
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray, Label
@@ -50,6 +57,7 @@ class RatingTable:
 def list_rating_tables(fit: FitResult) -> list[RatingTable]:
     """Return a table for each of the design's terms, in order, and then those of the offset."""
     design, coefficients = load_model(fit)
+    design = restore_cells(design)
     errors = np.array([entry.standard_error or 0.0 for entry in fit.coefficients])
     tables = []
     for term in design.terms:

@@ -12,6 +12,7 @@ from typing import Any, Literal
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fewround.expressions.nodes import ONE, Expression, create_column
 from fewround.protocol.aggregate import FloatArray, Label
@@ -99,6 +100,9 @@ class Term(Struct, frozen=True, kw_only=True):
     # The strength that shrinks every cell. Such a term may overlap others, so it is not centred.
     credibility: float | Literal["auto"] | None = None
     direction: Literal[-1, 0, 1] = 0  # 1 if the effects must increase, -1 if they must decrease
+    # True for a centred power in all rows, which is the working column of the only cell of the
+    # previous term that has no parameter. See `restore_cells`.
+    replaces_cell: bool = False
 
 
 class SplineOptions(Struct, frozen=True, kw_only=True):
@@ -158,6 +162,7 @@ def has_basis_column(design: Design, term: Term) -> bool:
 
 
 Monomial = frozenset[tuple[Expression, int]]
+_Indicators = Iterator[tuple[frozenset[tuple[int, int]], int]]
 
 
 def expand_powers(powers: tuple[Power, ...]) -> Iterator[tuple[Monomial, float]]:
@@ -182,6 +187,18 @@ def find_parameter_indices(design: Design, term: Term, level_indices: Sequence[A
     return np.reshape(term.parameter_indices, shape)[tuple(level_indices)]
 
 
+def restore_cells(design: Design) -> Design:
+    """Return `design` with the terms that the user's coefficients multiply."""
+    terms: list[Term] = []
+    for term in design.terms:
+        if term.replaces_cell:
+            (index,), previous = term.parameter_indices, terms.pop()
+            cells = tuple(index if cell < 0 else cell for cell in previous.parameter_indices)
+            term = replace(previous, parameter_indices=cells)
+        terms.append(term)
+    return design if len(terms) == len(design.terms) else replace(design, terms=tuple(terms))
+
+
 def get_coefficient_transform(design: Design) -> FloatArray:
     """Return the matrix T for which `coefficients = T @ working_parameters`.
 
@@ -192,6 +209,32 @@ def get_coefficient_transform(design: Design) -> FloatArray:
     user, working = np.zeros((size, size)), np.zeros((size, size))
     multipliers = np.ones(size)
     basis: dict[tuple[frozenset[tuple[int, int]], Monomial], int] = {}
+    for term, parameter_index, expansion, monomials in _iterate_columns(design):
+        for indicators, sign in expansion:
+            rows = [basis.setdefault((indicators, key), len(basis)) for key, _ in monomials]
+            for row, (_, coefficient) in zip(rows, monomials, strict=True):
+                working[row, parameter_index] += sign * coefficient
+            if not term.replaces_cell:
+                user[rows[0], parameter_index] = sign
+        if term.variable_index is not None:
+            multipliers[parameter_index] = design.variables[term.variable_index].multiplier
+    replaced = {term.parameter_indices[0] for term in design.terms if term.replaces_cell}
+    for _, parameter_index, expansion, monomials in (
+        _iterate_columns(restore_cells(design)) if replaced else ()
+    ):
+        for indicators, sign in expansion if parameter_index in replaced else ():
+            user[basis.setdefault((indicators, monomials[0][0]), len(basis)), parameter_index] = (
+                sign
+            )
+    transform, differs = np.eye(size), (user != working).any(axis=0)
+    transform[:, differs] = np.linalg.solve(user, working[:, differs])
+    return transform / multipliers[:, None]
+
+
+def _iterate_columns(
+    design: Design,
+) -> Iterator[tuple[Term, int, _Indicators, list[tuple[Monomial, float]]]]:
+    """Yield each parameter's term and index, and the two factors of its working column."""
     for term in design.terms:
         variable = None if term.variable_index is None else design.variables[term.variable_index]
         monomials = _expand_variable(variable)
@@ -201,18 +244,10 @@ def get_coefficient_transform(design: Design) -> FloatArray:
         for cell, parameter_index in zip(cells, term.parameter_indices, strict=True):
             if parameter_index < 0:
                 continue
-            multipliers[parameter_index] = variable.multiplier if variable else 1.0
             expansion = _expand_cell(design, term, cell)
             if term.credibility is not None:  # an indicator that no other term has
                 expansion = iter([(frozenset([(-1, parameter_index)]), 1)])
-            for indicators, sign in expansion:
-                rows = [basis.setdefault((indicators, key), len(basis)) for key, _ in monomials]
-                user[rows[0], parameter_index] = sign
-                for row, (_, coefficient) in zip(rows, monomials, strict=True):
-                    working[row, parameter_index] += sign * coefficient
-    transform, differs = np.eye(size), (user != working).any(axis=0)
-    transform[:, differs] = np.linalg.solve(user, working[:, differs])
-    return transform / multipliers[:, None]
+            yield term, parameter_index, expansion, monomials
 
 
 def _expand_variable(variable: Variable | None) -> list[tuple[Monomial, float]]:
@@ -229,9 +264,7 @@ def _expand_variable(variable: Variable | None) -> list[tuple[Monomial, float]]:
     return monomials
 
 
-def _expand_cell(
-    design: Design, term: Term, cell: tuple[int, ...]
-) -> Iterator[tuple[frozenset[tuple[int, int]], int]]:
+def _expand_cell(design: Design, term: Term, cell: tuple[int, ...]) -> _Indicators:
     """Yield signed products of (factor, level) indicators whose sum is the cell's indicator."""
     choices: list[list[tuple[tuple[int, int] | None, int]]] = []
     for factor_index, level in zip(term.factor_indices, cell, strict=True):

@@ -103,6 +103,12 @@ def _has_valid_indices(design: Design) -> bool:
             return False
         if len(term.parameter_indices) != np.prod([sizes[i] for i in term.factor_indices]):
             return False
+    for previous, term in zip((None, *design.terms), design.terms, strict=False):
+        has_cell = (
+            previous and not previous.replaces_cell and previous.parameter_indices.count(-1) == 1
+        )
+        if term.replaces_cell and not (has_cell and len(term.parameter_indices) == 1):
+            return False
     used = sorted(i for term in design.terms for i in term.parameter_indices if i != -1)
     return used == list(range(len(design.parameter_names)))
 

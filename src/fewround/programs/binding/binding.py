@@ -410,7 +410,10 @@ def _add_terms(
 ) -> Steps[Design]:
     if not coded_terms:
         raise RefusalError("invalid_model", "The model has no parameters. Add an intercept.")
-    indices = {plan: index for index, plan in enumerate(dict.fromkeys(filter(None, plans)))}
+    is_penalized = design.specification.alpha or any(t.source.credibility for t in coded_terms)
+    common_plans = [None if is_penalized or not plan else plan.common for plan in plans]
+    distinct_plans = dict.fromkeys(filter(None, (*plans, *common_plans)))
+    indices = {plan: index for index, plan in enumerate(distinct_plans)}
     numbers = statistics.numbers
     if queries := [
         InputQuery(plan.input, "number") for plan in indices if plan.input.expression not in numbers
@@ -422,17 +425,21 @@ def _add_terms(
                 yield from summarize_inputs(design.specification, roles, queries, "ranges", run)
             ).numbers
         )
-    terms = tuple(
-        Term(
-            name=term.name,
-            factor_indices=term.factor_indices,
+    terms = []
+    for coded, plan, common in zip(coded_terms, plans, common_plans, strict=True):
+        first, *others = coded.parameter_indices
+        term = Term(
+            name=coded.name,
+            factor_indices=coded.factor_indices,
             variable_index=None if plan is None else indices[plan],
-            parameter_indices=tuple(term.parameter_indices),
-            credibility=term.source.credibility,
-            direction=next((component.direction for component in term.source.components), 0),
+            parameter_indices=(-1 if common else first, *others),
+            credibility=coded.source.credibility,
+            direction=next((component.direction for component in coded.source.components), 0),
         )
-        for term, plan in zip(coded_terms, plans, strict=True)
-    )
+        terms.append(term)
+        if common:
+            term = replace(term, factor_indices=(), parameter_indices=(first,), replaces_cell=True)
+            terms.append(replace(term, variable_index=indices[common]))
     variables = [plan.create_variable(numbers) for plan in indices]
     variables += list_spline_arguments(design, statistics)
-    return replace(design, variables=tuple(variables), terms=terms)
+    return replace(design, variables=tuple(variables), terms=tuple(terms))

@@ -4,6 +4,7 @@
 they are not, and `get_coefficient_transform` recovers the coefficients of the columns as written.
 """
 
+import dataclasses
 import itertools
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
@@ -21,6 +22,7 @@ from fewround.programs.binding.column_statistics import NumberSummary
 from fewround.protocol.aggregate import FloatArray
 
 _MAXIMUM_EXPONENT = 8  # a higher power is an input of its own
+_MAXIMUM_UNSHIFTED_MEAN = 10.0  # in standard deviations; the powers of a larger one nearly span 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,6 +31,7 @@ class VariablePlan:
     powers: tuple[Power, ...]
     multiplier: float
     is_centered: bool
+    common: "VariablePlan | None" = None  # of the term that replaces one cell; see `Term`
 
     def create_variable(self, numbers: Mapping[Expression, NumberSummary]) -> Variable:
         variable = numbers[self.input.expression].create_variable(self.input, self.is_centered)
@@ -96,7 +99,7 @@ def plan_variables(
                 raise RefusalError("aliasing", message, names)
             owners[factors, monomial] = term.name
     return [
-        _shift_powers(plan, _list_subspaces(term), owners, numbers)
+        _plan_shifts(plan, term, owners, numbers)
         if plan and term.source.credibility is None
         else plan
         for term, plan in zip(terms, plans, strict=True)
@@ -145,6 +148,28 @@ def _list_subspaces(term: CodedTerm) -> list[frozenset[int]]:
         frozenset(index for index in subset if index is not None)
         for subset in itertools.product(*choices)
     ]
+
+
+def _plan_shifts(
+    plan: VariablePlan,
+    term: CodedTerm,
+    spanned: Mapping[tuple[frozenset[int], Monomial], str],
+    numbers: Mapping[Expression, NumberSummary],
+) -> VariablePlan:
+    """Return `plan` with its shifts, and with those that only the sum of the term's cells allows.
+
+    `1 + C(a):year + C(a):I(year ** 2)` spans `(year - 2020) ** 2` in all rows, but in no cell.
+    """
+    own = _shift_powers(plan, _list_subspaces(term), spanned, numbers)
+    if any(term.is_reduced) or len(term.parameter_indices) < 2:
+        return own
+    common = _shift_powers(plan, [frozenset()], spanned, numbers)
+    needs_common = any(
+        abs(new.shift - old.shift) > _MAXIMUM_UNSHIFTED_MEAN * numbers[new.expression].deviation
+        for new, old in zip(common.powers, own.powers, strict=True)
+        if new.shift
+    )
+    return dataclasses.replace(own, common=common) if needs_common else own
 
 
 def _shift_powers(

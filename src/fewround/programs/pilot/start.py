@@ -17,6 +17,7 @@ from fewround.model.design.design import (
     Power,
     Variable,
     find_parameter_indices,
+    restore_cells,
 )
 from fewround.model.design.predictor_bounds import IndexArray
 from fewround.model.design.saved import convert_to_working, load_model
@@ -49,7 +50,8 @@ def convert_start(design: Design, start: SavedFit) -> FloatArray:
     term at zero. Equal designs keep their coefficients exactly.
     """
     earlier, earlier_coefficients = load_model(start)
-    earlier = _move_knots(earlier, design)
+    working, design = design, restore_cells(design)
+    earlier = _move_knots(restore_cells(earlier), design)
     size = len(design.parameter_names)
     cells = np.full((len(design.factors), size), -1, np.intp)
     bases = _get_polynomial_bases(earlier) | _get_polynomial_bases(design)
@@ -77,7 +79,7 @@ def convert_start(design: Design, start: SavedFit) -> FloatArray:
     for _ in range(2):  # the first step leaves large coefficients' rounding errors in small ones
         if (residuals := predictors - rows @ coefficients).any():
             coefficients[is_free] += np.linalg.lstsq(rows[:, is_free] / norms, residuals)[0] / norms
-    return convert_to_working(design, coefficients)
+    return convert_to_working(working, coefficients)
 
 
 def _complete_cells(design: Design, cells: IndexArray) -> list[IndexArray]:
