@@ -5,6 +5,7 @@ import tomllib
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 
 from tests.support.designs import bind_tables, create_table
@@ -33,6 +34,11 @@ def create_policies(row_count=400):
         driver_age=generator.integers(18, 90, row_count),
         accident_year=generator.integers(2018, 2025, row_count),
         start=np.datetime64("2020-01-01") + generator.integers(0, 900, row_count),
+        month=generator.choice(["2024-01", "2024-07"], row_count),
+        renewal=generator.choice(["07/24", "01/25"], row_count),
+        month_number=generator.integers(1, 13, row_count),
+        postcode=generator.choice(["E1", "N1"], row_count),
+        risk=pd.Categorical.from_codes(np.arange(row_count) % 2, ["low", "medium"], ordered=True),
         policy_id=np.arange(row_count),
         **{"sales channel": generator.choice(["web", "broker"], row_count)},
     )
