@@ -145,8 +145,9 @@ def find_run_result(history, kind):
 
 def shift_documents(history):
     for call, text in history.list_responses("get_model_result"):
-        shift_estimate(document := json.loads(text))
-        call["response"] = json.dumps(document)
+        if call["request"]["name"] == "model-0":  # a monotonic fit has no standard errors
+            shift_estimate(document := json.loads(text))
+            call["response"] = json.dumps(document)
 
 
 def get_last_listing(history):
