@@ -200,3 +200,14 @@ def test_decimal_partitions_with_one_float64_need_to_be_text(cluster, directory,
     else:
         with pytest.raises(CommitRefusedError, match="text"):
             cluster.client.commit_dataset(directory.name)
+
+
+def test_typed_partition_of_a_table_is_text_only_by_a_declaration(cluster, directory):
+    write_deltalake(directory, create_table(["01", "12"]), partition_by=["x"])
+    cluster.client.commit_dataset(directory.name)
+    options = {"mode": "overwrite", "schema_mode": "overwrite", "partition_by": ["x"]}
+    write_deltalake(directory, create_table([1, 12]), **options)
+    with pytest.raises(CommitRefusedError, match="x=TYPE"):
+        cluster.client.commit_dataset(directory.name)
+    outcome = cluster.client.commit_dataset(directory.name, column_types={"x": "number"})
+    assert outcome["column_types"]["x"] == "number"

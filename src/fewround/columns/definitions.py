@@ -7,7 +7,6 @@ from datetime import datetime
 from itertools import pairwise
 from typing import Any
 
-import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
@@ -20,7 +19,6 @@ from fewround.columns.logical_types import (
     get_field_zone,
     get_stored_type,
 )
-from fewround.columns.operations import convert_to_labels
 from fewround.errors import RefusalError, suggest_match
 from fewround.protocol.rows import UTC_ZONE, ColumnKind
 from fewround.protocol.schema import (
@@ -70,37 +68,21 @@ def describe_partition(text: str, written_kind: LogicalKind | None = None) -> Co
     if text in PARTITION_NULLS:
         return ColumnDefinition(ColumnType("text"), is_partition=True, has_only_nulls=True)
     is_long_integer = re.fullmatch("-?[1-9][0-9]{18}", text) and -(2**63) <= int(text) < 2**63
-    is_integer = is_long_integer or PARTITION_INTEGER.fullmatch(text)
-    if is_integer or _PARTITION_FLOAT.fullmatch(text):
+    if is_long_integer or PARTITION_INTEGER.fullmatch(text) or _PARTITION_FLOAT.fullmatch(text):
         fraction = text.partition(".")[2]
         return ColumnDefinition(
             ColumnType("number"),
             fraction_lengths=(len(fraction),) if fraction else (),
             has_padded_fraction=bool(re.fullmatch("[0-9]+0", fraction)),
             is_partition=True,
-            has_noncanonical_text=not is_integer and text != _format_entry("float", float(text)),
         )
     kind: LogicalKind = "text"
-    canonical_text = text.lower() if text.lower() in ("true", "false") else text
     if ISO_TIME.fullmatch(text):
         with suppress(ValueError):
-            canonical_text = _format_time(text)
+            datetime.fromisoformat(text)
             kind = "timestamp" if ":" in text else "date"
-    return ColumnDefinition(
-        ColumnType(kind),
-        has_padded_integer=bool(re.fullmatch("0[0-9]+", text)),
-        is_partition=True,
-        has_noncanonical_text=text != canonical_text,
-    )
-
-
-def _format_time(text: str) -> str:
-    time = np.datetime64(datetime.fromisoformat(text).replace(tzinfo=None), "us")
-    return _format_entry("timestamp", time)
-
-
-def _format_entry(kind: ColumnKind, entry: object) -> str:
-    return str(convert_to_labels(kind, np.array([entry]))[0])
+    is_padded = bool(re.fullmatch("0[0-9]+", text))
+    return ColumnDefinition(ColumnType(kind), has_padded_integer=is_padded, is_partition=True)
 
 
 def infer_definition(definitions: Collection[ColumnDefinition]) -> ColumnDefinition:
@@ -144,7 +126,6 @@ def extend_definition(
         any(item.has_padded_integer for item in items),
         all(item.is_partition for item in items),
         is_unordered and bool(categories or orders),
-        any(item.has_noncanonical_text for item in items),
         all(item.has_only_nulls for item in items),
         any(item.has_unstored_order for item in items),
         table_type=definition.table_type,

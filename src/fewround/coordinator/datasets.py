@@ -313,8 +313,6 @@ async def _check_content(
     )
     if compare_rows and not comparison.obstacles:
         comparison = await compare_rows(difference, change)
-        if change.fall_back_to_text(comparison.obstacles):
-            comparison = await compare_rows(difference, change)
     if not comparison.obstacles and (
         obstacles := await asyncio.to_thread(check_partition_spellings, difference, change.schema)
     ):

@@ -22,7 +22,6 @@ from fewround.errors import abbreviate_names, suggest_match
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.schema import (
     ColumnDefinition,
-    ColumnType,
     Schema,
     decode_schema,
     format_definition,
@@ -68,10 +67,16 @@ class SchemaChange:
         self._delivered = self._list_definitions(
             difference.replicas.blocks.select_items(difference.added)
         )
+        inventories = difference.replicas.inventories.values()
+        self._table_schemas = {
+            x for item in inventories if item.is_table for x in item.schemas if x
+        }
         self._kept = {
-            name: definition
-            for name, definition in self._find_kept_definitions().items()
-            if not self._receives_first_values(name, definition)
+            name: item
+            for name, item in self._find_kept_definitions().items()
+            if item.type.is_declared
+            or not item.has_only_nulls
+            or all(file.has_only_nulls for file in self._delivered.get(name, ()))
         }
         self.schema: Schema = dict(self._kept)
         for name, declared in self._declared.items():
@@ -114,8 +119,6 @@ class SchemaChange:
                 items = self._difference.replicas.blocks.select_items(self._difference.added)
                 keys = [key for key, x in items if self._find_file_schema(key, x) in schemas]
                 yield self._create_obstacle(name, keys)
-            elif name not in self._declared and (keys := self._list_relabelled_blocks(name)):
-                yield self._create_obstacle(name, keys)
 
     def check_conversions(self, mistyped: Mapping[str, Sequence[str]]) -> list[Obstacle]:
         """`mistyped` has, by block, the columns whose values do not convert to `schema`."""
@@ -123,27 +126,9 @@ class SchemaChange:
         for key, names in mistyped.items():
             for name in names:
                 is_new = key in self._difference.added and self.schema[name].type.kind != "mixed"
-                if is_new or name in self._declared or self._can_fall_back(name):
+                if is_new or name in self._declared:
                     keys_by_column[name].append(key)
         return [self._create_obstacle(name, keys) for name, keys in sorted(keys_by_column.items())]
-
-    def fall_back_to_text(self, obstacles: Sequence[Obstacle]) -> bool:
-        """Return whether `schema` has changed."""
-        names = [name for item in obstacles for name in item.columns if self._can_fall_back(name)]
-        for name in names:
-            self.schema[name] = replace(self.schema[name], type=ColumnType("text"))
-        return bool(names)
-
-    def _can_fall_back(self, name: str) -> bool:
-        """Return whether this commit has inferred the type, from files of which some have text."""
-        if name in self._kept and self._stored is not None:
-            return False
-        files = self._earlier if name in self._kept else self._delivered
-        return (
-            name not in self._declared
-            and self.schema[name].type.kind != "text"
-            and any(x.type.kind == "text" and not x.has_only_nulls for x in files.get(name, ()))
-        )
 
     @cached_property
     def _earlier(self) -> _FileDefinitions:
@@ -160,12 +145,11 @@ class SchemaChange:
         if difference.latest.row_count > dropped_row_count:
             return self._complete_schema(stored)
         # A conversion to Delta changes every block id, and months 10 to 12 may replace 01 to 03.
-        has_table = any(item.is_table for item in difference.replicas.inventories.values())
         return {
             name: replace(item, is_complete=True)
             for name, item in stored.items()
             if item.is_partition and item.type.kind == "text"
-            if has_table or item.has_padded_integer
+            if self._table_schemas or item.has_padded_integer
         } | {
             name: ColumnDefinition(
                 item.type, () if item.is_unordered else item.categories, is_complete=True
@@ -177,9 +161,10 @@ class SchemaChange:
     def _complete_schema(self, stored: Schema) -> Schema:
         """Add what a schema of format 4 lacks, once all of its files are held."""
         difference, held = self._difference, self._difference.replicas.blocks
-        if all(item.is_complete for item in stored.values()) or not self._delivered:
-            return stored
-        if not all(key in held or key in difference.dropped for key in difference.latest):
+        is_needed = self._delivered and not all(item.is_complete for item in stored.values())
+        if not (
+            is_needed and all(key in held or key in difference.dropped for key in difference.latest)
+        ):
             return stored
         return {
             name: item if item.is_complete else complete_definition(item, self._earlier[name])
@@ -188,42 +173,12 @@ class SchemaChange:
 
     def _apply_table_types(self) -> Iterator[str]:
         """Put the present types of the tables into `schema`, and yield each column that changes."""
-        inventories = self._difference.replicas.inventories.values()
-        contents = {content for item in inventories if item.is_table for content in item.schemas}
-        schemas = [decode_schema(content) for content in contents - {b""}]
+        schemas = list(map(decode_schema, self._table_schemas))
         for name, definition in self.schema.items() if schemas else ():
             files = [replace(schema[name], stored_type="") for schema in schemas if name in schema]
             self.schema[name] = apply_writer_types(replace(definition, table_type=""), files)
             if self.schema[name] != definition:
                 yield name
-
-    def _receives_first_values(self, name: str, kept: ColumnDefinition) -> bool:
-        has_values = any(not item.has_only_nulls for item in self._delivered.get(name, ()))
-        return has_values and kept.has_only_nulls and not kept.type.is_declared
-
-    def _list_relabelled_blocks(self, name: str) -> list[str]:
-        """Return the new files whose Delta table has a type for a text column with labels like 01.
-
-        A typed value loses that spelling. A declared type accepts it, except for committed rows.
-        """
-        difference, column_type = self._difference, self.schema[name].type
-        stored = (self._stored or {}).get(name) or self._kept.get(name)
-        has_spelling = stored and (stored.has_padded_integer or stored.has_noncanonical_text)
-        schemas = {
-            content
-            for item, contents in self._delivered[name].items()
-            if item.is_partition and item.type.kind != "text"
-            for content in contents
-        }
-        if not (has_spelling and schemas and column_type.kind == "text"):
-            return []
-        keys = () if column_type.is_declared and not difference.dropped else difference.added
-        return [
-            key
-            for key, block in difference.replicas.blocks.select_items(keys)
-            if any(difference.replicas.inventories[worker].is_table for worker in block.holders)
-            and self._find_file_schema(key, block) in schemas
-        ]
 
     def _find_conflicts(self, name: str) -> list[ColumnDefinition]:
         definition, delivered = self.schema[name], self._delivered[name]
@@ -232,6 +187,14 @@ class SchemaChange:
         is_inferred_number = definition.type.kind == "number" and not definition.type.is_declared
         if is_inferred_number and has_ambiguous_fractions(definition):
             return [item for item in delivered if item.fraction_lengths]
+        # A table's typed value has lost its spelling, which only new rows of declared text may.
+        is_relabelled = definition.has_padded_integer and self._difference.dropped
+        if definition.type.kind == "text" and (is_relabelled or not definition.type.is_declared):
+            typed = (item for item in delivered if item.is_partition and item.type.kind != "text")
+            if found := [
+                item for item in typed if self._table_schemas.intersection(delivered[item])
+            ]:
+                return found
         ordered = [item for item in delivered if not item.is_unordered]
         return [x for x in ordered if contradicts_order(definition.categories, x.categories)]
 
@@ -247,21 +210,19 @@ class SchemaChange:
             expected = "the type number, in which directories such as 1.1 and 1.10 are equal"
         else:
             expected = f"the type {_describe_definition(definition)}"
+        types = "number, boolean, text, date, timestamp[:ZONE] or an order such as 'low<high'"
+        if definition.type.has_local_zone and not definition.type.source_zone:
+            source = format_type(replace(definition.type, source_zone="ZONE"))
+            types += f". For times without a zone or an offset that are in ZONE, it is {source}"
         [obstacle] = report_examples(
             "column_type",
             f"Column {name!r} has {expected}. These files have {abbreviate_names(found)}, which "
             "does not convert to it without loss or ambiguity",
             map(describe_path, paths or ["none"]),
             "Deliver them again with the dataset's type. To change the type of the whole column, "
-            f"add --column-type {name}=TYPE, where TYPE is number, boolean, text, date, timestamp, "
-            "timestamp:ZONE or an order such as 'low<high'.",
+            f"add --column-type {name}=TYPE, where TYPE is {types}.",
         )
-        obstacle = replace(obstacle, columns=(name,))
-        if definition.type.has_local_zone and not definition.type.source_zone:
-            declaration = format_type(replace(definition.type, source_zone="ZONE"))
-            hint = f"For times without a zone or an offset that are in ZONE, TYPE is {declaration}."
-            return replace(obstacle, message=f"{obstacle.message} {hint}")
-        return obstacle
+        return replace(obstacle, columns=(name,))
 
     def _list_definitions(self, items: Iterable[tuple[str, HeldBlock]]) -> _FileDefinitions:
         """Omit the types that no model reads, unless the column is declared."""

@@ -70,8 +70,6 @@ class ColumnDefinition(Struct, frozen=True, omit_defaults=True):
     has_padded_integer: bool = False
     is_partition: bool = False  # no file stores the column
     is_unordered: bool = False  # of a pandas categorical: `categories` only arranges its levels
-    # A directory such as `x=True` or `x=5.0` is not the text to which its value converts.
-    has_noncanonical_text: bool = False
     has_only_nulls: bool = False  # unless it is declared, `type` is then arbitrary
     has_unstored_order: bool = False  # a file marks the text as ordered, but lacks its categories
     stored_type: str = ""  # only of one file; see `Column.stored_type`

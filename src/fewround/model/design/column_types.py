@@ -114,7 +114,13 @@ def interpret_column(name: str, column: Column, roles: Roles, is_legacy: bool = 
             converted, column_type.declared_scale if is_legacy else column_type.scale
         )
     except ConversionError as error:
-        raise ConversionError(_describe_error(name, column, column_type, error)) from None
+        problem = (
+            f"has the type {format_type(column_type)} in the model, but holds"
+            f" {KIND_NAMES[column.kind]} that does not convert to it without loss or ambiguity."
+            " Convert the values, or declare another type for the data and fit a new model."
+        )
+        error.problem = error.problem or problem
+        raise ConversionError(error.describe(name)) from None
     if column.stored_type:
         column = dataclasses.replace(column, stored_type="")
     if is_legacy:
@@ -143,18 +149,6 @@ def _convert_operand(column: Column, column_type: ColumnType) -> Column:
     if is_local_time and column_type.kind == "text" and not column_type.is_declared:
         return column
     return convert_to_type(column, column_type)
-
-
-def _describe_error(
-    name: str, column: Column, column_type: ColumnType, error: ConversionError
-) -> str:
-    if error.problem:
-        return error.describe(name)
-    return (
-        f"Column {name!r} has the type {format_type(column_type)} in the model, but holds"
-        f" {KIND_NAMES[column.kind]} that does not convert to it without loss or ambiguity."
-        " Use one type for both, or fit a new model."
-    )
 
 
 def adapt_type(saved: ColumnType, source: ColumnType | None) -> ColumnType:

@@ -30,14 +30,12 @@ def find_conflicting_columns(first: Roles, second: Roles) -> set[str]:
     return names
 
 
-def list_known_kinds(roles: Roles) -> list[tuple[str, str]]:
-    return [(name, item.kind) for name, item in roles.column_types if item.kind != "stored"]
-
-
 def find_hash_conflicts(first: Roles, second: Roles, expressions: Iterable[Expression]) -> set[str]:
     """Return the columns that `expressions` hash, and that the two read with different kinds."""
-    kinds, others = (dict(list_known_kinds(roles)) for roles in (first, second))
-    names = {name for name, kind in others.items() if kinds.get(name, kind) != kind}
+    kinds = {name: item.kind for name, item in first.column_types if item.kind != "stored"}
+    names = {
+        key for key, x in second.column_types if x.kind not in ("stored", kinds.get(key, x.kind))
+    }
     return names & find_hashed_columns(expressions)
 
 

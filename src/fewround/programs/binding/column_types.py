@@ -1,6 +1,6 @@
 """The step that gives the columns of a model their types."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from msgspec.structs import replace
 
@@ -45,8 +45,8 @@ def bind_plan_types(
 def bind_column_types(
     roles: Roles,
     names: Iterable[str],
-    ordered_names: Iterable[str] = (),
-    decimal_names: Iterable[str] = (),
+    ordered_names: Container[str] = (),
+    decimal_names: Container[str] = (),
     allows_utc_reading: bool = True,
 ) -> Steps[tuple[Roles, Schema]]:
     """Return `roles` with a type for each of `names` that the rows have, and their definitions.
@@ -55,25 +55,23 @@ def bind_column_types(
     `decimal_names`, and `_check_clock` for `allows_utc_reading`.
     """
     schema, saved = (yield from _read_schema(tuple(names))), dict(roles.column_types)
-    types = {name: item.type for name, item in schema.items() if name not in saved}
     unzoned = tuple(x for x in schema if x in saved and _ignores_zone(saved[x], schema[x].type))
     for name, files in (yield from _read_file_definitions(unzoned)).items():
         saved[name] = _check_clock(name, saved[name], schema[name].type, files, allows_utc_reading)
     for name in saved.keys() & schema.keys():
         saved[name] = _adapt_saved_type(name, saved[name], schema[name])
-    types |= saved
+    types = {}
     for name, definition in schema.items():
-        _check_table_type(name, types[name], definition.table_type)
-    for name in types.keys() & decimal_names:
-        if types[name].kind == "number" and types[name].scale is None:
-            types[name] = replace(types[name], scale="shortest")
-    roles = replace(roles, column_types=tuple(saved.items()))
-    for name in schema.keys() & ordered_names:
-        if schema[name].type.kind == types[name].kind == "text":
-            types[name] = replace(types[name], order=_choose_order(schema[name]))
-        elif schema[name].type.kind != "text":
-            _check_ascending_order(name, schema[name])
-    return add_column_types(roles, types), schema
+        item = saved.get(name, definition.type)
+        _check_table_type(name, item, definition.table_type)
+        if name in decimal_names and item.kind == "number" and item.scale is None:
+            item = replace(item, scale="shortest")
+        if name in ordered_names and definition.type.kind != "text":
+            _check_ascending_order(name, definition)
+        elif name in ordered_names and item.kind == "text":
+            item = replace(item, order=_choose_order(definition))
+        types[name] = item
+    return add_column_types(replace(roles, column_types=tuple(saved.items())), types), schema
 
 
 def _read_schema(names: tuple[str, ...]) -> Steps[Schema]:
