@@ -53,6 +53,16 @@ def multiply_nearly_diagonal(left: FloatArray, right: FloatArray) -> FloatArray:
     return np.asarray(product)
 
 
+def invert_nearly_diagonal(matrix: FloatArray) -> FloatArray:
+    """Return the inverse, with a dense solution only for the rows that are not diagonal."""
+    diagonal = matrix.diagonal()
+    is_dense = (np.count_nonzero(matrix, axis=1) > 1) | (diagonal == 0)
+    inverse = np.diag(1 / np.where(is_dense, 1.0, diagonal))
+    right = np.where(is_dense, inverse[is_dense], -matrix[is_dense] * inverse.diagonal())
+    inverse[is_dense] = np.linalg.solve(matrix[np.ix_(is_dense, is_dense)], right)
+    return inverse
+
+
 def transform_symmetric(matrix: FloatArray, basis: FloatArray) -> FloatArray:
     """Return `basis.T @ matrix @ basis` for a `basis` that is nearly diagonal."""
     return multiply_nearly_diagonal(basis.T, multiply_nearly_diagonal(basis.T, matrix).T)
@@ -62,11 +72,18 @@ def compute_column_norms(information: FloatArray) -> FloatArray:
     return np.asarray(np.sqrt(np.maximum(information.diagonal(), 0.0)))
 
 
-def compute_semidefinite_root(matrix: FloatArray) -> FloatArray:
-    """Return a square R such that R Rᵀ is `matrix`, without its directions of rounding error."""
-    scales = np.sqrt(np.where(matrix.diagonal() > 0, matrix.diagonal(), np.inf))
-    factor, pivots, rank, _ = dpstrf(matrix / scales / scales[:, None], lower=True)
-    root = np.zeros_like(matrix)
+def compute_semidefinite_root(matrix: FloatArray, diagonal: FloatArray | None = None) -> FloatArray:
+    """Return a square R such that R Rᵀ is `matrix`, without its directions of rounding error.
+
+    If `matrix` is a difference, `diagonal` is the minuend's, which sets the size of that error.
+    """
+    diagonal = matrix.diagonal() if diagonal is None else diagonal
+    scales = np.sqrt(np.where(diagonal > 0, diagonal, np.inf))
+    tolerance = len(matrix) * EPSILON / 2
+    scaled, root = matrix / scales / scales[:, None], np.zeros_like(matrix)
+    if not (scaled.diagonal() > tolerance).any():  # LAPACK accepts any positive first pivot
+        return root
+    factor, pivots, rank, _ = dpstrf(scaled, tolerance, lower=True)
     root[pivots - 1, :rank] = np.tril(factor)[:, :rank]
     return np.asarray(root * np.where(np.isinf(scales), 0.0, scales)[:, None])
 

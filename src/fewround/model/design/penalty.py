@@ -23,19 +23,25 @@ from fewround.model.design.curve_constraints import (
 )
 from fewround.model.design.design import Design, Term
 from fewround.model.design.predictor_bounds import IndexArray
+from fewround.model.matrices import invert_nearly_diagonal, multiply_nearly_diagonal
 from fewround.protocol.aggregate import FloatArray
 
 Mask = NDArray[np.bool_]
 
 
 @dataclass(frozen=True, slots=True)
-class CredibilityGroup:
-    """The coefficients b of one formula term, whose penalty is `strength` * |b|² / 2."""
+class PenaltyGroup:
+    """Coefficients b of one formula term, whose penalty is `strength` * Σ `weights` b² / 2.
+
+    A term with credibility is one group with unit weights. A smooth term has one for each margin.
+    """
 
     term: str
     indices: IndexArray
+    weights: FloatArray  # positive
     strength: float
     is_estimated: bool
+    is_smooth: bool = False
     # Of an estimated strength: the last round's change of its logarithm, and the next one's limit.
     log_change: float = 0.0
     log_change_limit: float = 32.0
@@ -57,7 +63,7 @@ class Penalty:
     curve_constraints: CurveConstraints  # of u[is_curve]
     is_restricted: Mask  # penalized, or part of a monotonic term
     net_weights: FloatArray  # of each coefficient in the elastic net: 0 or 1
-    groups: tuple[CredibilityGroup, ...]
+    groups: tuple[PenaltyGroup, ...]
     coefficient_aliases: FloatArray  # see `find_aliases`
     aliases: FloatArray  # the same in working parameters
     weight_total: float  # multiplies `alpha`
@@ -69,7 +75,7 @@ class Penalty:
         """The quadratic penalty of each coefficient."""
         weights = self.net_weights * (self.weight_total * self.alpha * (1 - self.l1_ratio))
         for group in self.groups:
-            weights[group.indices] = group.strength
+            weights[group.indices] += group.strength * group.weights
         return weights
 
     @cached_property
@@ -203,7 +209,9 @@ def create_penalty(
         if first.credibility is not None:
             is_estimated = first.credibility == "auto"
             strength = initial_strength if is_estimated else float(first.credibility)
-            groups.append(CredibilityGroup(name, indices, strength, is_estimated))
+            groups.append(
+                PenaltyGroup(name, indices, np.ones(len(indices)), strength, is_estimated)
+            )
         elif specification.alpha and not _is_intercept(first):
             net_weights[indices] = 1.0
         if first.direction:
@@ -258,8 +266,9 @@ def select_free_terms(design: Design) -> tuple[Design, list[int]]:
 def _relate_coordinates(
     differences: FloatArray, is_restricted: Mask, transform: FloatArray
 ) -> tuple[FloatArray, FloatArray]:
-    matrix = np.where(is_restricted[:, None], differences @ transform, np.eye(len(transform)))
-    return matrix, np.asarray(np.linalg.inv(matrix))
+    rows = multiply_nearly_diagonal(differences, transform)
+    matrix = np.where(is_restricted[:, None], rows, np.eye(len(transform)))
+    return matrix, invert_nearly_diagonal(matrix)
 
 
 def _constrain_curves(

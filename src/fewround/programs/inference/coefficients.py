@@ -137,8 +137,7 @@ def apply_penalty_to_result(result: FitResult, solution: Solution) -> FitResult:
         structs.replace(entry, statistic=None, p_value=None) if is_restricted else entry
         for entry, is_restricted in zip(result.coefficients, penalty.is_restricted, strict=True)
     ]
-    tests = [test for test in result.term_tests if all(test.term != g.term for g in groups)]
-    result = structs.replace(result, penalty=summary, coefficients=coefficients, term_tests=tests)
+    result = structs.replace(result, penalty=summary, coefficients=coefficients)
     if penalty.has_valid_errors:
         return result
     absent = dict.fromkeys(("standard_error", "statistic", "p_value", "lower", "upper"))

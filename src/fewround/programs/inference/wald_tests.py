@@ -13,9 +13,11 @@ from fewround.protocol.results import TermTest
 def compute_term_tests(
     design: Design, estimate: FloatArray, covariance: Covariance
 ) -> list[TermTest]:
-    """Return, for each term of the formula, the test that all its coefficients are zero."""
+    """Return, for each term that is not shrunk, the test that all its coefficients are zero."""
     indices_by_term: dict[str, list[int]] = {}
     for term in design.terms:
+        if term.credibility is not None:
+            continue
         indices = indices_by_term.setdefault(term.name, [])
         indices += [index for index in term.parameter_indices if index >= 0]
     tests = []

@@ -10,11 +10,6 @@ from fewround.model.design.penalty import Penalty
 from fewround.model.matrices import Decomposition
 from fewround.passes.newton.row_extremes import RowExtremesRequest
 from fewround.programs.newton.certificate import Certificate, certify_score
-from fewround.programs.newton.credibility import (
-    are_strengths_stationary,
-    record_strength_changes,
-    solve_with_credibility,
-)
 from fewround.programs.newton.credibility_dispersion import estimate_credibility_dispersion
 from fewround.programs.newton.curvature import certify_within_range
 from fewround.programs.newton.objective import Objective
@@ -24,6 +19,11 @@ from fewround.programs.newton.quadratic_model import create_quadratic_model
 from fewround.programs.newton.round_sums import RoundSums, Score
 from fewround.programs.newton.rounding import bound_rounding
 from fewround.programs.newton.steps import adjust_penalized_step, adjust_step, shorten_step
+from fewround.programs.newton.strengths import (
+    are_strengths_stationary,
+    record_strength_changes,
+    solve_with_strengths,
+)
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
 
@@ -34,7 +34,7 @@ _MAXIMUM_CORRECTED_CHANGE = 50.0
 class NewtonStep:
     """The minimum of the quadratic model of `sums`."""
 
-    objective: Objective  # with any credibility that `sums` estimate
+    objective: Objective  # with any strengths that `sums` estimate
     sums: RoundSums
     step: FloatArray  # from `sums.estimate`
     decomposition: Decomposition  # of the information in the free directions, with any penalty's
@@ -126,7 +126,7 @@ def compute_newton_step(objective: Objective, sums: RoundSums) -> NewtonStep:
 def _compute_penalized_step(objective: Objective, penalty: Penalty, sums: RoundSums) -> NewtonStep:
     estimate_dispersion = partial(estimate_credibility_dispersion, objective, sums)
     model = create_quadratic_model(penalty, sums.estimate, sums.gradient, sums.hessian)
-    step = solve_with_credibility(penalty, model, estimate_dispersion)
+    step = solve_with_strengths(penalty, model, estimate_dispersion)
     if step is None:
         return NewtonStep(objective, sums, np.zeros(len(model.score)), Decomposition(sums.hessian))
     if sums.is_sampled:

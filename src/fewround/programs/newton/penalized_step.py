@@ -134,10 +134,12 @@ def solve_penalized_step(
     """Return None if the information is indefinite. `start` is a `point` near the minimum."""
     is_smooth = penalty.groups and not penalty.has_kink.any()
     if is_smooth and (inverse := model.invert_information(penalty, ~penalty.has_kink)):
-        return PenalizedStep(penalty, model, model.find_minimum(penalty, inverse[0]))
+        root = inverse[0]
+        point = model.find_minimum(penalty, lambda score: root @ (score @ root))
+        return PenalizedStep(penalty, model, point)
     if start is None:
         start = model.origin * (model.find_nonzero_coordinates() | ~penalty.has_kink)
-    point = minimize_kinked_quadratic(
+    minimum = minimize_kinked_quadratic(
         model.information + penalty.matrix,
         model.score - penalty.matrix @ model.origin,
         model.origin,
@@ -145,8 +147,9 @@ def solve_penalized_step(
         penalty.negative_slopes,
         start,
     )
-    if point is None:
+    if minimum is None:
         return None
+    point = minimum
     curve_score: FloatArray | float = 0.0
     curve_error = 0.0
     if penalty.is_curve.any():

@@ -5,6 +5,7 @@ decides. The rounding errors of the sums can exceed that penalty, so the model u
 independent columns.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -42,6 +43,11 @@ class QuadraticModel:
         return transform_symmetric(self.hessian, self.basis)
 
     @cached_property
+    def information_diagonal(self) -> FloatArray:
+        product = multiply_nearly_diagonal(self.basis.T, self.hessian)
+        return np.asarray(np.einsum("ij,ji->i", product, self.basis))
+
+    @cached_property
     def _information_root(self) -> FloatArray:
         is_used = np.count_nonzero(self.basis, axis=1) > 0
         root = compute_semidefinite_root(self.hessian * np.outer(is_used, is_used))
@@ -71,35 +77,54 @@ class QuadraticModel:
         matrix = (self.information + penalty.matrix)[np.ix_(is_included, is_included)]
         if ridge is not None:
             matrix += np.diag(ridge[is_included])
-        if not (len(matrix) and (scales := compute_column_norms(matrix)).all()):
-            return None
-        factor, error_code = dpotrf(matrix / scales / scales[:, None])
-        inverse = dtrtri(factor)[0]
-        if error_code or not np.vdot(inverse, inverse) < SUM_INFLATION_LIMIT:
-            ridge_root = penalty.accumulation.T * np.sqrt(penalty.ridge_weights)
-            if ridge is not None:
-                ridge_root = np.hstack([ridge_root, np.diag(np.sqrt(ridge))])
-            roots = np.hstack([self._information_root, ridge_root])[is_included] / scales[:, None]
-            factor = qr(roots.T, mode="r")[0][: len(matrix)]
-            if not np.abs(factor.diagonal()).min() > 1e-12:
-                return None
-            inverse = dtrtri(factor)[0]
-        root = np.zeros((len(is_included), len(matrix)))
-        root[is_included] = inverse / scales[:, None]
-        return root, 2 * float(np.log(np.abs(factor.diagonal()) * scales).sum())
 
-    def find_minimum(self, penalty: Penalty, inverse_root: FloatArray) -> FloatArray:
-        """Return the minimum with the quadratic part of `penalty`, along `inverse_root`."""
+        def list_roots() -> FloatArray:
+            roots = [
+                self._information_root,
+                penalty.accumulation.T * np.sqrt(penalty.ridge_weights),
+            ]
+            roots += [] if ridge is None else [np.diag(np.sqrt(ridge))]
+            return np.hstack(roots)[is_included]
+
+        if not (len(matrix) and (inverse := invert_sum_of_squares(matrix, list_roots))):
+            return None
+        root = np.zeros((len(is_included), len(matrix)))
+        root[is_included] = inverse[0]
+        return root, inverse[1]
+
+    def find_minimum(
+        self, penalty: Penalty, solve: Callable[[FloatArray], FloatArray]
+    ) -> FloatArray:
+        """Return the minimum with the quadratic part of `penalty`, whose information `solve`s."""
         point = self.origin
         for _ in range(_REFINEMENT_COUNT):
-            point = point + inverse_root @ (self.compute_score(penalty, point) @ inverse_root)
+            point = point + solve(self.compute_score(penalty, point))
         return point
+
+
+def invert_sum_of_squares(
+    matrix: FloatArray, compute_root: Callable[[], FloatArray]
+) -> tuple[FloatArray, float] | None:
+    """Return a root of the inverse of `matrix` and the log determinant of `matrix`, or None.
+
+    `compute_root` returns an R such that R Rᵀ is `matrix`, which an ill-conditioned one needs.
+    """
+    if not (scales := compute_column_norms(matrix)).all():
+        return None
+    factor, error_code = dpotrf(matrix / scales / scales[:, None])
+    inverse = dtrtri(factor)[0]
+    if error_code or not np.vdot(inverse, inverse) < SUM_INFLATION_LIMIT:
+        factor = qr(compute_root().T / scales, mode="r")[0][: len(matrix)]
+        if not np.abs(factor.diagonal()).min() > 1e-12:
+            return None
+        inverse = dtrtri(factor)[0]
+    return inverse / scales[:, None], 2 * float(np.log(np.abs(factor.diagonal()) * scales).sum())
 
 
 def create_quadratic_model(
     penalty: Penalty, estimate: FloatArray, gradient: FloatArray, hessian: FloatArray
 ) -> QuadraticModel:
-    """The model serves every `alpha` and credibility strength of `penalty`."""
+    """The model serves every `alpha` and strength of `penalty`."""
     basis, aliases = penalty.to_parameters, penalty.aliases
     if aliases.size:
         # A heavy column is a sum of light ones. The reverse would be a difference, which cancels.

@@ -4,7 +4,12 @@ import math
 
 import numpy as np
 
-from fewround.model.matrices import EPSILON, compute_column_norms, get_addend_limit
+from fewround.model.matrices import (
+    EPSILON,
+    compute_column_norms,
+    get_addend_limit,
+    invert_nearly_diagonal,
+)
 from fewround.programs.newton.certificate import Rounding
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.round_sums import RoundSums
@@ -65,4 +70,4 @@ def compute_resolution(curvature_rate: float, sums: RoundSums, magnitudes: Float
 
 def compute_user_magnitudes(transform: FloatArray, estimate: FloatArray) -> FloatArray:
     """Return, for each working parameter, the size of the coefficients' terms that add up to it."""
-    return np.asarray(np.abs(np.linalg.inv(transform)) @ np.abs(transform @ estimate))
+    return np.asarray(np.abs(invert_nearly_diagonal(transform)) @ np.abs(transform @ estimate))

@@ -109,7 +109,9 @@ def bind_objective(
         )
     # With one boundary, the rows whose response is not at it can prove that the estimate exists.
     can_be_separated = family.lower_boundary is not None and (
-        family.upper_boundary is not None or not summary.event_decomposition.is_well_conditioned
+        family.upper_boundary is not None
+        or (objective.penalty is not None and objective.penalty.aliases.size > 0)
+        or not summary.event_decomposition.is_well_conditioned
     )
     return objective, summary, Doubts(can_be_separated, is_deferred)
 
