@@ -55,7 +55,7 @@ def format_commit(outcome: dict[str, Any]) -> str:
     counts.update({kind: omitted[kind] for kind in omitted.keys() - LOCATION_TITLES.keys()})
     change_lines = [
         f"{change['kind']:<10} {change['path']} ({format_count(change['row_count'], 'row')})"
-        for change in sorted(changes, key=lambda change: change["kind"] == "added")
+        for change in sorted(changes, key=lambda item: (item["kind"] == "added", item["path"]))
     ]
     types_title = "New or changed columns" if outcome["previous_snapshot"] else "Columns"
     snapshot, size = f"snapshot {outcome['snapshot']} of {dataset}", format_size(outcome)
@@ -70,7 +70,7 @@ def format_commit(outcome: dict[str, Any]) -> str:
     return "\n".join(
         [
             *format_section(
-                ", ".join(f"{counts[kind]:,} {kind}" for kind in counts),
+                ", ".join(f"{counts[kind]:,} {kind}" for kind in sorted(counts)),
                 change_lines,
                 omitted_count=counts.total() - len(changes),
             ),
