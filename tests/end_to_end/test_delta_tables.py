@@ -61,6 +61,11 @@ class ReplicatedTable:
         DeltaTable(self.directory).delete(f"{name} = {value!r}")
         self.rows = self.rows.filter(pc.field(name) != value)
 
+    def get_version(self):
+        """Return the table's id and its latest version."""
+        table = DeltaTable(self.directory)
+        return table.metadata().id, table.version()
+
     def vacuum_files(self):
         assert DeltaTable(self.directory).vacuum(0, False, enforce_retention_duration=False)
 
@@ -123,7 +128,8 @@ def test_thirty_nights_equal_dense_fits(cluster, tmp_path, key):
                 table.vacuum_files()
             table.update_replica()
         rows = pa.concat_tables(table.rows for table in tables)
-        fit = client.refit(fit, commit=True, expect_rows=len(rows))
+        versions = dict(table.get_version() for table in tables)
+        fit = client.refit(fit, commit=True, table_versions=versions)
         assert_matches_pooled_fit(fit.document, rows)
         assert_matches_pooled_fit(fit_dataset(cluster, dataset).document, rows)
         if night == 3:
@@ -149,20 +155,51 @@ def test_uncommitted_version_refuses_fits_of_the_latest_snapshot(cluster):
     with pytest.raises(RefusalError, match="the removal of region=west"):
         fit_dataset(cluster, "forgotten")
     assert_matches_pooled_fit(fit_dataset(cluster, "forgotten", snapshot=snapshot).document, rows)
-    assert list_refusal_codes(cluster, "forgotten") == {"missing_blocks"}
     commit_table(cluster, "forgotten", table)
 
 
-def test_replica_must_have_the_files_and_the_log_of_a_merge(cluster):
+def test_merge_commits_before_its_replica_has_it(cluster):
     table = create_dataset(cluster, "lagging")
-    for pattern in ("*.parquet", "*.json"):
+    for pattern in ("no file", "*.parquet", "*.json"):
         table.merge_rows(add_claims(table.rows[::50]))
-        statement = ("--expect-rows", len(table.rows))
-        assert "unexpected_row_count" in list_refusal_codes(cluster, "lagging", *statement)
         table.update_replica(pattern)
-        assert "under_replicated" in list_refusal_codes(cluster, "lagging", *statement)
-        assert "under_replicated" in list_refusal_codes(cluster, "lagging")
+        assert cluster.client.commit_dataset("lagging")["under_replicated_count"]
+        assert_matches_pooled_fit(fit_dataset(cluster, "lagging").document, table.rows)
         commit_table(cluster, "lagging", table)
+
+
+def test_command_commits_each_stated_version_while_the_table_advances(cluster):
+    table, nights = create_dataset(cluster, "backlog"), []
+    for night in range(1, 4):
+        table.merge_rows(pa.concat_tables([add_claims(table.rows[::50]), create_policies(night)]))
+        nights.append((f"night-{night}", table.get_version()[1], table.rows))
+    table.update_replica()
+    cluster.kill("w0")
+    for name, version, rows in nights:
+        options = "--name", name, "--table-version", version
+        output = cluster.run_command("dataset", "commit", "backlog", *options).stdout
+        assert f"version {version}" in output
+        assert_matches_pooled_fit(fit_dataset(cluster, "backlog", snapshot=name).document, rows)
+    cluster.recover()
+
+
+def test_half_of_a_restatement_across_shards_is_refused(cluster):
+    tables = [
+        ReplicatedTable(cluster, "shards", create_policies(index, 3000), workers)
+        for index, workers in enumerate([WORKERS[:2], WORKERS[2:]])
+    ]
+    cluster.client.create_dataset("shards", worker_count=4, replica_count=2)
+    cluster.run_command("dataset", "commit", "shards", "--table", "north=w0", "--table", "south=w2")
+    versions = ["--table-version", "north=1", "--table-version", "south=1"]
+    tables[0].merge_rows(add_claims(tables[0].rows))
+    assert list_refusal_codes(cluster, "shards", "--expect-rows", 6000) == {"ambiguous_changes"}
+    assert list_refusal_codes(cluster, "shards", *versions) == {"unfinished_delivery"}
+    tables[1].merge_rows(add_claims(tables[1].rows))
+    cluster.run_command("dataset", "commit", "shards", *versions)
+    rows = pa.concat_tables(table.rows for table in tables)
+    assert_matches_pooled_fit(fit_dataset(cluster, "shards").document, rows)
+    cluster.run_command("dataset", "commit", "shards", "--remove-table", "south")
+    assert_matches_pooled_fit(fit_dataset(cluster, "shards").document, tables[0].rows)
 
 
 def test_replica_that_returns_with_an_earlier_version_adds_no_rows(cluster):
@@ -170,7 +207,7 @@ def test_replica_that_returns_with_an_earlier_version_adds_no_rows(cluster):
     cluster.kill("w1")
     table.merge_rows(add_claims(table.rows[::50]))
     files = cluster.run_json("block", "list", table.directory)["files"]
-    cluster.client.commit_dataset("returning", files=files)  # the row count is that of the parent
+    cluster.client.commit_dataset("returning", files=files)
     cluster.recover()
     for pattern in ("no file", "*.parquet", "*"):
         table.update_replica(pattern)
@@ -219,7 +256,7 @@ def test_retried_append_is_refused(cluster):
 
 
 @pytest.mark.parametrize("change", ["merge", "delete"])
-def test_restore_needs_reinstate(cluster, change):
+def test_restore_needs_a_statement(cluster, change):
     dataset = f"restored-{change}"
     table = create_dataset(cluster, dataset)
     rows = table.rows
@@ -233,8 +270,9 @@ def test_restore_needs_reinstate(cluster, change):
     table.update_replica()
     with pytest.raises(RefusalError, match="not committed"):
         fit_dataset(cluster, dataset)
-    assert "omitted_files" in list_refusal_codes(cluster, dataset, "--expect-rows", len(rows))
-    commit_table(cluster, dataset, table, reinstate=["*"])
+    assert list_refusal_codes(cluster, dataset, "--expect-rows", len(rows)) == {"table_conflict"}
+    cluster.run_command("dataset", "commit", dataset, "--table", "w0")
+    assert_matches_pooled_fit(fit_dataset(cluster, dataset).document, rows)
 
 
 def shift_writer_clock(directory, offset_seconds):
@@ -261,11 +299,11 @@ def test_old_disk_does_not_replace_a_missing_delivery(cluster, tmp_path, offset_
     for directory in directories:
         shutil.rmtree(directory)
         shutil.copytree(backup, directory)
-    assert "omitted_files" in list_refusal_codes(cluster, dataset, "--expect-rows", len(rows))
+    assert "unfinished_delivery" in list_refusal_codes(cluster, dataset, "--expect-rows", len(rows))
 
 
 @pytest.mark.parametrize("offset_seconds", [0, -3600])
-def test_new_files_with_the_bytes_of_earlier_ones_need_no_option(cluster, offset_seconds):
+def test_new_files_with_the_bytes_of_earlier_ones_need_only_a_row_count(cluster, offset_seconds):
     dataset = f"rewritten{offset_seconds}"
     table = create_dataset(cluster, dataset)
     rows = table.rows
@@ -282,15 +320,12 @@ def test_new_files_with_the_bytes_of_earlier_ones_need_no_option(cluster, offset
     for table.rows in (add_claims(rows), rows, rows, add_claims(rows)):
         write_deltalake(table.directory, table.rows, mode="overwrite")
         shift_writer_clock(table.directory, offset_seconds)
-        if table.rows is not rows:  # the replica still has the stated row count
-            codes = list_refusal_codes(cluster, dataset, "--expect-rows", len(rows))
-            assert {"under_replicated", "unexpected_row_count"} <= codes
         commit_table(cluster, dataset, table)
     latest_version = DeltaTable(table.directory).version()
     for version in (latest_version - 1, latest_version - 2):  # equal bytes, at other paths
         DeltaTable(table.directory).restore(version)
         table.update_replica()
-        assert "omitted_files" in list_refusal_codes(cluster, dataset, "--expect-rows", len(rows))
+        assert "table_conflict" in list_refusal_codes(cluster, dataset, "--expect-rows", len(rows))
 
 
 def test_partition_types_and_new_columns(cluster):
@@ -395,3 +430,18 @@ def test_dropped_column_hides_no_repeated_rows(cluster):
     directory = cluster.data_root / WORKERS[0] / "dropped-repeat"
     write_deltalake(directory, rows.drop_columns("age"), mode="append")
     assert list_refusal_codes(cluster, "dropped-repeat") == {"repeated_rows"}
+
+
+@pytest.mark.parametrize("is_rebuild", [False, True])
+def test_new_table_with_another_column_is_compared_on_common_columns(cluster, is_rebuild):
+    dataset, rows = f"further-{is_rebuild:d}", create_policies(0)
+    write_deltalake(cluster.data_root / "w0" / dataset, rows)
+    cluster.client.create_dataset(dataset, worker_count=1, key=["policy_id"])
+    cluster.client.commit_dataset(dataset)
+    rows = (rows if is_rebuild else create_policies(1)).append_column("load", pa.repeat(2, 1000))
+    write_deltalake(cluster.data_root / "w1" / dataset, rows)
+    assert list_refusal_codes(cluster, dataset, "--expect-rows", 2000) == {"table_conflict"}
+    if is_rebuild:
+        assert list_refusal_codes(cluster, dataset, "--table", "new=w1") == {"repeated_rows"}
+    else:
+        assert cluster.client.commit_dataset(dataset, tables={"new": "w1"})["row_count"] == 2000

@@ -4,14 +4,11 @@ import random
 from dataclasses import dataclass, field, replace
 from itertools import count
 
-from fewround.protocol.datasets import (
-    FileEntry,
-    FileProblem,
-    Inventory,
-    TableVersion,
-    hash_removed_path,
-)
+import xxhash
+
+from fewround.protocol.datasets import FileEntry, FileProblem, Inventory, TableFiles
 from fewround.protocol.file_table import FileTable
+from fewround.protocol.tables import TableLog
 from tests.support.stores import create_file
 
 OPERATIONS = (
@@ -44,12 +41,16 @@ class Table:
     committed_index: int = 0
     has_rollback: bool = False
 
+    @property
+    def name(self):
+        return self.workers[0][0]
+
 
 class DeltaHistory:
     def __init__(self, seed):
         self.generator = generator = random.Random(seed)
         self.events, self.files, self.directories = [], {}, {}
-        self._clock, self._change_times, self._has_equal_counts = count(1), {}, seed % 2
+        self._clock, self._has_equal_counts = count(1), seed % 2
         self.tables = [
             Table([f"{name}{index}" for index in range(generator.choice([2, 3, 3]))])
             for name in generator.choice(["a", "a", "ab"])
@@ -84,12 +85,6 @@ class DeltaHistory:
             directory = replace(directory, has_log=False)
         self.events.append(("copy", worker, part))
         self.directories[worker] = directory
-        unchanged = previous.live_paths & previous.paths if previous else set()
-        if previous and previous.log[-1] in directory.log:  # a version may add a file again
-            for _, paths in directory.log[max(len(previous.log), directory.expired_count - 1) :]:
-                unchanged &= paths
-        for path in sorted(directory.live_paths - unchanged):
-            self._change_times[worker, path] = float(next(self._clock))
 
     def apply_operation(self, table, operation):
         directory, choose = table.states[-1], self.generator.choice
@@ -145,43 +140,48 @@ class DeltaHistory:
         self.events.append(("move", target.workers[-1], target.workers[0]))
         self.copy_table(target, target.workers[-1])
 
-    def create_inventory(self, worker):
+    def create_inventory(self, worker, stated_version=None):
         directory = self.directories[worker]
+        if not directory.has_log:
+            return Inventory(FileTable(self.files[path] for path in directory.paths))
+        latest, stated = self._list_version(directory), None
+        if stated_version is not None:
+            stated = TableFiles(None, problems=(FileProblem(".", "It has expired."),))
+            if stated_version >= directory.expired_count:
+                earlier = replace(directory, log=directory.log[: stated_version + 1])
+                stated = self._list_version(earlier)
+        options = {"is_table": True, "table_log": latest.log, "stated_version": stated}
+        return Inventory(latest.files, latest.problems, **options)
+
+    def _list_version(self, directory):
         log, live = directory.log[directory.expired_count :], directory.live_paths
-        files = (
+        logged = set().union(*(paths for _, paths in log))
+        files = FileTable(
             FileEntry(
                 path,
                 self.files[path].block_id,
                 self.files[path].row_count,
-                self._change_times.get((worker, path), 0.0),
-                modified_at=float(path[1:].partition("/")[0]),
-                is_live=path in live if directory.has_log else None,
+                is_live=path in live,
+                is_removed=path in logged - live,
             )
-            for path in sorted(directory.paths)
+            for path in directory.paths
         )
-        if not directory.has_log:
-            return Inventory(FileTable(files))
         changes = [
             (version, checksum)
             for version, (checksum, paths) in enumerate(directory.log)
             if version >= directory.expired_count
             and paths != (directory.log[version - 1][1] if version else set())
         ]
-        removed = set().union(*(paths for _, paths in log)) - live - directory.paths
-        return Inventory(
-            FileTable(files),
-            tuple(FileProblem(x, "It does not exist.") for x in sorted(live - directory.paths)),
-            table=TableVersion(
-                f"table-{directory.created_at}",
-                float(directory.created_at),
-                len(directory.log) - 1,
-                tuple(checksum for checksum, _ in log),
-                sum(map(hash_removed_path, live)) % 2**63,
-                last_change=changes[-1] if changes else None,
-                origin_checksum=changes[0][1] if changes and not directory.expired_count else 0,
-            ),
-            removed_path_hashes=frozenset(map(hash_removed_path, removed)),
+        table_log = TableLog(
+            table_id=f"table-{directory.created_at}",
+            version=len(directory.log) - 1,
+            checksums=tuple(checksum for checksum, _ in log),
+            paths_digest=sum(xxhash.xxh3_64_intdigest(path.encode()) for path in live) % 2**63,
+            last_change=changes[-1] if changes else None,
+            origin_checksum=changes[0][1] if changes and not directory.expired_count else 0,
         )
+        problems = (FileProblem(path, "It is absent.") for path in sorted(live - directory.paths))
+        return TableFiles(table_log, files, tuple(problems))
 
     def _add_version(self, directory, live_paths):
         log = (*directory.log, (next(self._clock), live_paths))

@@ -1,6 +1,7 @@
 """The commit of a dataset: names, order, changes, availability, content, and one transaction."""
 
 import asyncio
+import dataclasses
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -21,6 +22,7 @@ from fewround.datasets.partition_spellings import check_partition_spellings
 from fewround.datasets.resolution import Resolution
 from fewround.datasets.resolvers import resolve_request
 from fewround.datasets.schema_rule import SchemaChange, compare_column_types
+from fewround.datasets.table_resolver import has_tables, match_tables
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import CommitOutcome, Obstacle
 from fewround.protocol.datasets import Inventory, Snapshot
@@ -89,6 +91,14 @@ async def commit_dataset(
     candidate = await asyncio.to_thread(
         create_candidate, deliveries, resolution.block_tables, changes, paths
     )
+    is_listed = statement.deliveries or request.files is not None
+    if is_listed and has_tables(dataset, inventories):
+        arguments = changes.replicas.dataset, candidate.changes.blocks, inventories
+        if matched := await asyncio.to_thread(match_tables, *arguments):
+            resolution = dataclasses.replace(resolution, tables=matched.tables)
+            candidate = await asyncio.to_thread(
+                create_candidate, deliveries, matched.block_tables, changes, paths
+            )
     difference = await asyncio.to_thread(
         _create_difference, request, deliveries, resolution, changes, candidate
     )

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass, field
+from functools import partial
 
 from fewround.errors import abbreviate_names
 from fewround.protocol.api import CommitRequest
@@ -148,7 +149,8 @@ class TableCopies:
             if not (worker in old.record.workers or log.has_ancestor(old.base)):
                 continue
             others = [other for other in old.record.workers if not self._has_named_copy(other)]
-            if not (others and old.base.paths_digest) or self._shares_file(worker, others):
+            is_renamed = log.has_same_files(old.base) or self._shares_file(worker, others)
+            if is_renamed or not (others and old.base.paths_digest):
                 table.record, table.recorded_name = self.tables.pop(old.name).record, old.name
                 table.base = old.base
                 break
@@ -182,7 +184,9 @@ class TableCopies:
         others = []
         for worker, log in self.logs.items():
             tables = [table for table in by_id[log.table_id] if self._is_current(worker, table)]
-            if current := authorities.get(worker) or max(tables, key=_get_depth, default=None):
+            if current := authorities.get(worker) or max(
+                tables, key=partial(_get_affinity, log), default=None
+            ):
                 current.current.append(worker)
             else:
                 others.append(worker)
@@ -192,7 +196,7 @@ class TableCopies:
                 tables[0].holders.append(worker)
             elif self._is_set_aside(worker):
                 self._superseded.append(log)
-            elif log.paths_digest and not self._is_superseded(worker):
+            elif not (self._is_unused(worker) or self._is_superseded(worker)):
                 self.unknown.append(worker)
 
     def _is_current(self, worker: str, table: Table) -> bool:
@@ -207,8 +211,15 @@ class TableCopies:
         )
 
     def _is_behind(self, log: TableLog, table: Table) -> bool:
-        logs = [table.base, *(self.logs[worker] for worker in table.current)]
-        return all(_may_precede(log, later) for later in logs)
+        """Return whether `log` may precede the table's base, and no current copy disproves it."""
+        if not log.last_change:
+            digests = table.record.earlier_digests if table.record and table.current else ()
+            return log.paths_digest in digests or _may_precede(log, table.base)
+        logs = [
+            self.logs[name] for name in table.current if self.logs[name].has_ancestor(table.base)
+        ]
+        has_diverged = any(later.has_revision(log.last_change) is False for later in logs)
+        return _may_precede(log, table.base) and not has_diverged
 
     def _is_set_aside(self, worker: str) -> bool:
         """Return whether an option has chosen another copy than the worker's, or none."""
@@ -220,6 +231,11 @@ class TableCopies:
             for table in self.tables.values()
             if table.authority
         )
+
+    def _is_unused(self, worker: str) -> bool:
+        """Return whether the worker has a table that awaits its first rows, and replaces none."""
+        log = self.logs[worker]
+        return not (log.paths_digest or log.last_change or self._state.find_table([worker]))
 
     def _is_superseded(self, worker: str) -> bool:
         """A copy that was current, and then got the undone versions again, needs a decision."""
@@ -253,15 +269,18 @@ def get_log(inventory: Inventory) -> TableLog | None:
     return inventory.table_log or (stated.log if stated else None)
 
 
-def _get_depth(table: Table) -> tuple[bool, int]:
-    """Return a key that prefers a shard to the table from which it was copied."""
-    return table.base.last_change is not None, table.base.content_revision[0]
+def _get_affinity(log: TableLog, table: Table) -> tuple[bool, bool, int]:
+    """Return a key that prefers a proven history, and a shard to its template."""
+    base = table.base
+    return log.has_ancestor(base), base.last_change is not None, base.content_revision[0]
 
 
 def _may_precede(log: TableLog, later: TableLog) -> bool:
-    """Return whether `log` has no change of files that `later` is known to lack."""
+    """Return whether `log` may be an earlier version of `later`, or has the same files."""
     if not log.has_same_origin(later):
         return False
     is_template = not (log.paths_digest or log.last_change) and log.version <= later.version
-    is_known = later.has_revision(log.content_revision) is not False
+    if (is_known := later.has_revision(log.content_revision)) is None:  # that version has expired
+        change = later.last_change or (-1, 0)
+        is_known = log.content_revision[0] < change[0] or log.content_revision == change
     return is_template or is_known or log.has_same_files(later)

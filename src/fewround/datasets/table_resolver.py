@@ -22,6 +22,8 @@ from fewround.protocol.deliveries import Delivery
 from fewround.protocol.tables import TableLog, TableRecord, TableState
 from fewround.store.records import DatasetRecord
 
+_EARLIER_DIGEST_COUNT = 8
+
 
 def has_tables(dataset: DatasetRecord, inventories: Mapping[str, Inventory]) -> bool:
     return bool(dataset.table_state.tables) or any(item.is_table for item in inventories.values())
@@ -35,6 +37,27 @@ def resolve_tables(
 ) -> Resolution:
     """Return the changes from `parent` to the stated or latest version of each table."""
     return _TableResolver(dataset, parent, request, inventories).resolve()
+
+
+def match_tables(
+    dataset: DatasetRecord, blocks: PackedBlocks[Any], inventories: Mapping[str, Inventory]
+) -> Resolution | None:
+    """Return the tables' records and labels, if `blocks` have just the logs' live files.
+
+    A list or a delivery that equals a version then commits it, so no lagging copy undoes that.
+    """
+    request = CommitRequest(expect_rows=blocks.row_count, reinstate=("*",))
+    resolution = resolve_tables(dataset, blocks, request, inventories)
+    delivery = resolution.delivery
+    if not delivery or delivery.additions or delivery.removals or has_conflict(resolution):
+        return None
+    return Resolution(tables=resolution.tables, block_tables=resolution.block_tables)
+
+
+def has_conflict(resolution: Resolution) -> bool:
+    """Return whether an obstacle shows that a log has other files than those of `delivery`."""
+    obstacles = resolution.obstacles
+    return any(item.code == "table_conflict" or set(item.paths) - {"."} for item in obstacles)
 
 
 def select_plain_inventories(
@@ -107,10 +130,15 @@ class _TableResolver:
             parent=self._dataset.latest_snapshot or "none",
             additions=tuple(changes.additions),
             removals=tuple(changes.removals),
-            reinstate=("*",),  # a log may add the bytes of a removed file again
+            reinstate=("*",) if self._has_statement() else (),
         )
         state = TableState(tables=self._records, superseded=self._copies.list_superseded())
         return Resolution(delivery, obstacles, state, changes.block_tables)
+
+    def _has_statement(self) -> bool:
+        """Return whether the request confirms a log that has the bytes of a removed block."""
+        request = self._request
+        return bool(request.tables or request.table_versions) or request.expect_rows is not None
 
     def _refuse(self, code: ObstacleCode, message: str, *workers: str) -> None:
         self._obstacles.append(Obstacle(code, message, workers=workers))
@@ -140,7 +168,13 @@ class _TableResolver:
         record, obstacle_count = table.record, len(self._obstacles)
         versions = self._list_versions(table)
         logs = {worker: files.log for worker, files in versions.items() if files.log}
-        head = self._copies.find_head(logs) if logs else None
+        # After its own VACUUM, an idle copy may have the highest version, and no history.
+        advanced = {
+            worker: log
+            for worker, log in logs.items()
+            if log.last_change or not log.has_same_files(table.base)
+        }
+        head = self._copies.find_head(advanced or logs) if logs else None
         if logs and not head:
             message = (
                 f"The copies of table {table.name} have diverged: "
@@ -162,7 +196,11 @@ class _TableResolver:
         log = logs[head]
         sources = {worker: versions[worker] for worker in logs if logs[worker].has_same_files(log)}
         holders = [self._inventories[worker] for worker in (*table.current, *table.holders)]
-        self._blocks.add_table(table, sources, holders)
+        if record and not table.authority and log.has_same_files(record.log):
+            self._blocks.keep_table(table.name, table.name)
+        else:
+            self._blocks.add_table(table, sources, holders)
+        log = max((logs[worker] for worker in sources), key=_get_precedence)
         log = replace(log, unlisted_count=max(logs[worker].unlisted_count for worker in sources))
         self._records[table.name] = self._create_record(table, log)
 
@@ -181,6 +219,7 @@ class _TableResolver:
     def _check_continuation(self, table: Table, worker: str, log: TableLog) -> None:
         if table.authority or not table.record:
             return
+        silent = sorted(set(table.record.workers) - self._inventories.keys())
         base, option = table.record.log, f"--table {table.name}={worker}"
         if not (log.has_ancestor(base) or log.has_same_files(base)):
             message = (
@@ -198,6 +237,13 @@ class _TableResolver:
                 f"earlier versions. To commit it, pass {option}."
             )
             self._refuse("table_conflict", message, worker)
+        elif silent and (table.stated_version or 0) > base.version >= log.content_revision[0]:
+            message = (
+                f"Version {log.version} of table {table.name} on {worker} changes no file, so it "
+                f"may be that copy's own VACUUM. Start {abbreviate_names(silent)}. To keep the "
+                f"committed files, pass --table-version {table.name}={base.version}."
+            )
+            self._refuse("silent_members", message, *silent)
 
     def _check_absent_version(self, table: Table, versions: Mapping[str, TableFiles]) -> None:
         """No answering copy has the table's stated version, or else its committed one."""
@@ -240,13 +286,21 @@ class _TableResolver:
 
     def _create_record(self, table: Table, log: TableLog) -> TableRecord:
         old = table.record
-        workers = {*table.current, *table.holders}
+        workers, digests = {*table.current, *table.holders}, list[int]()
         if old and not table.authority:
             if log.version < old.log.version and not log.has_ancestor(old.log):
                 log = old.log  # later versions have added files, and removed them again
+            if log.has_same_files(old.log):
+                log = replace(log, last_change=log.last_change or old.log.last_change)
             log = replace(log, origin_checksum=log.origin_checksum or old.log.origin_checksum)
             workers.update(worker for worker in old.workers if not self._has_other_files(worker))
-        return TableRecord(log=log.trim_history(1), workers=tuple(sorted(workers)))
+            digests += [*old.earlier_digests, old.log.paths_digest]
+        earlier = [digest for digest in digests if digest != log.paths_digest]
+        return TableRecord(
+            log=log.trim_history(1),
+            workers=tuple(sorted(workers)),
+            earlier_digests=tuple(earlier[-_EARLIER_DIGEST_COUNT:]),
+        )
 
     def _check_new_tables(self, changes: TableChanges) -> Iterator[Obstacle]:
         """Yield an obstacle unless the request or the parent shows that they belong together."""
@@ -354,6 +408,11 @@ class _TableResolver:
                 "with files. Start the others, or pass --expect-rows N."
             )
             yield Obstacle("silent_members", message)
+
+
+def _get_precedence(log: TableLog) -> tuple[int, int]:
+    """Return a key that prefers, among logs with equal files, the latest known change."""
+    return log.last_change[0] if log.last_change else -1, log.version
 
 
 def _check_decimal_partitions(inventories: Mapping[str, Inventory]) -> Iterator[Obstacle]:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.table_copies import TableCopies
-from fewround.datasets.table_resolver import resolve_tables
+from fewround.datasets.table_resolver import has_conflict, resolve_tables
 from fewround.errors import Reason, abbreviate_names, create_reason
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
@@ -54,13 +54,14 @@ def find_plain_changes(
     has_tables = (changes or problems) and dataset.table_state.tables
     if has_tables and all(block.table for block in blocks.iterate_blocks()):  # only logs add files
         changes, problems = [], [item for item in problems if item[1].path == "."]
-    committed_paths = _select_committed_paths(blocks, {problem.path for _, problem in problems})
+    committed = _list_locations(blocks, {problem.path for _, problem in problems})
+    prefix = "{}:" if dataset.worker_local_paths else ""
     return changes + [
         Uncommitted(
             problem.path, f"{problem.path} on {worker} ({problem.message.rstrip('.')})", False
         )
         for worker, problem in problems
-        if problem.path not in committed_paths
+        if prefix.format(worker) + problem.path not in committed
     ]
 
 
@@ -84,15 +85,10 @@ def find_table_changes(
         changes += [Uncommitted(addition.path, addition.path) for addition in delivery.additions]
         paths = sorted(blocks[identity].path for identity in delivery.removals)
         changes += [Uncommitted(path, f"the removal of {path}") for path in paths]
-    conflicts = (
-        obstacle
-        for obstacle in resolution.obstacles
-        if obstacle.code == "table_conflict" or set(obstacle.paths) - {"."}
-    )
-    return changes or [
-        Uncommitted(_LOG_PATH, f"{_LOG_PATH} on {abbreviate_names(obstacle.workers) or 'a worker'}")
-        for obstacle in conflicts
-    ]
+    if changes or not has_conflict(resolution):
+        return changes
+    workers = sorted({worker for obstacle in resolution.obstacles for worker in obstacle.workers})
+    return [Uncommitted(_LOG_PATH, f"{_LOG_PATH} on {abbreviate_names(workers) or 'a worker'}")]
 
 
 def describe_uncommitted(dataset: DatasetRecord, changes: Sequence[Uncommitted]) -> Reason:
@@ -108,7 +104,8 @@ def describe_uncommitted(dataset: DatasetRecord, changes: Sequence[Uncommitted])
     return create_reason("uncommitted_changes", message, sorted({item.path for item in changes}))
 
 
-def _select_committed_paths(blocks: PackedBlocks[HeldBlock], paths: set[str]) -> set[str]:
+def _list_locations(blocks: PackedBlocks[HeldBlock], paths: set[str]) -> set[str]:
+    """Return at least the committed paths, or worker-local locations, that have one of `paths`."""
     texts = paths if len(paths) <= _MAXIMUM_PATH_SEARCH_COUNT else [""]
     items = (item for text in texts for item in blocks.entries.iterate_items(text))
-    return paths.intersection(block.path for _, block in items)
+    return {location for _, block in items for location in block.get_locations()}
