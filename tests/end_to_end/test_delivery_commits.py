@@ -2,7 +2,9 @@
 
 import hashlib
 import json
+import re
 import shutil
+import subprocess
 
 import pyarrow.parquet as pq
 import pytest
@@ -10,7 +12,8 @@ import pytest
 from fewround import Client, ClientError, DeliveryWriter
 from fewround.client import connection
 from fewround.limits import MAXIMUM_UPLOAD_BYTES
-from tests.support.cluster import run_cluster
+from tests.support.cluster import create_environment, run_cluster
+from tests.support.manual import DOCS_DIRECTORY
 from tests.support.producers import FORMULA, MONTH_ROW_COUNT, Producer, create_month
 
 
@@ -125,3 +128,12 @@ def test_an_upload_must_have_its_digest_and_size(cluster):
         path = f"/v1/uploads/{hashlib.sha256(digested).hexdigest()}"
         with pytest.raises(ClientError, match=cause):
             cluster.client._transport.send_request("PUT", path, content)
+
+
+def test_the_http_example_commits(cluster, tmp_path):
+    shutil.copy(Producer(cluster, "claims").write_delivery("n1", 1), tmp_path / "night.jsonl")
+    blocks = re.findall(r"```sh\n(.*?)```", (DOCS_DIRECTORY / "http-api.md").read_text(), re.S)
+    script = [*blocks[0].splitlines()[:2], *(block for block in blocks if "/uploads/" in block)]
+    environment = create_environment(cluster.configuration_path)
+    subprocess.run(["bash", "-euc", "\n".join(script)], cwd=tmp_path, env=environment, check=True)
+    assert cluster.client.get_history("claims")["snapshots"][0]["deliveries"] == ["n1"]
