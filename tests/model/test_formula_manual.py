@@ -5,7 +5,6 @@ import tomllib
 from pathlib import Path
 
 import numpy as np
-import pandas as pd
 import pytest
 
 from tests.support.designs import bind_tables, create_table
@@ -38,7 +37,6 @@ def create_policies(row_count=400):
         renewal=generator.choice(["07/24", "01/25"], row_count),
         month_number=generator.integers(1, 13, row_count),
         postcode=generator.choice(["E1", "N1"], row_count),
-        risk=pd.Categorical.from_codes(np.arange(row_count) % 2, ["low", "medium"], ordered=True),
         policy_id=np.arange(row_count),
         **{"sales channel": generator.choice(["web", "broker"], row_count)},
     )

@@ -65,14 +65,6 @@ def list_label_sources(expression: Expression) -> list[Expression]:
     return [expression, *(item for argument in arguments for item in list_label_sources(argument))]
 
 
-def format_order_options(declaration: Expression) -> str:
-    option, *placeholders = declaration.constants
-    if declaration.operator == "code_points":
-        return "check_periods=True" if option else ""
-    assert isinstance(option, str | int)
-    return format_option(option) + (f", placeholders={placeholders}" if placeholders else "")
-
-
 def get_common_order(expression: Expression, operands: Sequence[Column]) -> tuple[str, ...]:
     if len(orders := {operand.order for operand in operands if operand.order}) > 1:
         raise EvaluationError("its columns have different orders; declare one for both", expression)

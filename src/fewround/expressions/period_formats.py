@@ -162,7 +162,7 @@ def find_automatic_formats(labels: Sequence[Label]) -> list[PeriodFormat]:
     return list_formats(labels, _PADDED_FIELDS if is_padded else _NAMED_FIELDS)
 
 
-def format_option(period_format: PeriodFormat) -> str:
+def format_option(period_format: Label) -> str:
     return f"{'cycle' if isinstance(period_format, int) else 'format'}={period_format!r}"
 
 

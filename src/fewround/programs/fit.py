@@ -9,7 +9,7 @@ from msgspec import structs
 from fewround.errors import RefusalError, suggest_match
 from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
-from fewround.model.design.upgrade.texts import inherit_operators
+from fewround.model.design.upgrade.rewriter import inherit_operators
 from fewround.model.families.families import get_family
 from fewround.model.formula.term_algebra import expand_formula
 from fewround.passes.binding.stored_levels import StoredLevelsRequest

@@ -3,7 +3,7 @@
 from fewround.expressions.nodes import Expression
 from fewround.expressions.syntax import parse_expression
 from fewround.model.design.saved import load_model
-from fewround.model.design.upgrade.texts import inherit_condition
+from fewround.model.design.upgrade.rewriter import inherit_condition
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.protocol.specification import join_conditions
 

@@ -14,7 +14,7 @@ from fewround.model.average_levels import AVERAGE_LEVEL, find_open_factors
 from fewround.model.design.design import Design, Input, Variable
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.selection import create_selection_roles
-from fewround.model.design.upgrade.texts import inherit_condition
+from fewround.model.design.upgrade.rewriter import inherit_condition
 from fewround.model.formula.parser import parse_factor, parse_where
 from fewround.passes.group_totals import GroupTotals, GroupTotalsRequest, Scoring
 from fewround.passes.review.score_ranges import ScoreRangeRequest, ScoreRanges

@@ -7,7 +7,8 @@ float32 widened, and INT96 in UTC.
 
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass
+from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -21,17 +22,13 @@ from fewround.columns.text import compose_accents
 from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
 from fewround.expressions.orders import ORDERING_OPERATORS, list_label_sources
 from fewround.expressions.period_formats import list_formats, parse_period
-from fewround.model.design.design import Design, Factor, Input
-from fewround.model.design.upgrade.inputs import (
-    MATCHING_OPERATORS,
-    list_expressions,
-    list_text_labels,
-    map_values,
-)
-from fewround.model.design.upgrade.texts import depends_on_reading, upgrade_specification
-from fewround.protocol.schema import ColumnType
-
-_TIME_OPERATORS = ("date", "year", "month", "subtract")
+from fewround.expressions.syntax import STRING_OR_QUOTED_NAME, UnsupportedSyntaxError, order_bands
+from fewround.model.design.design import Design
+from fewround.model.design.upgrade import rewriter
+from fewround.model.design.upgrade.inputs import list_expressions, list_text_labels, map_expressions
+from fewround.model.design.upgrade.rewriter import LABEL_READER, NO_READER, Rewriter
+from fewround.protocol.schema import ColumnTypes
+from fewround.protocol.specification import ModelSpecification
 
 
 class _SavedReadings(msgspec.Struct):
@@ -46,133 +43,144 @@ class _SavedReadings(msgspec.Struct):
 def upgrade_expressions(design: Design, saved_roles: Mapping[str, Any]) -> Design:
     """Return `design` with the explicit operators, in its expressions and in their texts."""
     saved, types = msgspec.convert(saved_roles, _SavedReadings), dict(design.roles.column_types)
-    label_names = _find_local_times(design, saved.ignores_logical_types).union(
-        *(list_columns(item.expression) for item in design.factors if _has_legacy_levels(item))
-    )
-    nodes = iterate_nodes(list_expressions(design))
-    names = label_names.union(*(_find_changed_columns(node, types) for node in nodes))
+    nodes = set(iterate_nodes(list_expressions(design)))
+    label_names = _find_label_columns(design, nodes, saved.ignores_logical_types)
+    names = label_names.union(*(list_columns(node) for node in nodes if _has_changed(node, types)))
     if saved.legacy_columns is not None:
-        times = {name for name, item in types.items() if item.kind == "timestamp"}
-        names = (names | times) & saved.legacy_columns
-    checks_periods = not saved.ignores_logical_types
-    rewriter = _Rewriter(types, names, saved.new_value_nodes, checks_periods)
-    design = map_values(design, rewriter.rewrite_expression)
-    factors = (rewriter.rewrite_factor(item, label_names) for item in design.factors)
-    design = replace(design, factors=tuple(factors))
-    if where := design.roles.where:
-        rewriter = _Rewriter(types, names, saved.new_condition_nodes, checks_periods)
-        where = Input(where.name, rewriter.rewrite_expression(where.expression))
+        names |= {name for name, item in types.items() if item.kind == "timestamp"}
+        names &= saved.legacy_columns
+
+    def find_order(new_nodes: frozenset[Expression], node: Expression) -> Expression | None:
+        """Return the order in which `node` compared text, unless that is still the default."""
+        with suppress(UnsupportedSyntaxError):
+            if saved.legacy_columns is not None and node not in nodes and order_bands(node) != node:
+                return None  # a text of 0.5.0 that compares bands
+        if not _orders_text(node, types) or (_has_date(node) and not saved.ignores_logical_types):
+            return None
+        own = set(list_columns(node)) - (set() if node in new_nodes else names)
+        if order := max((types[name].order or () for name in own & types.keys()), default=()):
+            return _find_unpadded_periods(order)
+        return Expression("code_points", constants=(not saved.ignores_logical_types,))
+
+    conditions, values = (
+        Rewriter(names, partial(find_order, new_nodes), new_nodes)
+        for new_nodes in (saved.new_condition_nodes, saved.new_value_nodes)
+    )
+    readers = {
+        item.name: LABEL_READER
+        for item in design.factors
+        if label_names & {*list_columns(item.expression)}
+    }
+    factors = tuple(
+        replace(
+            item,
+            expression=values.rewrite_expression(
+                item.expression, readers.get(item.name, NO_READER)
+            ),
+        )
+        for item in design.factors
+    )
+    upgraded: Design = map_expressions(design, values.rewrite_expression)
+    where = map_expressions(design.roles.where, conditions.rewrite_expression)
     # The order () stood for code points.
     pairs = tuple((name, replace(item, order=item.order or None)) for name, item in types.items())
-    design = replace(design, roles=replace(design.roles, where=where, column_types=pairs))
-    return replace(design, specification=upgrade_specification(design, saved.legacy_columns))
+    roles = replace(upgraded.roles, where=where, column_types=pairs)
+    specification = _rewrite_texts(design, conditions, values, readers)
+    return replace(upgraded, specification=specification, roles=roles, factors=factors)
 
 
-@dataclass(frozen=True, slots=True)
-class _Rewriter:
-    types: Mapping[str, ColumnType]
-    legacy_names: set[str]
-    new_nodes: frozenset[Expression]
-    checks_periods: bool  # False for release 0.2.0, which ordered even dates by code point
-
-    def rewrite_expression(self, node: Expression) -> Expression:
-        arguments = list(map(self.rewrite_expression, node.arguments))
-        if depends_on_reading(node) and node not in self.new_nodes:
-            arguments = [self._mark_legacy(item) for item in arguments]
-        if _orders_text(node, self.types) and not (self.checks_periods and _has_date(node)):
-            arguments = self._declare_order(arguments)
-        return Expression(node.operator, tuple(arguments), node.constants)
-
-    def rewrite_factor(self, factor: Factor, label_names: set[str]) -> Factor:
-        root = factor.expression
-        if root in self.new_nodes or label_names.isdisjoint(list_columns(root)):
-            return factor
-        return replace(factor, expression=self._mark_legacy(root))
-
-    def _mark_legacy(self, node: Expression) -> Expression:
-        is_legacy = node.operator == "column" and node.constants[0] in self.legacy_names
-        return Expression("legacy", (node,)) if is_legacy else node
-
-    def _declare_order(self, operands: list[Expression]) -> list[Expression]:
-        """Return `operands` with the order in which they were compared, unless a type has it."""
-        sources = [item for operand in operands for item in list_label_sources(operand)]
-        names = [str(item.constants[0]) for item in sources if item.operator == "column"]
-        order = max((self.types[key].order or () for key in names if key in self.types), default=())
-        declaration = Expression("code_points", constants=(self.checks_periods,))
-        if order:
-            if not (period_format := _find_unpadded_format(order)):
-                return operands
-            declaration = Expression("period", constants=(period_format,))
-        return [
-            item if item.operator == "constant" else replace(declaration, arguments=(item,))
-            for item in operands
-        ]
+def _rewrite_texts(
+    design: Design, conditions: Rewriter, values: Rewriter, readers: Mapping[str, Expression]
+) -> ModelSpecification:
+    """A rewritten operand becomes a named term, so its coefficients keep their names."""
+    model, columns = design.specification, list_columns(*list_expressions(design))
+    options = {
+        name: (conditions if name in ("where", "holdout") else values).rewrite_text(text)
+        for name in rewriter.TEXT_OPTIONS
+        if (text := getattr(model, name)) and text not in columns
+    }
+    terms = dict(model.terms or {})
+    for name in _list_operand_names(design):
+        text = terms.get(
+            name, f"Q({name!r})" if name in columns and not name.isidentifier() else name
+        )
+        if (explicit := values.rewrite_text(text, readers.get(name, NO_READER))) != text:
+            terms[name] = explicit
+    return replace(model, terms=terms or model.terms, **options)
 
 
-def _orders_text(node: Expression, types: Mapping[str, ColumnType]) -> bool:
-    """Return whether `node` may order text."""
+def _list_operand_names(design: Design) -> list[str]:
+    """Return the operands of the formula. Its parser is slow to import."""
+    texts, offset = [term.name for term in design.terms], design.roles.offset
+    texts += [offset.name.removeprefix(design.specification.offset or "")] if offset else []
+    names = [item.name for item in (design.roles.response, *design.factors) if item]
+    for text in texts:
+        depth = start = 0
+        for token in re.finditer(rf"{STRING_OR_QUOTED_NAME.pattern}|[():]| \+ |$", text):
+            depth += (token[0] == "(") - (token[0] == ")")
+            if not depth and token[0] in (":", " + ", ""):
+                names.append(text[start : token.start()])
+                start = token.end()
+    return list(dict.fromkeys(filter(None, names)))
 
+
+def _orders_text(node: Expression, types: ColumnTypes) -> bool:
     def may_be_text(source: Expression) -> bool:
-        value = source.constants[0] if source.constants else None
         if source.operator == "column":
-            return types.get(str(value), ColumnType("text")).kind in ("text", "mixed")
-        if source.operator == "constant":
-            return isinstance(value, str)
-        return source.operator in ("cut", "group")
+            return (key := str(source.constants[0])) not in types or types[key].kind in (
+                "text",
+                "mixed",
+            )
+        is_text = source.operator == "constant" and isinstance(source.constants[0], str)
+        return is_text or source.operator in ("cut", "group")
 
-    return node.operator in ORDERING_OPERATORS and all(
-        any(map(may_be_text, list_label_sources(item))) for item in node.arguments
-    )
+    sources = map(list_label_sources, node.arguments)
+    return node.operator in ORDERING_OPERATORS and all(any(map(may_be_text, s)) for s in sources)
 
 
 def _has_date(node: Expression) -> bool:
-    constants = (item.constants[0] for item in node.arguments if item.operator == "constant")
-    return any(ISO_TIME.fullmatch(str(constant)) for constant in constants)
+    return any(
+        ISO_TIME.fullmatch(str(key)) for item in node.arguments for key in item.constants[:1]
+    )
 
 
-def _find_unpadded_format(order: tuple[str, ...]) -> str | None:
-    """Return the format of ascending periods such as 2024M9, whose order covered any other one."""
+def _find_unpadded_periods(order: tuple[str, ...]) -> Expression | None:
+    """Return `period` for an order such as 2024M8, 2024M9, which also covered 2024M10."""
     for item in map(str, list_formats(order, ["Yn"])):
         positions = [parse_period(item, label) or 0 for label in order]
-        is_numbered = re.fullmatch("%Y([-/ ]?[MW]|[-/ ])%n", item)
-        if is_numbered and positions == sorted(positions):
-            return item
+        if re.fullmatch("%Y([-/ ]?[MW]|[-/ ])%n", item) and positions == sorted(positions):
+            return Expression("period", constants=(item,))
     return None
 
 
-def _find_changed_columns(node: Expression, types: Mapping[str, ColumnType]) -> list[str]:
-    """Return the columns of a hash, of ordered text, or of a match with a long float32."""
+def _has_changed(node: Expression, types: ColumnTypes) -> bool:
+    """Return whether `node` is a hash, orders text, or matches a float32 of seven digits."""
     constants = [item.constants[0] for item in node.arguments if item.operator == "constant"]
-    matches_long_float32 = node.operator in MATCHING_OPERATORS and any(
-        find_float32_alias(value, np.dtype(np.float32))
-        != find_float32_alias(value, np.dtype(np.float64))
-        for value in (*constants, *node.constants)
-        if isinstance(value, int | float)
+    numbers = (value for value in (*constants, *node.constants) if isinstance(value, int | float))
+    aliases = (
+        {find_float32_alias(key, np.dtype(name)) for name in ("f4", "f8")} for key in numbers
     )
-    is_hash = node.operator in ("hash", "remainder")  # `policy_id % 10` also selects a holdout
-    is_changed = (
-        is_hash or matches_long_float32 or (_orders_text(node, types) and not _has_date(node))
+    return (
+        node.operator in ("hash", "remainder")  # `policy_id % 10` also selects a holdout
+        or (node.operator in rewriter.MATCHING_OPERATORS and max(map(len, aliases), default=1) > 1)
+        or (_orders_text(node, types) and not _has_date(node))
     )
-    return list_columns(node) if is_changed else []
 
 
-def _find_local_times(design: Design, ignores_zones: bool) -> set[str]:
-    """Return the columns that may be timestamps without a zone. 0.3.0 did not save that type."""
-    types, expressions = dict(design.roles.column_types), list_expressions(design)
-    local = {name for name, item in types.items() if item.has_same_values(ColumnType("timestamp"))}
-    if ignores_zones:
-        return local
-    untyped = set(list_columns(*expressions)) - types.keys()
+def _find_label_columns(design: Design, nodes: set[Expression], ignores_zones: bool) -> set[str]:
+    """Return the columns with other labels now: times without a zone, whose type 0.3.0 did not
+    save, long decimals, and text in two Unicode forms.
+    """
+    types = dict(design.roles.column_types)
+    untyped = set() if ignores_zones else set(list_columns(*nodes)) - types.keys()
     names = {key for key in untyped if any(map(ISO_TIME.fullmatch, list_text_labels(design, key)))}
-    for node in iterate_nodes(expressions):
-        has_date = _has_date(node) or any(item.operator == "date" for item in node.arguments)
-        if has_date or (node.operator in _TIME_OPERATORS and depends_on_reading(node)):
-            names.update(list_columns(node))
-    return local | (names & untyped)
-
-
-def _has_legacy_levels(factor: Factor) -> bool:
-    return len(set(map(compose_accents, factor.levels))) < len(factor.levels) or any(
-        isinstance(level, int | float) and abs(level) >= MINIMUM_LONG_DECIMAL
-        for level in factor.levels
-    )
+    for node in nodes:
+        is_time = node.operator in rewriter.TIME_OPERATORS and rewriter.depends_on_reading(node)
+        if is_time or any(item.operator == "date" for item in node.arguments):
+            names |= untyped.intersection(list_columns(node))
+    for item in design.factors:
+        numbers = (abs(level) for level in item.levels if isinstance(level, int | float))
+        has_two_forms = len(set(map(compose_accents, item.levels))) < len(item.levels)
+        if has_two_forms or max(numbers, default=0) >= MINIMUM_LONG_DECIMAL:
+            names.update(list_columns(item.expression))
+    return names | {key for key, t in types.items() if t.kind == "timestamp" and not t.time_zone}
