@@ -20,8 +20,9 @@ and refused a fit in which two spellings were now parsed alike (R1). The declara
 
 - A rewritten operand becomes a named term whose name is its old text. Coefficients keep their names, and the summary
   prints the definition. It needed no new field in the model.
-- Texts take their operators from the rewritten expressions. The same function gives an evaluation's `where` the operators of
-  the fitted condition, and gives `--design-from` those of the texts that it repeats.
+- One rule rewrites expressions and texts. It also gives an evaluation's `where` the operators of the fitted condition, and
+  `--design-from` those of the texts that it repeats. A second rewriter for texts took 70 more lines.
+- `fold_by` is not rewritten. Only `--design-from` could repeat it, and the folds of a new fit decide no saved price or holdout.
 - `legacy` is put only under operators whose value it can change. Arithmetic converts to float64 anyway, and a wrapped slope
   would have lost its curve in tables.
 - The document is never changed, so its checksum holds. `load_model` upgrades the design for every reader, and

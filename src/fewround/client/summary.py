@@ -2,8 +2,8 @@
 
 from fewround.client.refit_text import format_changes, format_reads
 from fewround.client.text import escape_text, format_columns, format_count, format_submitter
+from fewround.protocol.design_notes import describe_design
 from fewround.protocol.limits import describe_held_deliveries
-from fewround.protocol.period_notes import describe_periods
 from fewround.protocol.results import (
     CrossValidation,
     FitResult,
@@ -12,7 +12,6 @@ from fewround.protocol.results import (
     PenaltySummary,
 )
 from fewround.protocol.specification import ModelSpecification
-from fewround.protocol.spline_notes import describe_splines
 from fewround.results.inference_text import describe_inference, get_drift_unit
 from fewround.results.summary_tables import (
     tabulate_coefficients,
@@ -26,7 +25,7 @@ def format_fit(fit: FitResult) -> str:
         format_model(fit.model),
         format_columns(tabulate_coefficients(fit.coefficients)),
         "\n".join(map(format_merged_level, fit.merged_levels)),
-        "\n".join(map(escape_text, describe_periods(fit.design) + describe_splines(fit.design))),
+        "\n".join(map(escape_text, describe_design(fit.design))),
         format_penalty(fit, fit.penalty) if fit.penalty else "",
         format_statistics(fit),
         format_validation(fit),

@@ -64,6 +64,11 @@ def list_columns(*expressions: Expression) -> list[str]:
     return list(dict.fromkeys(names))
 
 
+def list_constants(expression: Expression) -> list[Label]:
+    """Return the values of the arguments that are constants."""
+    return [item.constants[0] for item in expression.arguments if item.operator == "constant"]
+
+
 def iterate_nodes(expressions: Iterable[Expression]) -> Iterator[Expression]:
     for expression in expressions:
         yield expression

@@ -43,8 +43,7 @@ from fewround.expressions.orders import (
     find_default_format,
     get_common_order,
     has_iso_dates,
-    rank_by_order,
-    rank_periods,
+    rank_labels,
 )
 from fewround.expressions.splines import compute_spline
 from fewround.expressions.times import (
@@ -150,9 +149,9 @@ def _compare_operands(
     has_dates = has_text_dates if declaration else has_iso_dates
     if declaration and declaration.operator == "period":
         assert isinstance(option, str | int)
-        operands = [rank_periods(expression, item, option, placeholders) for item in operands]
+        operands = [rank_labels(expression, item, option, placeholders) for item in operands]
     elif orders_text and not declaration and (order := get_common_order(expression, operands)):
-        operands = [rank_by_order(expression, operand, order) for operand in operands]
+        operands = [rank_labels(expression, operand, order) for operand in operands]
     elif any(operand.kind in TIME_KINDS for operand in operands) or (
         orders_text and option is not False and any(map(has_dates, operands))
     ):
@@ -162,7 +161,7 @@ def _compare_operands(
         raise EvaluationError(problem, expression)
     elif orders_text and not declaration:
         period_format = find_default_format(expression, operands)
-        operands = [rank_periods(expression, operand, period_format, ()) for operand in operands]
+        operands = [rank_labels(expression, operand, period_format) for operand in operands]
     elif has_only_text:  # a group can also have numbers as labels
         if option:
             check_period_order(function, expression, operands)

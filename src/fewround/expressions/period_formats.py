@@ -24,30 +24,16 @@ _FIRST_SHORT_YEAR = 1969  # as in POSIX
 _PADDED = re.compile(
     rf"{YEAR}([-_/. ]?([QH][1-4]|[MW]?[0-9]{{2}})([-_/.]?[0-9]{{2}})?|[-/]?{YEAR})?", re.IGNORECASE
 )
-# Each is the sequence of a label's fields.
-_PADDED_FIELDS = ("Y", "Ym", "YV", "Yq", "Ymd", "YY")
-_NAMED_FIELDS = ("bY", "Yb", "dbY", "bdY", "Ybd")
-_OTHER_FIELDS = ("dmY", "mdY", "mY", "VY", "qY")
-_SHORT_YEAR_FIELDS = ("ymd", "dmy", "mdy", "dby", "by", "yb", "ym", "my", "yq", "qy", "yV", "Vy")
-_ALL_FIELDS = (
-    *_PADDED_FIELDS,
-    *_NAMED_FIELDS,
-    *_OTHER_FIELDS,
-    *_SHORT_YEAR_FIELDS,
-    "md",
-    "dm",
-    "Yn",
-    "n",
-)
+# Each word is the sequence of a label's fields.
+_PADDED_FIELDS, _NAMED_FIELDS = "Y Ym YV Yq Ymd YY", "bY Yb dbY bdY Ybd"
+_OTHER_FIELDS = "dmY mdY mY VY qY ymd dmy mdy dby by yb ym my yq qy yV Vy md dm Yn n"
 
 
 @lru_cache(2**14, typed=True)
 def parse_period(period_format: PeriodFormat, label: Label) -> float | None:
     """Return a number that ascends with time, or within a cycle. None means no match."""
-    if isinstance(label, bool) or (isinstance(label, float) and not math.isfinite(label)):
-        return None
-    if isinstance(label, int | float) and period_format == "%n":
-        return label
+    if period_format == "%n" and type(label) in (int, float):
+        return float(str(label))
     if isinstance(label, float) and not label.is_integer():  # 2031.10 has lost its zero
         return None
     text = str(int(label) if isinstance(label, float) else label).lower()
@@ -56,7 +42,11 @@ def parse_period(period_format: PeriodFormat, label: Label) -> float | None:
         match = re.fullmatch(r"[^\W\d_]{0,8} ?([0-9]{1,9})", text)
         return int(match[1]) if match and 1 <= int(match[1]) <= period_format else None
     if period_format == "%F":
-        return _parse_iso_time(text.upper())
+        with suppress(ValueError):
+            if re.match(YEAR, text) and ISO_TIME.match(text := text.upper()):
+                time = datetime.fromisoformat(text)
+                return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
+        return None
     pattern, directives = _compile_format(period_format)
     if period_format in ("%y%m", "%y%m%d") and not isinstance(label, str):  # the year 2000
         text = text.zfill(len(period_format))
@@ -68,7 +58,7 @@ def parse_period(period_format: PeriodFormat, label: Label) -> float | None:
         if not minimum <= value <= maximum:
             return None
         value = (value - _FIRST_SHORT_YEAR) % 100 if directive == "y" else value
-        position = position * (maximum - minimum + 1) + value
+        position = position * (maximum - minimum + 1) + value - minimum
     return position
 
 
@@ -77,19 +67,14 @@ def locate_period(period_format: PeriodFormat, label: Label) -> float | None:
     position = parse_period(period_format, label)
     if position is not None or "%Y" not in str(period_format) or not re.fullmatch(YEAR, str(label)):
         return position
-    position = float(str(label))
-    for directive in sorted(_compile_format(str(period_format))[1], key=list(_RANGES).index)[1:]:
-        minimum, maximum = _RANGES[directive]
-        position = position * (maximum - minimum + 1) + minimum
-    return position - 0.5
+    first, last = _RANGES["Y"]
+    year_length = _count_positions(str(period_format)) // (last - first + 1)
+    return (int(str(label)) - first) * year_length - 0.5
 
 
-def _parse_iso_time(text: str) -> float | None:
-    with suppress(ValueError):
-        if re.match(YEAR, text) and ISO_TIME.match(text):
-            time = datetime.fromisoformat(text)
-            return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
-    return None
+def _count_positions(period_format: str) -> int:
+    ranges = map(_RANGES.__getitem__, _compile_format(period_format)[1])
+    return math.prod(maximum - minimum + 1 for minimum, maximum in ranges)
 
 
 @lru_cache(256)
@@ -123,40 +108,34 @@ def find_format_problem(period_format: Label) -> str | None:
 
 def get_cycle_length(period_format: PeriodFormat) -> int | None:
     """Return the difference of positions after which labels recur, or None if they never do."""
-    if isinstance(period_format, int):
-        length = period_format
-    elif period_format == "%F" or set("Yyn") & set(directives := _compile_format(period_format)[1]):
+    if re.search("%[YyGgnF]", str(period_format)):
         return None
-    else:
-        length = math.prod(_RANGES[item][1] - _RANGES[item][0] + 1 for item in directives)
+    length = period_format if isinstance(period_format, int) else _count_positions(period_format)
     return 52 if length in (53, 54) else length  # most years have only the weeks 1 to 52
 
 
-def list_formats(
-    labels: Sequence[Label], fields: Iterable[str] = _ALL_FIELDS
-) -> list[PeriodFormat]:
-    """Return each format with one of the sequences `fields` that all `labels` match."""
-    text = str(labels[0]).removesuffix(".0").replace("%", "%%")
+def select_formats(labels: Sequence[Label], formats: Iterable[PeriodFormat]) -> list[PeriodFormat]:
+    return [item for item in formats if all(parse_period(item, key) is not None for key in labels)]
+
+
+def list_formats(labels: Sequence[Label], fields: str | None = None) -> list[PeriodFormat]:
+    """Return each format that all `labels` match, with one of `fields` or of the usual ones."""
+    text, formats = str(labels[0]).removesuffix(".0").replace("%", "%%"), []
     literals = re.split(rf"[0-9]+|(?<![^\W\d_]){_MONTH_NAME}(?![^\W\d_])", text, flags=re.I)
-    formats: list[PeriodFormat] = []
-    for sequence in fields:
+    for sequence in (fields or f"{_PADDED_FIELDS} {_NAMED_FIELDS} {_OTHER_FIELDS}").split():
         directives = [f"%{directive}" for directive in sequence]
         directives = ["".join(directives)] if len(literals) == 2 else directives
-        if len(directives) == len(literals) - 1:
-            item = "".join(map(str.__add__, literals, [*directives, ""]))
-            is_implausible = re.search("[QH]%[^q]|M%[^mn]|W%[^Vn]", item) or (
-                sequence[0] == "y" and len(text) < len(item) - 1
-            )
-            if not is_implausible and all(parse_period(item, key) is not None for key in labels):
-                formats.append(item)
-    return formats
+        if len(directives) == len(literals) - 1 and (sequence[0] != "y" or len(text) > 2):
+            formats.append("".join(map(str.__add__, literals, [*directives, ""])))
+    other_unit = re.compile("[QH]%[^q]|M%[^mn]|W%[^Vn]")  # 2031W05 is no month
+    return select_formats(labels, [item for item in formats if not other_unit.search(item)])
 
 
 def find_automatic_formats(labels: Sequence[Label]) -> list[PeriodFormat]:
     """Return the formats of dates, of padded labels that begin with the year, or of month names
     with a year. All give one order, such as `%Y%m` and `%Y%V` do.
     """
-    if all(parse_period("%F", label) is not None for label in labels):
+    if not labels or select_formats(labels, ["%F"]):
         return ["%F"] if labels else []
     is_padded = all(_PADDED.fullmatch(str(label).removesuffix(".0")) for label in labels)
     return list_formats(labels, _PADDED_FIELDS if is_padded else _NAMED_FIELDS)
@@ -166,9 +145,15 @@ def format_option(period_format: Label) -> str:
     return f"{'cycle' if isinstance(period_format, int) else 'format'}={period_format!r}"
 
 
+def describe_mismatch(period_format: PeriodFormat, label: Label) -> str:
+    return (
+        f"{label!r} does not match {format_option(period_format)}; correct that option, or list the"
+        f" labels that are no periods, as in period(..., placeholders=[{label!r}])"
+    )
+
+
 def suggest_declarations(operand: str, labels: Sequence[Label]) -> str:
     """Return the calls of `period` that all `labels` match, or "" if there is none."""
-    has_months = all(parse_period(12, label) for label in labels)
     has_quarters = all(re.fullmatch("[Qq][1-4]", str(label)) for label in labels)
-    formats = [4 if has_quarters else 12] if has_months else list_formats(labels)[:4]
+    formats = select_formats(labels, [4 if has_quarters else 12]) or list_formats(labels)[:4]
     return " or ".join(f"period({operand}, {format_option(item)})" for item in formats)

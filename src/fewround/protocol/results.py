@@ -13,9 +13,8 @@ from msgspec import Meta, Struct, field
 
 from fewround.errors import Reason
 from fewround.protocol.commit import CommitOutcome
-from fewround.protocol.period_notes import describe_periods
+from fewround.protocol.design_notes import describe_design
 from fewround.protocol.specification import ModelSpecification
-from fewround.protocol.spline_notes import describe_splines
 
 FORMAT_VERSION = 4  # earlier versions lack only fields that have a default
 FRAME_BLOCK_ID = "frame"
@@ -514,8 +513,7 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
             sizes.add(len(root) if len(set(map(len, root))) == 1 else -1)
         if self.design.get("parameter_names") not in (names, tuple(names)) or sizes - {len(names)}:
             raise ValueError("the coefficients, covariance and rounds do not all match the design")
-        describe_splines(self.design)  # a summary reads them without `load_model`
-        describe_periods(self.design)
+        describe_design(self.design)  # a summary reads them without `load_model`
         if not self._has_valid_errors():
             raise ValueError("a standard error, an interval or the covariance is missing")
         if self.model.link is None:

@@ -9,17 +9,11 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from fewround.errors import RefusalError, abbreviate_names
+from fewround.errors import RefusalError
+from fewround.expressions import period_formats
 from fewround.expressions.nodes import Expression
 from fewround.expressions.orders import name_operand
-from fewround.expressions.period_formats import (
-    PeriodFormat,
-    find_automatic_formats,
-    format_option,
-    get_cycle_length,
-    parse_period,
-    suggest_declarations,
-)
+from fewround.expressions.period_formats import PeriodFormat, find_automatic_formats, parse_period
 from fewround.model.design.design import Design, Factor, Term
 from fewround.protocol.aggregate import Label
 
@@ -31,7 +25,10 @@ def bind_periods(factor: Factor, declaration: Expression | None, previous: Facto
         period_format, *placeholders = declaration.constants
         assert isinstance(period_format, str | int)
         factor = replace(factor, period_formats=(period_format,), placeholders=tuple(placeholders))
-        _check_declared_labels(factor, [label for label in labels if label not in placeholders])
+        for label in labels:
+            if label not in placeholders and not is_period(factor, label):
+                problem = period_formats.describe_mismatch(period_format, label)
+                raise RefusalError("invalid_value", f"In {factor.name}, {problem}.", [factor.name])
     elif previous:
         names = ("period_formats", "placeholders", "period_horizon")
         factor = replace(factor, **{name: getattr(previous, name) for name in names})
@@ -46,19 +43,8 @@ def bind_periods(factor: Factor, declaration: Expression | None, previous: Facto
     if len(orders) != 1:
         is_unchanged = set(earlier).issuperset(periods if factor.period_formats else labels)
         orders = {tuple(label for label in earlier if is_unchanged and label in factor.levels)}
-    return replace(
-        factor, periods=orders.pop(), period_formats=tuple(formats) or factor.period_formats
-    )
-
-
-def _check_declared_labels(factor: Factor, labels: Sequence[Label]) -> None:
-    if others := [label for label in labels if not is_period(factor, label)]:
-        message = (
-            f"The label {abbreviate_names(map(repr, others))} of {factor.name} does not match"
-            f" {format_option(factor.period_formats[0])}. Correct that option, or list the labels"
-            f" that are no periods, as in placeholders=[{others[0]!r}]."
-        )
-        raise RefusalError("invalid_value", message, [factor.name])
+    remaining = tuple(formats) or factor.period_formats
+    return replace(factor, periods=orders.pop(), period_formats=remaining)
 
 
 def order_periods(
@@ -73,7 +59,7 @@ def order_periods(
     ascending, indices = np.unique(positions, return_index=True)
     if not labels or len(ascending) < len(labels):  # two labels name one period
         return ()
-    if cycle_length := get_cycle_length(period_format):
+    if cycle_length := period_formats.get_cycle_length(period_format):
         gaps = np.diff(ascending, prepend=ascending[-1] - cycle_length)
         first = _locate(factor, period_format, earlier[:1])
         if first and first[0] is not None and np.count_nonzero(gaps > 1) != 1:
@@ -145,7 +131,9 @@ def map_later_periods(factor: Factor, labels: Sequence[Label]) -> dict[Label, in
             is_later = position > latest
             if _has_horizon(factor, item):
                 is_later &= position <= latest + (factor.period_horizon or 0)
-            elif get_cycle_length(item):  # any position outside the window follows it
+            elif period_formats.get_cycle_length(
+                item
+            ):  # any position outside the window follows it
                 is_earlier = position < first
                 is_later = is_later or is_earlier if first <= latest else is_later and is_earlier
             answers[label].add(is_later)
@@ -155,17 +143,14 @@ def map_later_periods(factor: Factor, labels: Sequence[Label]) -> dict[Label, in
 
 def suggest_period_declaration(factor: Factor, unknown: Sequence[Label]) -> str:
     """Return a sentence with the declaration that makes `unknown` labels acceptable, or ""."""
-    operand, formats = name_operand(factor.expression), factor.period_formats
-    others = [label for label in unknown if not is_period(factor, label)]
-    if formats and not others and (len(formats) == 1 or find_automatic_formats(factor.levels)):
-        return ""
-    labels = select_periods(factor, factor.levels) if formats else list(factor.levels)
-    labels = [label for label in (*labels, *unknown) if label != factor.missing_label]
-    if formats and others and not factor.period_horizon:
-        call = f"period({operand}, {format_option(formats[0])}, placeholders=[{others[0]!r}])"
-        return f" If it is no period, fit a model with {call}."
-    calls = labels and suggest_declarations(operand, labels)
-    return f" If the labels are periods, fit a model with {calls}." if calls else ""
+    formats, others = factor.period_formats, [key for key in unknown if not is_period(factor, key)]
+    labels = [k for k in factor.levels if k not in (factor.missing_label, *factor.placeholders)]
+    if formats and others and not _has_horizon(factor, formats[0]):
+        return f" The label {period_formats.describe_mismatch(formats[0], others[0])}."
+    is_declared = formats and not others and (len(formats) == 1 or find_automatic_formats(labels))
+    operand = name_operand(factor.expression)
+    calls = period_formats.suggest_declarations(operand, [*labels, *unknown])
+    return f" If they are periods, fit a model with {calls}." if calls and not is_declared else ""
 
 
 def has_declared_fallback(factor: Factor) -> bool:

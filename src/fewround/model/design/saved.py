@@ -13,7 +13,9 @@ from fewround.expressions.nodes import Expression
 from fewround.expressions.period_formats import find_format_problem
 from fewround.model.design.design import DESIGN_VERSION, Design, Variable, get_coefficient_transform
 from fewround.model.design.selection import list_role_inputs
-from fewround.model.design.upgrade.design import upgrade_design
+from fewround.model.design.upgrade.column_types import add_missing_types, upgrade_column_types
+from fewround.model.design.upgrade.expressions import upgrade_expressions
+from fewround.model.design.upgrade.periods import upgrade_periods
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedCoefficient, SavedFit
@@ -74,7 +76,10 @@ def _load_upgraded_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> _Mode
             raise _refuse_document("an expression of its design or `operand_ranges` is incomplete")
         document = fit["design"] if isinstance(fit, Mapping) else fit.design
         if "version" not in document:
-            design = upgrade_design(design, document.get("roles", {}))
+            roles = document.get("roles", {})  # with the fields that `Roles` no longer has
+            design = replace(design, factors=tuple(map(upgrade_periods, design.factors)))
+            design = upgrade_expressions(upgrade_column_types(design, roles), roles)
+            design = add_missing_types(design, roles)
     except msgspec.ValidationError as error:
         raise _refuse_document(str(error)) from None
     variables, ranges = design.variables[:count], design.variables[count:]

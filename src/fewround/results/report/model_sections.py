@@ -6,9 +6,8 @@ from typing import Any
 
 import msgspec
 
-from fewround.protocol.period_notes import describe_periods
+from fewround.protocol.design_notes import describe_design
 from fewround.protocol.results import EvaluationResult, FitResult, Group
-from fewround.protocol.spline_notes import describe_splines
 from fewround.results.effects import has_fitted_rows
 from fewround.results.inference_text import get_interval_name
 from fewround.results.premium_text import describe_pure_premium
@@ -70,7 +69,7 @@ def describe_terms(fit: FitResult) -> Section:
         cards.append(Card("Merged levels", Table(header, merged, 4)))
     else:
         note += " No level was merged into a fallback."
-    notes = [note, *describe_periods(fit.design), *describe_splines(fit.design)]
+    notes = [note, *describe_design(fit.design)]
     return Section("terms", "Terms", " ".join(notes), cards)
 
 

@@ -1,9 +1,4 @@
-"""The explicit operators that give the expressions of an earlier release their meaning.
-
-`code_points(x) < y` orders text as all releases up to 0.5.0 did by default. `legacy(x)` reads a
-column as those up to 0.4.0 did: text in its stored Unicode form, long decimals rounded to float64,
-float32 widened, and INT96 in UTC.
-"""
+"""The `legacy` and `code_points` that keep the meaning of an earlier release (docs/formulas.md)."""
 
 import re
 from collections.abc import Mapping
@@ -19,7 +14,7 @@ from fewround.columns.decimals import MINIMUM_LONG_DECIMAL
 from fewround.columns.logical_types import ISO_TIME
 from fewround.columns.operations import find_float32_alias
 from fewround.columns.text import compose_accents
-from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
+from fewround.expressions.nodes import Expression, iterate_nodes, list_columns, list_constants
 from fewround.expressions.orders import ORDERING_OPERATORS, list_label_sources
 from fewround.expressions.period_formats import list_formats, parse_period
 from fewround.expressions.syntax import STRING_OR_QUOTED_NAME, UnsupportedSyntaxError, order_bands
@@ -67,17 +62,11 @@ def upgrade_expressions(design: Design, saved_roles: Mapping[str, Any]) -> Desig
         for new_nodes in (saved.new_condition_nodes, saved.new_value_nodes)
     )
     readers = {
-        item.name: LABEL_READER
+        item.name: LABEL_READER if label_names & {*list_columns(item.expression)} else NO_READER
         for item in design.factors
-        if label_names & {*list_columns(item.expression)}
     }
     factors = tuple(
-        replace(
-            item,
-            expression=values.rewrite_expression(
-                item.expression, readers.get(item.name, NO_READER)
-            ),
-        )
+        replace(item, expression=values.rewrite_expression(item.expression, readers[item.name]))
         for item in design.factors
     )
     upgraded: Design = map_expressions(design, values.rewrite_expression)
@@ -101,9 +90,7 @@ def _rewrite_texts(
     }
     terms = dict(model.terms or {})
     for name in _list_operand_names(design):
-        text = terms.get(
-            name, f"Q({name!r})" if name in columns and not name.isidentifier() else name
-        )
+        text = terms.get(name, f"Q({name!r})" if name in columns else name)
         if (explicit := values.rewrite_text(text, readers.get(name, NO_READER))) != text:
             terms[name] = explicit
     return replace(model, terms=terms or model.terms, **options)
@@ -126,27 +113,23 @@ def _list_operand_names(design: Design) -> list[str]:
 
 def _orders_text(node: Expression, types: ColumnTypes) -> bool:
     def may_be_text(source: Expression) -> bool:
+        value = next(iter(source.constants), None)
         if source.operator == "column":
-            return (key := str(source.constants[0])) not in types or types[key].kind in (
-                "text",
-                "mixed",
-            )
-        is_text = source.operator == "constant" and isinstance(source.constants[0], str)
-        return is_text or source.operator in ("cut", "group")
+            return value not in types or types[str(value)].kind in ("text", "mixed")
+        return isinstance(value, str) or source.operator in ("cut", "group")
 
     sources = map(list_label_sources, node.arguments)
     return node.operator in ORDERING_OPERATORS and all(any(map(may_be_text, s)) for s in sources)
 
 
 def _has_date(node: Expression) -> bool:
-    return any(
-        ISO_TIME.fullmatch(str(key)) for item in node.arguments for key in item.constants[:1]
-    )
+    has_call = any(item.operator == "date" for item in node.arguments)
+    return has_call or any(ISO_TIME.fullmatch(str(value)) for value in list_constants(node))
 
 
 def _find_unpadded_periods(order: tuple[str, ...]) -> Expression | None:
     """Return `period` for an order such as 2024M8, 2024M9, which also covered 2024M10."""
-    for item in map(str, list_formats(order, ["Yn"])):
+    for item in map(str, list_formats(order, "Yn")):
         positions = [parse_period(item, label) or 0 for label in order]
         if re.fullmatch("%Y([-/ ]?[MW]|[-/ ])%n", item) and positions == sorted(positions):
             return Expression("period", constants=(item,))
@@ -155,11 +138,8 @@ def _find_unpadded_periods(order: tuple[str, ...]) -> Expression | None:
 
 def _has_changed(node: Expression, types: ColumnTypes) -> bool:
     """Return whether `node` is a hash, orders text, or matches a float32 of seven digits."""
-    constants = [item.constants[0] for item in node.arguments if item.operator == "constant"]
-    numbers = (value for value in (*constants, *node.constants) if isinstance(value, int | float))
-    aliases = (
-        {find_float32_alias(key, np.dtype(name)) for name in ("f4", "f8")} for key in numbers
-    )
+    numbers = (k for k in (*list_constants(node), *node.constants) if isinstance(k, int | float))
+    aliases = ({find_float32_alias(k, np.dtype(name)) for name in ("f4", "f8")} for k in numbers)
     return (
         node.operator in ("hash", "remainder")  # `policy_id % 10` also selects a holdout
         or (node.operator in rewriter.MATCHING_OPERATORS and max(map(len, aliases), default=1) > 1)
@@ -175,8 +155,8 @@ def _find_label_columns(design: Design, nodes: set[Expression], ignores_zones: b
     untyped = set() if ignores_zones else set(list_columns(*nodes)) - types.keys()
     names = {key for key in untyped if any(map(ISO_TIME.fullmatch, list_text_labels(design, key)))}
     for node in nodes:
-        is_time = node.operator in rewriter.TIME_OPERATORS and rewriter.depends_on_reading(node)
-        if is_time or any(item.operator == "date" for item in node.arguments):
+        is_time = node.operator in (*rewriter.TIME_OPERATORS, "subtract") or _has_date(node)
+        if is_time and rewriter.depends_on_reading(node):
             names |= untyped.intersection(list_columns(node))
     for item in design.factors:
         numbers = (abs(level) for level in item.levels if isinstance(level, int | float))

@@ -4,25 +4,21 @@ import ast
 from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import Any
 
 from msgspec.structs import replace
 
-from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
+from fewround.expressions import syntax
+from fewround.expressions.nodes import Expression, iterate_nodes, list_columns, list_constants
 from fewround.expressions.orders import ORDERING_OPERATORS, find_declaration
 from fewround.expressions.period_formats import format_option
-from fewround.expressions.syntax import (
-    ORDERING_SYNTAX,
-    UnsupportedSyntaxError,
-    parse_syntax,
-    translate_node,
-)
 from fewround.model.design.design import Design
 from fewround.model.design.upgrade.inputs import list_expressions
 from fewround.protocol.specification import ModelSpecification
 
 TEXT_OPTIONS = ("where", "holdout", "exposure", "offset", "weights")
 MATCHING_OPERATORS = (*ORDERING_OPERATORS, "equal", "not_equal", "in", "cut", "group", "lookup")
-TIME_OPERATORS = ("date", "year", "month", "subtract")
+TIME_OPERATORS = ("date", "year", "month")
 NO_READER, LABEL_READER = Expression(""), Expression("in")  # the latter for the root of a factor
 # The other operators convert their operands to float64, which equals the legacy reading.
 _READING_OPERATORS = ("hash", "remainder", "floor_divide", "where", "fillna", "isnull", "not")
@@ -30,11 +26,9 @@ _READING_OPERATORS = ("hash", "remainder", "floor_divide", "where", "fillna", "i
 
 def depends_on_reading(node: Expression) -> bool:
     """Return whether `legacy` on a column that is an argument of `node` can change its value."""
-    constants = (item.constants[0] for item in node.arguments if item.operator == "constant")
-    is_shift = node.operator == "subtract" and not all(isinstance(key, str) for key in constants)
-    return (
-        not is_shift and node.operator in _READING_OPERATORS + MATCHING_OPERATORS + TIME_OPERATORS
-    )
+    if node.operator == "subtract":  # of times, unless it shifts a number
+        return all(isinstance(value, str) for value in list_constants(node))
+    return node.operator in (*_READING_OPERATORS, *MATCHING_OPERATORS, *TIME_OPERATORS)
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,37 +40,33 @@ class Rewriter:
     new_nodes: Container[Expression] = ()  # their columns keep the present reading
 
     def rewrite_expression(self, node: Expression, reader: Expression = NO_READER) -> Expression:
-        result = replace(
-            node, arguments=tuple(self.rewrite_expression(a, node) for a in node.arguments)
-        )
+        arguments = tuple(self.rewrite_expression(item, node) for item in node.arguments)
+        result = replace(node, arguments=arguments)
         for call in self._list_calls(node, reader):
             result = replace(call, arguments=(result,))
         return result
 
     def rewrite_text(self, text: str, reader: Expression = NO_READER) -> str:
-        with suppress(UnsupportedSyntaxError):  # a job that uses such a text refuses it
-            original = ast.unparse(root := parse_syntax(text))
+        with suppress(syntax.UnsupportedSyntaxError):  # a job that uses such a text refuses it
+            original = ast.unparse(root := syntax.parse_syntax(text))
             if (result := ast.unparse(self._rewrite_syntax(root, reader))) != original:
                 return result
         return text
 
-    def _rewrite_syntax(self, node: ast.expr, reader: Expression) -> ast.expr:
-        item = _translate_syntax(node)
-
-        def rewrite_child(child: object) -> object:
-            if isinstance(child, ast.keyword):
-                return ast.keyword(child.arg, rewrite_child(child.value))  # type: ignore[arg-type]
-            inner = item if item.operator else reader  # a call such as `C(x)` is no expression
-            return self._rewrite_syntax(child, inner) if isinstance(child, ast.expr) else child
-
-        for name, value in ast.iter_fields(node) if item.operator != "column" else ():
-            if name != "func":
-                is_list = isinstance(value, list)
-                setattr(
-                    node, name, [*map(rewrite_child, value)] if is_list else rewrite_child(value)
-                )
+    def _rewrite_syntax(self, node: Any, reader: Expression) -> Any:
+        if isinstance(node, list):
+            return [self._rewrite_syntax(child, reader) for child in node]
+        item = _translate_syntax(node)  # a keyword, or a call such as `C(x)`, has no operator
+        if isinstance(node, ast.AST) and item.operator != "column":
+            for name in set(node._fields) - {"func"}:
+                child = self._rewrite_syntax(getattr(node, name), item if item.operator else reader)
+                setattr(node, name, child)
         for call in self._list_calls(item, reader):
-            node = parse_syntax(f"{call.operator}({ast.unparse(node)}, {_format_options(call)})")
+            option, *others = call.constants or (False,)
+            options = format_option(option) if call.operator == "period" else "check_periods=True"
+            options += f", placeholders={others}" if others else ""
+            text = f"{call.operator}({ast.unparse(node)}, {options if option else ''})"
+            node = syntax.parse_syntax(text)
         return node
 
     def _list_calls(self, node: Expression, reader: Expression) -> list[Expression]:
@@ -90,46 +80,30 @@ class Rewriter:
         return calls
 
 
-def _format_options(call: Expression) -> str:
-    if call.operator != "period":
-        return "check_periods=True" if any(call.constants) else ""
-    option, *others = call.constants
-    return format_option(option) + (f", placeholders={others}" if others else "")
-
-
-def _translate_syntax(node: ast.expr) -> Expression:
+def _translate_syntax(node: Any) -> Expression:
     """Return the expression of `node`, with a comparison of bands as it is written."""
-    if isinstance(node, ast.Compare) and (name := ORDERING_SYNTAX.get(type(node.ops[0]))):
-        return Expression(
-            name, (_translate_syntax(node.left), _translate_syntax(node.comparators[0]))
-        )
-    with suppress(UnsupportedSyntaxError):
-        return translate_node(node, may_declare_order=True)
+    if isinstance(node, ast.Compare) and (name := syntax.ORDERING_SYNTAX.get(type(node.ops[0]))):
+        return Expression(name, tuple(map(_translate_syntax, (node.left, node.comparators[0]))))
+    with suppress(syntax.UnsupportedSyntaxError):
+        if isinstance(node, ast.expr):
+            return syntax.translate_node(node, may_declare_order=True)
     return NO_READER
 
 
-def has_bands(comparison: Expression) -> bool:
-    return any(node.operator == "cut" for node in iterate_nodes([comparison]))
-
-
 def _create_rewriter(expressions: Iterable[Expression]) -> Rewriter:
-    """Return one that treats each column as `expressions` do. Bands keep their own order."""
+    """Return one that treats each column as `expressions` do, except for the order of bands."""
     nodes = list(iterate_nodes(expressions))
-    orders = {(*list_columns(node),): call for node in nodes if (call := find_declaration(node))}
+    plain = (node for node in nodes if all(n.operator != "cut" for n in iterate_nodes([node])))
+    orders = {(*list_columns(node),): call for node in plain if (call := find_declaration(node))}
     names = list_columns(*(node for node in nodes if node.operator == "legacy"))
-    return Rewriter(
-        names, lambda node: None if has_bands(node) else orders.get((*list_columns(node),))
-    )
+    return Rewriter(names, lambda node: orders.get((*list_columns(node),)))
 
 
 def inherit_condition(text: str | None, design: Design) -> str | None:
     """Return `text` with the operators of the fitted condition, so it can be its complement."""
     where, model = design.roles.where, design.specification
-    if (
-        text is None
-        or where is None
-        or text in (model.where, model.holdout, model.fitted_condition)
-    ):
+    is_saved = text in (model.where, model.holdout, model.fitted_condition)
+    if is_saved or not (text and where):
         return text
     return _create_rewriter([where.expression]).rewrite_text(text)
 

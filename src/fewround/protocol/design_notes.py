@@ -1,4 +1,4 @@
-"""What a summary or a report says about the splines of a saved design."""
+"""What a summary or a report says about the periods and splines of a saved design."""
 
 from collections.abc import Mapping
 from typing import Annotated, Any, Literal
@@ -24,19 +24,31 @@ class _Variable(Struct):
     maximum: float
 
 
+class _Factor(Struct):
+    name: str
+    periods: list[Any] | None = None
+    period_formats: list[str | int] = []
+
+
 class _Design(Struct):
     """The fields that this module reads. `model.design` would import NumPy into every command."""
 
+    factors: list[_Factor]
     variables: list[_Variable]
     splines: dict[str, _Spline] = {}
 
 
-def describe_splines(document: Mapping[str, Any]) -> list[str]:
-    """Return each spline's knots, and the range of the fitted rows if it exceeds them.
+def describe_design(document: Mapping[str, Any]) -> list[str]:
+    """Return each time factor's format, each spline's knots, and the rows' range beyond them.
 
     A damaged `document` raises `ValueError`.
     """
     design, notes = convert(document, _Design), []
+    for factor in (item for item in design.factors if item.period_formats):
+        formats = " or ".join(map(str, factor.period_formats))
+        kind = "a cycle of" if formats.isdecimal() else "the format"
+        for latest in (factor.periods or [])[-1:]:
+            notes.append(f"{factor.name} has periods in {kind} {formats}, up to {latest}.")
     for name, spline in design.splines.items():
         knots = spline.knots
         note = f"{name} has the knots {', '.join(f'{knot:.6g}' for knot in knots)}."
