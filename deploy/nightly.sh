@@ -40,7 +40,9 @@ mkdir -p "$output_directory"
 exec 9<"$output_directory" && flock 9 # an earlier attempt may still be running
 result=$output_directory/$night.json records=$output_directory/.$night
 [[ ! -e $result ]] || { echo "$result is already published" >&"$text_descriptor" && exit 0; }
-touch "$records.attempts" # the night is due, even if this call fails
+[[ $key || ! -e $records.corrected ]] || exit_with 3 "A call with an --idempotency-key has corrected $night," \
+    "or has tried to. Repeat that call, or delete $records.corrected to abandon a correction that was refused."
+touch "$records.attempts" ${key:+"$records.corrected"} # the night is due, even if this call fails
 
 # Each output directory is one registered model, whose history and limits are in the store.
 path=$(realpath "$output_directory")
@@ -63,7 +65,7 @@ exit_code=0
 fewround run "$dataset" "--name=$night${key:++$(compute_digest "$key")}" "${options[@]}" --models "$model" \
     ${ACCEPT_JOB:+"--accept-job=$ACCEPT_JOB"} --output "$records.output" >&"$text_descriptor" || exit_code=$?
 ((exit_code != 75)) || { fewround status >/dev/null 2>&1 && exit_code=3 || exit_code=1; }
-[[ -e $records.output ]] || ((exit_code == 3)) || exit "$exit_code"
+[[ -e $records.output || $exit_code == 3 ]] || exit "$exit_code"
 [[ -e $records.output ]] || exit_with 3 "$result is not published." \
     "If the night is committed and you have corrected its files, repeat the call with a new --idempotency-key."
 

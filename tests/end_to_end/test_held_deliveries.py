@@ -3,6 +3,7 @@
 import pandas as pd
 import pytest
 
+from fewround import DeliveryWriter
 from tests.support.cluster import run_cluster
 from tests.support.runs import FORMULA, Portfolio, assert_is_pooled_fit, create_rows
 
@@ -101,6 +102,19 @@ def test_compaction_does_not_release_the_rows(portfolio, held_job_id, compacted)
     result = portfolio.run_delivery("5", create_later_rows(5), exit_code=3)["a"]
     portfolio.client.accept_job(result["job_id"])
     portfolio.run_delivery("6", create_later_rows(6))
+
+
+def test_compaction_of_only_the_held_files_is_not_diluted_by_new_ones(portfolio, held_job_id):
+    rows, path = create_rows(3, 60_000), portfolio.directory / "part.parquet"
+    with DeliveryWriter(portfolio.root, portfolio.dataset, "3", previous="2") as writer:
+        writer.remove_files("2/*")
+        writer.write_table(BAD_ROWS, "3")
+        for index in range(2000):  # too many for the ratio of parts to examine each
+            rows[index::2000].to_parquet(path, index=False)
+            writer.add_file(f"3/part-{index:04x}.parquet", path)
+    portfolio.run("--delivery", writer.path, exit_code=3)
+    blocks = portfolio.read_result("3")["changes"]["new_blocks"]
+    assert (blocks["deliveries"]["3/largest files"]["actual"], blocks["ratio"] > 0.9) == (0, True)
 
 
 @pytest.mark.parametrize(

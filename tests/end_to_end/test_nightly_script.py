@@ -100,8 +100,18 @@ def test_correction_of_an_interrupted_night_supersedes_its_result(cluster, tmp_p
     nights.write_file(night, seed=20)
     result = nights.run_night(night, f"--remove={night}.parquet", "--idempotency-key=fix")
     assert result["manifest"]["snapshot"] == nights.describe_dataset()["snapshot"]
-    (nights.output_directory / f"{night}.json").unlink()
+    shutil.rmtree(nights.output_directory)
     assert "has corrected" in nights.run_night(night, exit_code=3)
+
+
+def test_refused_correction_stops_the_first_call_until_it_is_abandoned(nights):
+    nights.write_file(2)
+    nights.interrupt_night(2)
+    nights.write_file(2, seed=20)
+    assert "ambiguous_changes" in nights.run_night(2, "--idempotency-key=fix", exit_code=3)
+    assert ".2.corrected" in nights.run_night(2, exit_code=3)
+    (nights.output_directory / ".2.corrected").unlink()
+    nights.run_night(2)
 
 
 def test_reviewed_result_stays_until_it_is_accepted(nights, held):

@@ -8,7 +8,9 @@ from msgspec import Raw
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import PreparationRequest, Task, Token
+from fewround.storage import block_results
 from fewround.storage.block_results import BlockResults
+from fewround.storage.registered_sums import list_registered_directories
 from fewround.worker import preparation
 from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner
@@ -136,3 +138,32 @@ async def test_latest_fits_own_rows_precede_the_backlog_of_earlier_fits(tmp_path
         while len(tasks) < 6:
             await asyncio.sleep(0.01)
     assert tasks == [(name, rows) for rows in (own, replica) for name in "cba"]
+
+
+@run_in_event_loop
+async def test_registered_model_waits_for_no_idle_work_and_is_never_evicted(tmp_path, monkeypatch):
+    monkeypatch.setattr(preparation, "_DELAY_SECONDS", 0.0)
+    data, root = DataDirectory(tmp_path), tmp_path / "sums"
+    data.write_file("own", dict.fromkeys("yx", np.arange(10)))
+    ranges = [(entry.block_id, 0, 10) for entry in data.scan_files().values()]
+    queue, ranks = IdleQueue(runner := TaskRunner(data.reader, root)), []
+    queue.submit_work("starved work", asyncio.Event().wait)
+    run_task = runner.run_task
+    monkeypatch.setattr(runner, "run_task", lambda task: ranks.append(task.rank) or run_task(task))
+    service = preparation.Preparation(data.scanner, queue, root)
+    request = StoredBindingRequest(create_levels_request("y ~ x"))
+    requests, store = (Raw(encode_value(request)),), open_results(root, request)
+    service.record_request(PreparationRequest("fit", DATASET, requests, "a", (), frozenset("a")))
+    async with asyncio.timeout(60):
+        while store.list_missing_ranges(ranges):
+            await asyncio.sleep(0.01)
+        assert ranks == [(0, 0.0)]
+
+        monkeypatch.setattr(block_results, "_MAXIMUM_SPACE_SHARE", 0.0)
+        BlockResults(root, b"other", b"first", lambda _: True).mark_used()
+        assert store.list_missing_ranges(ranges) == []
+        service.record_request(PreparationRequest("", DATASET, (), model_names=frozenset()))
+        while list_registered_directories(root):
+            await asyncio.sleep(0.01)
+    BlockResults(root, b"other", b"second", lambda _: True).mark_used()
+    assert store.list_missing_ranges(ranges) == ranges

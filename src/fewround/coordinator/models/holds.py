@@ -1,15 +1,26 @@
 """Which later snapshots have the rows of a held delivery. No I/O."""
 
-from collections.abc import Set
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 
 class Step(NamedTuple):
-    """The ids of the blocks with rows that one commit added and removed."""
+    """The row count of each block with rows that one commit added and removed, by its id."""
 
-    added: Set[str]
-    removed: Set[str]
+    added: Mapping[str, int]
+    removed: Mapping[str, int]
+
+
+def select_largest_blocks(row_counts: Mapping[str, int], row_count: int) -> set[str]:
+    """Return the ids of the fewest blocks that have `row_count` rows together."""
+    selected = set()
+    for block_id in sorted(row_counts, key=lambda key: (-row_counts[key], key)):
+        if row_count <= 0:
+            break
+        selected.add(block_id)
+        row_count -= row_counts[block_id]
+    return selected
 
 
 @dataclass(slots=True)
@@ -27,7 +38,7 @@ class HoldTrace:
 
         A commit that removes held blocks together with others may have merged their rows, as a
         compaction does, so its additions are held too. The replacements of held blocks alone are a
-        delivery like any other, which the limits judge undiluted.
+        delivery like any other, which the limits judge again.
         """
         removed_ids = self._present_ids.intersection(step.removed)
         if snapshot in self.pending_snapshots or 0 < len(removed_ids) < len(step.removed):

@@ -3,7 +3,7 @@
 import asyncio
 
 from fewround.coordinator.models.decisions import list_open_holds
-from fewround.coordinator.models.holds import HoldTrace, Step
+from fewround.coordinator.models.holds import HoldTrace, Step, select_largest_blocks
 from fewround.coordinator.models.records import list_dataset_results
 from fewround.lru import LruCache
 from fewround.protocol.datasets import Snapshot
@@ -48,7 +48,11 @@ class Lineage:
     async def group_new_blocks(
         self, name: str, previous: str, snapshot: str
     ) -> dict[str, frozenset[str]]:
-        """Return the block ids that each delivery since `previous` added, if there are several."""
+        """Return the block ids that each delivery since `previous` added, if there are several.
+
+        A delivery that replaces blocks of an earlier one may have compacted them beside its new
+        rows, so its largest blocks are a group too.
+        """
         dataset = self._repository.datasets[name]
         if snapshot not in dataset.snapshots:  # a candidate, which directly follows `previous`
             return {}
@@ -57,6 +61,7 @@ class Lineage:
             return {}
         groups: dict[str, frozenset[str]] = {}
         backlog_ids: set[str] = set()
+        earlier_ids: set[str] = set()
         for delivery, key in deliveries.items():
             record = dataset.deliveries.get(delivery)
             if record and record.is_superseded:
@@ -66,7 +71,12 @@ class Lineage:
             else:
                 async with self._lock:
                     step = await self._load_step(dataset, key)
-                groups[delivery], backlog_ids = frozenset(step.added - backlog_ids), set()
+                groups[delivery], backlog_ids = frozenset(step.added.keys() - backlog_ids), set()
+                row_count = sum(step.removed[key] for key in earlier_ids & step.removed.keys())
+                if row_count and row_count < sum(step.added.values()):
+                    largest = select_largest_blocks(step.added, row_count)
+                    groups[f"{delivery}/largest files"] = frozenset(largest)
+                earlier_ids.update(step.added)
         return groups
 
     async def list_present_deliveries(
@@ -125,10 +135,12 @@ class Lineage:
 def _compare_snapshots(parent: Snapshot, snapshot: Snapshot) -> Step:
     """Return the difference without renamed blocks, and without those that have no rows."""
     removed, added = (
-        {block.id for block in blocks if block.row_count}
+        {block.id: block.row_count for block in blocks if block.row_count}
         for blocks in snapshot.compare_blocks(parent)
     )
-    return Step(added - removed, removed - added)
+    for renamed_id in added.keys() & removed.keys():
+        del added[renamed_id], removed[renamed_id]
+    return Step(added, removed)
 
 
 def _count_blocks(step: Step) -> int:

@@ -1,0 +1,132 @@
+"""The rules of a run, without a cluster."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fewround.coordinator.models import decisions
+from fewround.coordinator.models.holds import HoldTrace, Step, select_largest_blocks
+from fewround.protocol.models import Hold, ModelRecord, RunTarget
+from fewround.protocol.night_names import split_night_name
+from fewround.protocol.specification import FitOptions, ModelSpecification
+
+MODEL = ModelRecord(
+    name="a",
+    dataset="claims",
+    id="id",
+    model=ModelSpecification(formula="y ~ x"),
+    options=FitOptions(),
+    design_from=None,
+    max_rate_change=0.05,
+    max_delivery_ratio=None,
+    keep_count=2,
+)
+
+
+def create_target(number, night=None):
+    return RunTarget(delivery=str(number), snapshot=f"s{number}", position=(number, 0), night=night)
+
+
+def create_result(number, status="published", **fields):
+    if status == "held":
+        fields.setdefault("hold", Hold(f"job{number}", {str(number): f"s{number}"}))
+    target = create_target(number)
+    return decisions.create_result(MODEL, target, status=status, job_id=f"job{number}", **fields)
+
+
+def create_step(added="", removed=""):
+    return Step(dict.fromkeys(added, 1), dict.fromkeys(removed, 1))
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected"),
+    [
+        ([("c", ""), ("", "ab")], [True, False]),  # a revert
+        ([("", "a"), ("", "b")], [True, False]),
+        ([("cd", "ab")], [False]),  # a correction
+        ([("c", "a")], [True]),  # half of one
+        ([("c", "abz"), ("d", "")], [True, True]),  # a compaction with other rows
+        ([("c", "az"), ("", "b"), ("", "c")], [True, True, False]),
+        ([("c", "abz"), ("abz", "c"), ("", "ab")], [True, True, False]),  # reverts of both
+        ([("c", "z"), ("", "ab")], [True, False]),  # a restatement of other files
+    ],
+)
+def test_trace_follows_the_held_blocks(steps, expected):
+    trace = HoldTrace({"s1"})
+    trace.apply_step("s1", 1, create_step("ab"))
+    for sequence, step in enumerate(steps, 2):
+        trace.apply_step(f"s{sequence}", sequence, create_step(*step))
+    covered = [trace.covers_snapshot(sequence) for sequence in range(1, len(steps) + 2)]
+    assert covered == [True, *expected]
+
+
+def test_largest_blocks_have_the_replaced_rows():
+    blocks = {"a": 10, "b": 500, "c": 10, "d": 400}
+    assert select_largest_blocks(blocks, 900) == {"b", "d"}
+    assert select_largest_blocks(blocks, 0) == set()
+
+
+def test_hold_ends_at_a_later_publication_and_everywhere_by_acceptance():
+    held = create_result(2, "held")
+    assert decisions.list_open_holds([held], 1) == []
+    results = [held, create_result(4), replace(create_result(3), model="b")]
+    assert [decisions.list_open_holds(results, item) for item in (3, 4)] == [[held], []]
+    later = create_result(4, "held", hold=None)
+    later = replace(later, held_deliveries=tuple(decisions.list_held_deliveries([held])))
+    assert decisions.list_open_holds([held, later], 5) == [held]
+    assert decisions.list_open_holds([held, decisions.accept_result(later, None)], 3) == []
+
+
+def test_job_key_changes_with_every_input_of_the_fit():
+    plan = decisions.plan_fit(MODEL, create_result(1), is_new_fit=False)
+    changes = {"id": "other", "version": 2, "max_rate_change": None, "max_delivery_ratio": 2.0}
+    plans = [
+        plan,
+        plan._replace(is_refit=False),
+        plan._replace(previous=create_result(0)),
+        *(plan._replace(model=replace(MODEL, **{key: changes[key]})) for key in changes),
+    ]
+    keys = {decisions.compute_job_key(item, create_target(2)) for item in plans}
+    assert len(keys | {decisions.compute_job_key(plan, create_target(3))}) == len(plans) + 1
+    same = plan._replace(model=replace(MODEL, keep_count=9))
+    assert decisions.compute_job_key(same, create_target(2)) in keys
+
+
+def test_published_result_is_final_and_an_atomic_group_waits_for_a_passing_cause():
+    published, refused = create_result(1), create_result(1, "refused", is_transient=True)
+    verdicts = [refused, replace(refused, model="b"), replace(published, model="c")]
+    results = decisions.merge_results([published, None, None], verdicts, 1.0)
+    assert results[0] is published
+    assert [(item.status, item.is_transient) for item in results[1:]] == [
+        ("refused", True),
+        ("held", True),
+    ]
+    repeated = decisions.merge_results(results, verdicts, 2.0)
+    assert all(new is old for new, old in zip(repeated, results, strict=True))
+
+
+def test_expiry_keeps_the_latest_published_result_and_every_later_hold():
+    generator = random.Random(0)
+    for _ in range(200):
+        statuses = generator.choices(["published", "held", "refused"], k=8)
+        history = [create_result(*item) for item in enumerate(statuses)]
+        expired = decisions.list_expired_results(history, 2, {"0"})
+        kept = [result for result in history if result not in expired]
+        assert kept[-2:] == history[-2:]
+        assert kept[0] == history[0]
+        assert decisions.find_previous_result(kept) == decisions.find_previous_result(history)
+        holds = decisions.list_open_holds(history, 9)
+        assert decisions.list_open_holds(kept, 9) == holds
+        assert len(kept) <= 4 + len(holds)
+
+
+def test_nights_sort_by_their_numbers():
+    names = ["2", "2.5", "10", "2030-1-9", "2030-01-10", "night-9", "night-10"]
+    assert sorted(reversed(names), key=split_night_name) == names
+    targets = [create_target(1, "9"), create_target(2, "10"), create_target(3)]
+    assert decisions.find_night_conflict(targets, "10", None) is None
+    assert "sorts before" in decisions.find_night_conflict(targets, "9.5", None)
+    assert decisions.find_night_conflict(targets, "9", targets[0]) is None
+    corrected = [*targets, create_target(4, "10")]
+    assert "has corrected" in decisions.find_night_conflict(corrected, "10", targets[1])
