@@ -47,6 +47,12 @@ def test_one_commit_refits_every_model(portfolio):
     }
 
 
+def test_first_round_overlaps_the_commit(portfolio):
+    portfolio.run_delivery("2", create_rows(2, 200_000))
+    committed_at = portfolio.client.get_dataset(portfolio.dataset)["snapshots"][0]["committed_at"]
+    assert portfolio.load_fit("2").result.manifest.started_at < committed_at
+
+
 def test_repeated_call_exports_the_same_bytes_without_a_local_directory(portfolio):
     path = portfolio.deliver("2", create_rows(2))
     expected = portfolio.run("--delivery", path)

@@ -43,7 +43,7 @@ class Lineage:
         self._repository = repository
         self._lock = asyncio.Lock()
         self._steps = LruCache[tuple[str, str], Step](_CACHED_BLOCK_COUNT, _count_blocks)
-        self._traces = LruCache[tuple[str, ...], HoldTrace](_CACHED_TRACE_COUNT)
+        self._traces = LruCache[tuple[object, ...], HoldTrace](_CACHED_TRACE_COUNT)
 
     async def group_new_blocks(
         self, name: str, previous: str, snapshot: str
@@ -108,10 +108,10 @@ class Lineage:
 
     async def _is_held(self, dataset: DatasetRecord, hold: Hold, sequence: int) -> bool:
         snapshots = set(hold.deliveries.values())
-        key = dataset.name, *sorted(snapshots)
+        first = min(dataset.snapshots[snapshot].sequence for snapshot in snapshots)
+        key = dataset.name, first, *sorted(snapshots)
         async with self._lock:
             if (trace := self._traces.get_value(key)) is None:
-                first = min(dataset.snapshots[snapshot].sequence for snapshot in snapshots)
                 self._traces.put_value(key, trace := HoldTrace(snapshots, first - 1))
             for snapshot, record in list(dataset.snapshots.items()):
                 if trace.end_sequence is None and trace.sequence < record.sequence <= sequence:
