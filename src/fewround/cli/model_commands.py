@@ -54,7 +54,12 @@ _SETTINGS = {
         "JOB|FILE|none",
         "a new fit keeps this fit's levels and references",
     ),
-    "keep_count": ("--keep", parse_count, "N", "the results that the store keeps (default: 100)"),
+    "keep_count": (
+        "--keep",
+        _allow_none(parse_count),
+        "N|none",
+        "the results that the store keeps (none, the default: up to 100 and 48 MiB)",
+    ),
 }
 _FIT_OPTIONS = {key: JOB_OPTIONS[key] for key in ("tolerance", "order")}
 

@@ -5,8 +5,8 @@ from __future__ import annotations
 from collections.abc import Sequence
 
 from fewround import TYPE_CHECKING
-from fewround.client.text import escape_text, format_table, format_time
-from fewround.limits import DEFAULT_MAX_DELIVERY_RATIO
+from fewround.client.text import escape_text, format_count, format_table, format_time
+from fewround.limits import DEFAULT_KEEP_BYTES, DEFAULT_KEEP_COUNT, DEFAULT_MAX_DELIVERY_RATIO
 
 if TYPE_CHECKING:
     from fewround.client.connection import Document
@@ -46,7 +46,7 @@ def format_model(model: Document) -> str:
         " ".join(specification["formula"].split()),
         *(f"{name} = {' '.join(text.split())}" for name, text in terms.items()),
         ", ".join(options),
-        f"Limits: {_format_limits(model)}. The store keeps {model['keep_count']:,} results.",
+        f"Limits: {_format_limits(model)}. The store keeps {_format_retention(model)}.",
     ]
     published, latest = model["published"], model["latest"]
     results = [published, latest] if latest != published else [published]
@@ -83,6 +83,12 @@ def format_history(results: Sequence[Document]) -> str:
 
 def _format_status(result: Document) -> str:
     return "accepted and published" if result["is_accepted"] else str(result["status"])
+
+
+def _format_retention(model: Document) -> str:
+    if model["keep_count"] is None:
+        return f"up to {DEFAULT_KEEP_COUNT} results and {DEFAULT_KEEP_BYTES >> 20} MiB"
+    return format_count(model["keep_count"], "result")
 
 
 def _format_limits(model: Document) -> str:

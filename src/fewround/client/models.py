@@ -14,6 +14,7 @@ from fewround.client.submissions import (
     list_strings,
     omit_null_values,
 )
+from fewround.limits import DEFAULT_KEEP_COUNT
 
 if TYPE_CHECKING:
     from typing import Any
@@ -87,7 +88,7 @@ class ModelMethods(Connection):
 
         history, keep_count = self.list_model_results(name), self.get_model(name)["keep_count"]
         path, imported = f"{_format_model_path(name)}/results", []
-        for night in read_new_nights(directory, history, keep_count):
+        for night in read_new_nights(directory, history, keep_count or DEFAULT_KEEP_COUNT):
             try:
                 imported.append(self._send_request("POST", path, night))
             except ClientError as error:

@@ -60,6 +60,7 @@ class _VerifiedFit:
     plan: FitPlan
     job_id: str
     changes: RefitChanges | None
+    byte_count: int
 
 
 @dataclass(slots=True)
@@ -356,7 +357,7 @@ class RunService:
             message = f"The result fails verification: {' '.join(problems)}"
             fields = {"status": "refused", "job_id": job.job_id, "message": message}
             return decisions.create_result(plan.model, target, **fields)
-        return _VerifiedFit(plan, job.job_id, changes)
+        return _VerifiedFit(plan, job.job_id, changes, len(content))
 
     async def _wait_for_earlier_runs(self, run: _ActiveRun, name: str) -> None:
         """Wait for each run accepted earlier whose result this one may refit, or would repeat.
@@ -409,18 +410,19 @@ class RunService:
             self._jobs.discard_early_job(early.job_id)
         return job
 
+    async def _judge_fit(self, fit: ModelResult | _VerifiedFit, target: RunTarget) -> ModelResult:
+        if isinstance(fit, ModelResult):
+            return fit
+        result = await self.models.judge_result(fit.plan, target, fit.job_id, fit.changes)
+        return replace(result, byte_count=fit.byte_count)
+
     async def _save_results(
         self, run: _ActiveRun, fits: Sequence[ModelResult | _VerifiedFit]
     ) -> None:
         repository, target = self._repository, run.record.target
         async with self.models.lock:
             self._check_serving()
-            results = [
-                fit
-                if isinstance(fit, ModelResult)
-                else await self.models.judge_result(fit.plan, target, fit.job_id, fit.changes)
-                for fit in fits
-            ]
+            results = [await self._judge_fit(fit, target) for fit in fits]
             stored = [
                 records.find_result(repository, item.model, target.delivery) for item in results
             ]

@@ -13,9 +13,8 @@ from fewround.protocol.schema import DatasetName
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
 DEFAULT_MAX_RATE_CHANGE = 0.05
-DEFAULT_KEEP_COUNT = 100  # journal/models-and-runs.md relates it to the store's quota
 DEFAULT_RUN_PRIORITY = 100
-MAXIMUM_MODEL_COUNT = 500  # of one dataset; a run has an unfinished job for each
+MAXIMUM_MODEL_COUNT = 200  # of one dataset; a run has an unfinished job for each
 MAXIMUM_ATOMIC_MODEL_COUNT = 90  # their results are one transaction of the store
 
 ModelName = DatasetName  # it is a directory's name too
@@ -35,7 +34,7 @@ class ModelCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     design_from: FitReference | None = None
     max_rate_change: _RateChange | None = DEFAULT_MAX_RATE_CHANGE
     max_delivery_ratio: _DeliveryRatio | None = None  # as for a job
-    keep_count: _KeepCount = DEFAULT_KEEP_COUNT  # of the results in its history
+    keep_count: _KeepCount | None = None  # of its results; the default also limits their bytes
     replace: bool = False  # these settings update a model of this name and dataset
 
 
@@ -47,7 +46,7 @@ class ModelUpdate(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     design_from: FitReference | UnsetType | None = UNSET
     max_rate_change: _RateChange | UnsetType | None = UNSET
     max_delivery_ratio: _DeliveryRatio | UnsetType | None = UNSET
-    keep_count: _KeepCount | UnsetType = UNSET
+    keep_count: _KeepCount | UnsetType | None = UNSET
 
 
 class ModelRecord(Struct, frozen=True, kw_only=True):
@@ -60,7 +59,7 @@ class ModelRecord(Struct, frozen=True, kw_only=True):
     design_from: SavedFit | None
     max_rate_change: float | None
     max_delivery_ratio: float | None
-    keep_count: int
+    keep_count: int | None
 
     @property
     def has_limits(self) -> bool:
@@ -97,6 +96,7 @@ class ModelResult(RunTarget, frozen=True, kw_only=True):
     is_accepted: bool = False
     accepted_by: str | None = None  # the name of the acceptance's token, if it has one
     is_imported: bool = False  # the store has its document, but not its job
+    byte_count: int = 0  # of its document
     recorded_at: float = 0.0  # Unix seconds
 
 
@@ -109,7 +109,7 @@ class ModelDescription(Struct, frozen=True, kw_only=True):
     design_from: str | None  # a job id
     max_rate_change: float | None
     max_delivery_ratio: float | None
-    keep_count: int
+    keep_count: int | None
     published: ModelResult | None  # of the latest delivery that has a published result
     latest: ModelResult | None  # of the latest delivery, in any status
 

@@ -121,9 +121,16 @@ def test_expiry_keeps_the_latest_published_result_and_every_later_hold():
         assert len(kept) <= 4 + len(holds)
 
 
+@pytest.mark.parametrize(("byte_count", "expected"), [(464_000, 100), (2**22, 12), (10**8, 1)])
+def test_default_history_is_bounded_in_count_and_in_bytes(byte_count, expected):
+    history = [create_result(number, byte_count=byte_count) for number in range(120)]
+    assert decisions.list_expired_results(history, None, ()) == history[:-expected]
+    assert decisions.list_expired_results(history, 110, ()) == history[:10]
+
+
 def test_nights_sort_by_their_numbers():
     names = ["2", "2.5", "10", "2030-1-9", "2030-01-10", "night-9", "night-10"]
-    assert sorted(reversed(names), key=split_night_name) == names
+    assert sorted(set(names), key=split_night_name) == names
     targets = [create_target(1, "9"), create_target(2, "10"), create_target(3)]
     assert decisions.find_night_conflict(targets, "10", None) is None
     assert "sorts before" in decisions.find_night_conflict(targets, "9.5", None)

@@ -1,6 +1,7 @@
 """What a run fits, publishes, holds and keeps. No I/O; docs/nights.md states these rules."""
 
 from collections.abc import Collection, Iterable, Sequence
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 import msgspec
@@ -8,6 +9,7 @@ import xxhash
 from msgspec.structs import replace
 
 from fewround.errors import abbreviate_names
+from fewround.limits import DEFAULT_KEEP_BYTES, DEFAULT_KEEP_COUNT
 from fewround.protocol.api import FitSubmission, JobStatus, RefitSubmission
 from fewround.protocol.deliveries import DeliveryRecord
 from fewround.protocol.limits import (
@@ -292,12 +294,15 @@ def accept_result(result: ModelResult, submitter: str | None) -> ModelResult:
 
 
 def list_expired_results(
-    history: Sequence[ModelResult], keep_count: int, needed_deliveries: Collection[str]
+    history: Sequence[ModelResult], keep_count: int | None, needed_deliveries: Collection[str]
 ) -> list[ModelResult]:
     """Return the results beyond the latest `keep_count` of the sorted `history`.
 
     The latest published result, each later hold and `needed_deliveries` never expire.
     """
+    if keep_count is None:
+        totals = accumulate(result.byte_count for result in history[::-1][:DEFAULT_KEEP_COUNT])
+        keep_count = max(sum(total <= DEFAULT_KEEP_BYTES for total in totals), 1)
     published = find_previous_result(history)
     first_later_index = history.index(published) + 1 if published else 0
     return [

@@ -127,9 +127,9 @@ async def load_saved_fit(repository: Repository, result: ModelResult) -> SavedFi
 
 @serialize_write
 async def save_model(repository: Repository, model: ModelRecord) -> None:
-    # A full store must accept a lower `keep_count`, which then frees space.
+    # A full store must accept another `keep_count`, which can then free space.
     existing = find_model(repository, model.name)
-    use_reserve = existing is not None and model.keep_count < existing.keep_count
+    use_reserve = existing is not None and model.keep_count != existing.keep_count
     await repository.write_records({f"{MODEL_PREFIX}{model.name}/": model}, use_reserve=use_reserve)
 
 

@@ -134,7 +134,7 @@ class ModelRegistry:
                 plan = decisions.plan_fit(model, previous, is_new_fit=False)
                 judged = await self.judge_result(plan, result, result.job_id or "", changes)
                 result = replace(judged, version=result.version, is_imported=True)
-            result = replace(result, recorded_at=time.time())
+            result = replace(result, byte_count=len(night.content or ""), recorded_at=time.time())
             key, imports = format_import_key(result), {}
             if night.content and await self._repository.read_blob(key) is None:
                 imports[key] = night.content.encode()
