@@ -39,14 +39,6 @@ def read_unfinished_job_id(directory):
     return (directory / "expected/unfinished-job.txt").read_text().strip()
 
 
-def restore_backup(cluster, directory):
-    for node in cluster.local.list_nodes("coordinator"):
-        cluster.kill(node.name)
-    options = ("--overwrite", "--config", cluster.state_directory / "coordinator.toml")
-    run_command("store", "restore", directory / "backup.zip", *options)
-    cluster.recover()
-
-
 @pytest.fixture(scope="module", params=SOURCES, ids=lambda pair: f"{pair[0].name}-{pair[1]}")
 def source(request):
     return request.param
@@ -72,7 +64,7 @@ def cluster(source, tmp_path_factory):
     with run_cluster(data_root, state_directory, coordinator_count=coordinator_count) as running:
         if kind != "store":
             shutil.copytree(directory / "data", data_root, dirs_exist_ok=True)
-            restore_backup(running, directory)
+            running.restore_store(directory / "backup.zip")
         # The store knows that the tombstoned file was just copied.
         running.client.commit_dataset("claims", expect_rows=1600)
         yield running

@@ -13,9 +13,9 @@ import pytest
 
 from fewround import Fit
 from tests.end_to_end.portfolio import write_table
-from tests.end_to_end.test_refit_commands import NIGHTLY_SCRIPT
 from tests.support.cluster import create_environment, run_cluster
 from tests.support.fremtpl import DATA_PATH, MISSING_MESSAGE
+from tests.support.nights import NIGHTLY_SCRIPT
 
 NIGHT_COUNT, WINDOW_LENGTH, WORKER_COUNT = 12, 3, 3
 OTHER_TERMS = "C(Area) + VehAge + DrivAge + BonusMalus + log(Density)"

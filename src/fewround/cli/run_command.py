@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import sys
 from argparse import ArgumentParser, Namespace
 
 from fewround import TYPE_CHECKING
@@ -106,6 +107,7 @@ def _execute_run(client: Client, arguments: Namespace, commit_options: Document)
         return run
     if run["commit"] and not arguments.json:
         print_text(format_commit(run["commit"]))
+        sys.stdout.flush()  # a scheduler's log then shows that the run is accepted
     return client.wait_for_run(run, arguments.output_dir, report_result)
 
 

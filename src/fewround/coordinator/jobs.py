@@ -539,6 +539,7 @@ class JobService:
             job.may_resume.is_set()
             and self._repository.is_restored_since(status.submitted_at)
             and request.expect_rows is None
+            and not (request.deliveries or request.table_versions)
             and (request.files is None or not all(request.files.values()))
         ):
             message = (
