@@ -258,10 +258,15 @@ def test_file_with_the_bytes_of_another_counts_once_it_has_other_bytes(site):
 
 
 def test_equal_months_without_a_month_column_commit_with_allow_repeats(site):
-    month = POLICIES[0].select(["claims", "exposure"])[:100]
-    with pytest.raises(CommitRefusedError, match="--allow-repeats"):
-        site.commit_tables([month.replace_schema_metadata({"month": str(x)}) for x in range(24)])
-    assert site.commit(allow_repeats="part-*") == 2400
+    """40 policies have no claim in most months, so those months' files have equal rows."""
+    generator, exposures = np.random.default_rng(1), POLICIES[0]["exposure"][:40]
+    months = [
+        pa.table({"exposure": exposures, "claims": generator.poisson(0.01, 40)}, metadata={"n": n})
+        for n in map(str, range(24))
+    ]
+    with pytest.raises(CommitRefusedError, match="records, add --allow-repeats GLOB"):
+        site.commit_tables(months)
+    assert site.commit(allow_repeats="part-*") == 24 * 40
 
 
 def test_removed_file_that_is_delivered_again_needs_a_statement(site):

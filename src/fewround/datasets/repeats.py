@@ -127,7 +127,7 @@ def count_collisions(pair_count: int, maximum_hash: int) -> int:
 
 
 def report_repeats(
-    change: ComparedChange, partners: Partners, identity: RowIdentity | None
+    change: ComparedChange, comparison: Comparison, partners: Partners
 ) -> Iterator[Obstacle]:
     """Yield an obstacle for the `partners` that --allow-repeats does not match."""
     blocks, key_columns = change.blocks, change.dataset.key_columns
@@ -142,12 +142,10 @@ def report_repeats(
     compared = f"the key ({', '.join(key_columns)})" if key_columns else "all columns"
     if key_columns:
         remedy = "correct the key with `fewround dataset create --key`"
-    elif identity == "none":
-        remedy = "add --allow-repeats GLOB"
-    else:
+    elif all(map(change.is_allowed, find_repeats(comparison, "none"))):
         remedy = "run `fewround dataset create` once with --row-identity none"
-    if identity != "none":
-        remedy += ". --allow-repeats GLOB accepts single files"
+    else:  # every row identity refuses an exact copy
+        remedy = "add --allow-repeats GLOB"
     yield Obstacle(
         "repeated_rows",
         f"These new files repeat rows, compared by {compared}: "

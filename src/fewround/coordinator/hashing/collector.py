@@ -207,7 +207,7 @@ class HashSampleCollector:
                 chosen = choose_row_identity(new.index)
                 checked = None if chosen.repeated_share else chosen.identity
             partners = find_repeats(comparison, checked, pairs)
-            obstacles = list(report_repeats(change, partners, checked))
+            obstacles = list(report_repeats(change, comparison, partners))
             is_complete = not (reachable.error and new.index.runs)
             if obstacles or reachable.error or not chosen:
                 return RowComparison(obstacles, record_commit, is_complete=is_complete)
