@@ -245,12 +245,12 @@ def _restore_decimals(
             continue
         scale = scales[(value.view(np.uint64) >> np.uint64(52)) & np.uint64(2047)]
         scale = scale / 10 if abs(value * scale) >= 1e6 else scale
-        for _ in range(digit_count - 5):
-            decimal = np.rint(value * scale) / scale
-            if np.float32(decimal) == value:
-                values[row] = decimal
-                break
-            scale *= 10
+        shortest = value
+        for index, factor in enumerate((1000.0, 100.0, 10.0, 1.0)):  # no branch depends on a digit
+            decimal = np.rint(value * (scale * factor)) / (scale * factor)
+            is_match = (np.float32(decimal) == value) & (9 - index <= digit_count)
+            shortest = decimal if is_match else shortest
+        values[row] = shortest
 
 
 @define_kernel
