@@ -310,18 +310,24 @@ async def test_cancelled_job_names_exactly_the_commit_that_it_made(tmp_path, is_
         assert status.snapshot == ("" if is_cancelled_first else latest)
 
 
-@pytest.mark.parametrize("is_deleted", [False, True])
 @run_in_event_loop
-async def test_key_of_a_refused_or_deleted_refit_keeps_its_snapshot(tmp_path, is_deleted):
+async def test_refused_refit_is_repeated_only_after_a_change_of_files(tmp_path):
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         set_files(leader, worker="ab")
         first = await run_job(leader)
         assert (first.reason.code, await run_job(leader)) == ("null_value", first)
-        if is_deleted:
-            await leader.jobs.delete_job(first.job_id)
+        set_files(leader, worker="ac")
+        assert "new --idempotency-key" in (await run_job(leader)).reason.message
+
+
+@run_in_event_loop
+async def test_key_of_a_deleted_job_does_not_hide_a_later_delivery(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader, worker="ab")
+        await leader.jobs.delete_job((await run_job(leader)).job_id)
         await commit_files(leader.repository, *"abc")
         set_files(leader, worker="abcd")
-        assert (await run_job(leader)).snapshot == first.snapshot
+        assert "new --idempotency-key" in (await run_job(leader)).reason.message
 
 
 @pytest.mark.parametrize("paths", ["a", "ab"], ids=["unchanged", "committed"])

@@ -95,7 +95,7 @@ def run_dataset_create(arguments: Namespace) -> int:
 def add_dataset_commit_arguments(parser: ArgumentParser) -> None:
     add_dataset_show_arguments(parser)
     add_commit_options(parser)
-    parser.add_argument("--idempotency-key", metavar="KEY", help="the same as --name")
+    parser.add_argument("--idempotency-key", metavar="KEY", help="a retry gets the same snapshot")
     parser.add_argument(
         "--output", metavar="FILE", help="with --dry-run: write the disks' changes as a delivery"
     )

@@ -2,7 +2,7 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import chain, pairwise
@@ -16,6 +16,7 @@ from fewround.datasets.candidates import Candidate, check_row_count, create_cand
 from fewround.datasets.copies import get_file_identity, is_active
 from fewround.datasets.difference import Difference, compute_difference
 from fewround.datasets.disk_changes import DiskChanges
+from fewround.datasets.list_resolver import has_all_hashes
 from fewround.datasets.obstacles import describe_path, report_examples
 from fewround.datasets.outcome import add_changes, add_findings, create_unchanged_outcome
 from fewround.datasets.partition_spellings import check_partition_spellings
@@ -79,6 +80,8 @@ async def commit_dataset(
         return replace(outcome, status="refused", obstacles=[error.obstacle])
     if isinstance(statement, DeliveryRecord):
         outcome = create_unchanged_outcome(dataset, statement.snapshot)
+        if obstacles := await _check_reused_key(repository, request, outcome, inventories, cache):
+            return replace(outcome, status="refused", obstacles=obstacles)
         return replace(outcome, delivery=statement.name)
 
     # Every step takes time for each changed file, and a first commit can have millions.
@@ -232,6 +235,48 @@ def _check_statement(dataset: DatasetRecord, request: CommitRequest) -> _Stateme
     if (first.is_full_list or first.remove_globs) and not (first.parent or request.parent):
         backlogs.check_whole_parent(dataset, first)
     return statement
+
+
+async def _check_reused_key(
+    repository: Repository,
+    request: CommitRequest,
+    earlier: CommitOutcome,
+    inventories: Mapping[str, Inventory],
+    cache: ReplicaCache,
+) -> list[Obstacle]:
+    """Return an obstacle if the files have changed since the `earlier` commit with this key.
+
+    A name or a list of hashes identifies a delivery. An idempotency key only marks a retry, so its
+    earlier snapshot must not hide a later change from a caller who has seen the latest one.
+    """
+    latest = repository.datasets[earlier.dataset].latest_snapshot
+    is_job = request.request_id in repository.jobs
+    if request.deliveries or request.name or has_all_hashes(request) or request.parent != latest:
+        return []
+    if request.idempotency_key == request.request_id or not (is_job or earlier.snapshot == latest):
+        return []
+    # Its other options describe a change to an earlier snapshot.
+    request = (
+        replace(request, remove=(), reinstate=()) if earlier.snapshot == latest else CommitRequest()
+    )
+    changes = await cache.compare_disks(repository, earlier.dataset, inventories)
+    paths = await cache.index_paths(earlier.dataset, changes.blocks)
+    delivery = (await asyncio.to_thread(resolve_request, request, changes, paths)).delivery
+
+    def iterate_paths(delivery: Delivery) -> Iterator[str]:
+        """Yield those of the added and the removed blocks, without the renamed ones."""
+        removed = set(delivery.removals)
+        yield from (item.path for item in delivery.additions if item.block_id not in removed)
+        removed.difference_update(item.block_id for item in delivery.additions)
+        yield from (changes.blocks[key].path for key in removed)
+
+    return await asyncio.to_thread(
+        report_examples,
+        "conflicting_delivery",
+        f"The idempotency key belongs to snapshot {earlier.snapshot}, and these files have changed",
+        map(describe_path, iterate_paths(delivery) if delivery else ()),
+        "If they are a finished delivery, commit it with a new --idempotency-key.",
+    )
 
 
 def _create_record(name: str, digest: str) -> DeliveryRecord:

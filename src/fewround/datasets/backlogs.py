@@ -130,9 +130,13 @@ def check_parent(dataset: DatasetRecord, parents: Iterable[str | None]) -> None:
 
 def check_whole_parent(dataset: DatasetRecord, delivery: Delivery) -> None:
     """Raise unless `delivery`, which has a full list or a glob and no `parent`, is the next one."""
-    records = [record for record in dataset.deliveries.values() if not record.reverts]
-    latest, is_first = records[-1] if records else None, all(item.is_resolved for item in records)
-    if latest and latest.name != delivery.previous and not (is_first and not delivery.previous):
+    # A revert or a resolver's delivery is in no producer's chain, unless `delivery` names it.
+    chained = (
+        record
+        for record in reversed(dataset.deliveries.values())
+        if record.name == delivery.previous or not (record.reverts or record.is_resolved)
+    )
+    if (latest := next(chained, None)) and latest.name != delivery.previous:
         raise BacklogError(
             "out_of_order",
             f"Delivery {delivery.name!r} has a full list or a glob, so it must follow the latest "
@@ -167,14 +171,15 @@ def _merge_parts(parts: list[Delivery]) -> Delivery:
         )
 
     def merge_field(field: str) -> tuple[object, ...]:
-        """Return the parts' entries. The machines with replicas of a file may all list it."""
+        """Return the distinct entries of the parts, which may all state the same removals."""
         return tuple({entry: None for part in parts for entry in getattr(part, field)})
 
-    fields = ("additions", "removals", "remove_globs", "allow_repeats", "reinstate")
+    fields = ("removals", "remove_globs", "allow_repeats", "reinstate")
     return replace(
         first,
         row_count=next(iter(stated["row_count"]), None),
         column_types=column_types,
+        additions=tuple(chain.from_iterable(part.additions for part in parts)),
         part_index=0,
         part_count=1,
         **{field: merge_field(field) for field in fields},

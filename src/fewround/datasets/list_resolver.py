@@ -4,7 +4,7 @@ An entry with a hash names its block. One without restricts the scan to its path
 """
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from itertools import chain
 
@@ -20,9 +20,11 @@ from fewround.datasets.path_index import PathIndex
 from fewround.datasets.resolution import Resolution
 from fewround.datasets.scan_checks import PathFindings, check_silent_members
 from fewround.datasets.scan_resolver import (
+    COINCIDENCE_CAUSE,
     Ambiguities,
     iterate_lost_blocks,
     iterate_new_blocks,
+    may_coincide,
     report_ambiguities,
 )
 from fewround.protocol.api import CommitRequest
@@ -57,6 +59,7 @@ class _ListResolver:
         self._listed: dict[str, Addition] = {}  # by identity
         self._overwritten: dict[str, HeldBlock] = {}  # those whose path has another stated hash
         self._contested: dict[str, HeldBlock] = {}  # those whose path has a new file, and no hash
+        self._copy_counts = Counter[str]()  # by identity, the copies that the entries select
         self._missing: list[Example] = []
         self._ambiguities: defaultdict[str, list[Example]] = defaultdict(list)
         self._findings = PathFindings(request, changes)
@@ -105,6 +108,7 @@ class _ListResolver:
         replicas, path = self._replicas, self._get_path(name)
         is_empty = block_id in self._parent.empty_ids or replicas.is_empty_id(block_id)
         self._add_entry(get_identity(block_id, path, 0 if is_empty else 1), block_id, path)
+        self._copy_counts[block_id] += 1
         if (known := self._parent.get(block_id)) and known.path == path:
             return
         names = [name]
@@ -157,6 +161,7 @@ class _ListResolver:
         for key, block in selected:
             self._add_entry(key, block.id, path)
             if key not in self._parent:
+                self._copy_counts[key] += 1 if name != path else len(block.holders)
                 self._findings.add_block(block)
 
     def _add_entry(self, key: str, block_id: str, path: str) -> None:
@@ -214,6 +219,14 @@ class _ListResolver:
         )
         return {
             **self._ambiguities,
+            COINCIDENCE_CAUSE: (
+                describe_block(block)
+                for key, count in (self._copy_counts.items() if request.expect_rows is None else ())
+                if count > 1
+                and key not in parent
+                and (block := self._replicas.active.whole.get(key))
+                if may_coincide(self._replicas.dataset, block, count)
+            ),
             "These committed paths have new bytes, without a hash in --files or a --remove": (
                 describe_block(block, "last on") for block in self._contested.values()
             ),

@@ -27,10 +27,11 @@ from fewround.datasets.scan_checks import (
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import Addition, Delivery
-from fewround.store.records import HeldBlock
+from fewround.store.records import DatasetRecord, HeldBlock
 
 # Independent writers can produce equal bytes for so few rows. A larger equal file is a replica.
 _MAXIMUM_COINCIDENT_ROW_COUNT = 1000
+COINCIDENCE_CAUSE = "These small files have equal bytes on more workers than --replicas"
 _BATCH_SIZE = 2**13  # additions that are objects at once
 _decode_additions = msgspec.msgpack.Decoder(list[Addition]).decode
 
@@ -69,6 +70,12 @@ def iterate_new_blocks(
 def iterate_lost_blocks(changes: DiskChanges) -> Iterator[tuple[str, HeldBlock]]:
     """Yield the committed blocks that all members answer without."""
     return changes.iterate_committed("absent") if not changes.replicas.silent_workers else iter(())
+
+
+def may_coincide(dataset: DatasetRecord, block: HeldBlock, copy_count: int) -> bool:
+    """Return whether the copies of a new block may be distinct records of several writers."""
+    is_small = 0 < block.row_count <= _MAXIMUM_COINCIDENT_ROW_COUNT
+    return dataset.worker_local_paths and is_small and copy_count > dataset.replica_count
 
 
 def resolve_scan(
@@ -197,14 +204,12 @@ class _ScanResolver:
             replica_count = replicas.active_blocks.count_replicas(key)
         if replica_count < required:
             self._unfinished.append(describe_block(block))
-        is_small = 0 < block.row_count <= _MAXIMUM_COINCIDENT_ROW_COUNT
         is_stated = self._has_count and replicas.has_local_paths
         if block.locations and len(replicas.list_paths(block)) > 1 and not is_stated:
             cause = "These new files have the same bytes under different paths"
             self._ambiguities[cause].append(describe_block(block))
-        elif replicas.has_local_paths and is_small and replica_count > required and not is_stated:
-            cause = "These small files have equal bytes on more workers than --replicas"
-            self._ambiguities[cause].append(describe_block(block))
+        elif not is_stated and may_coincide(self._dataset, block, replica_count):
+            self._ambiguities[COINCIDENCE_CAUSE].append(describe_block(block))
         return replica_count > 0
 
     def _check_completion(self, has_changes: bool) -> list[Obstacle]:
