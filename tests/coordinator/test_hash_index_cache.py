@@ -14,9 +14,9 @@ from msgspec.structs import replace
 from fewround import mapped_arrays
 from fewround.coordinator.hashing import collector, exchanges
 from fewround.coordinator.hashing.index_cache import HashIndexCache
-from fewround.datasets import hash_index
-from fewround.datasets.hash_runs import concatenate_entries
 from fewround.datasets.schema_rule import SchemaChange
+from fewround.hash_index import index as hash_index
+from fewround.hash_index.runs import concatenate_entries
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.hash_samples import add_rate_margin
 from fewround.store.changelog import NO_BLOCKS

@@ -22,8 +22,8 @@ from fewround.coordinator.hashing.collector import HashSampleCollector
 from fewround.coordinator.hashing.exchanges import DELAY_TIMEOUT_SECONDS, group_blocks
 from fewround.coordinator.hashing.index_cache import HashIndexCache
 from fewround.coordinator.queries import WorkerQueries
-from fewround.datasets.hash_index import compute_maximum_hash
 from fewround.datasets.schema_rule import SchemaChange
+from fewround.hash_index.index import compute_maximum_hash
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.registry import decode_request
 from fewround.protocol.aggregate import Aggregate

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from fewround.datasets import uncommitted
+from fewround.coordinator import uncommitted
 
 
 def test_new_file_refuses_a_job_only_on_an_answering_worker(workers):

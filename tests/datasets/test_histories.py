@@ -14,9 +14,10 @@ from typing import get_args
 import pytest
 from msgspec.structs import replace
 
+from fewround import key_sets
 from fewround.coordinator.datasets import commit_dataset
 from fewround.coordinator.replica_cache import ReplicaCache
-from fewround.datasets import copies, disk_changes, key_sets, scan_resolver
+from fewround.datasets import copies, disk_changes, scan_resolver
 from fewround.datasets.disk_changes import Kind
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory

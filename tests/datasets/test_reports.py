@@ -6,7 +6,7 @@ import pytest
 from fewround.cli.dataset_text import format_commit, format_description
 from fewround.coordinator.catalog import resolve_snapshot
 from fewround.coordinator.errors import ApiError
-from fewround.datasets import truncation
+from fewround.protocol import truncation
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.deliveries import Addition, Delivery
 from tests.support.commits import RESTATED_X, STALLED, TRUNCATED, X, Y, Z, list_changes

@@ -2,8 +2,6 @@
 
 import numpy as np
 
-from fewround.datasets.hash_index import Comparison, HashIndex, compute_maximum_hash
-from fewround.datasets.hash_runs import HashRun
 from fewround.datasets.repeats import find_repeats
 from fewround.datasets.small_files import (
     compute_small_row_limit,
@@ -11,6 +9,8 @@ from fewround.datasets.small_files import (
     list_unindexed_hashes,
     plan_hash_search,
 )
+from fewround.hash_index.index import Comparison, HashIndex, compute_maximum_hash
+from fewround.hash_index.runs import HashRun
 from fewround.passes.row_hashes import sample_row_hashes
 from fewround.protocol.block_table import Block
 from fewround.protocol.hash_samples import HashSettings

@@ -4,13 +4,13 @@ import asyncio
 from collections.abc import Mapping
 
 from fewround.coordinator.replica_cache import ReplicaCache
+from fewround.coordinator.restoration import list_missing_files
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.outcome import locate_block
-from fewround.datasets.restoration import list_missing_files
-from fewround.datasets.truncation import truncate_locations
 from fewround.protocol.commit import BlockLocation, DatasetDescription, MissingFiles
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.schema import format_definition
+from fewround.protocol.truncation import truncate_locations
 from fewround.store.repository import Repository
 
 

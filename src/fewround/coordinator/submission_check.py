@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.driver import Driver
-from fewround.datasets.uncommitted import (
+from fewround.coordinator.uncommitted import (
     Uncommitted,
     describe_uncommitted,
     find_plain_changes,

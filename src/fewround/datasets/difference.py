@@ -4,8 +4,8 @@ from collections.abc import Mapping, Set
 from dataclasses import dataclass
 from itertools import chain
 
-from fewround.datasets.key_sets import KeyCollector, Selection
 from fewround.datasets.replicas import ReplicaIndex
+from fewround.key_sets import KeyCollector, Selection
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.records import DatasetRecord, HeldBlock

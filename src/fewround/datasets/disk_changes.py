@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.globs import get_literal_prefix, iterate_matches, match_globs
-from fewround.datasets.key_sets import update_keys
 from fewround.datasets.path_index import PathIndex
 from fewround.datasets.replicas import ReplicaIndex
+from fewround.key_sets import update_keys
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.records import HeldBlock
 

@@ -10,8 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.datasets.hash_index import MAXIMUM_COPIES, BlockPairs, Comparison
-from fewround.datasets.hash_runs import Indices, locate_values, mark_members
+from fewround.hash_index.index import MAXIMUM_COPIES, BlockPairs, Comparison
+from fewround.hash_index.runs import Indices, locate_values, mark_members
 from fewround.protocol.hash_samples import HASH_LIMIT, Hashes
 from fewround.storage.partitions import parse_partitions
 

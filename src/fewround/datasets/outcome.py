@@ -8,10 +8,10 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from fewround.datasets.disk_changes import DiskChanges
-from fewround.datasets.truncation import TruncatedList, truncate_locations
 from fewround.packed_map import PackedMap
 from fewround.protocol.block_table import Block
 from fewround.protocol.commit import BlockLocation, Change, CommitOutcome
+from fewround.protocol.truncation import TruncatedList, truncate_locations
 from fewround.store.records import DatasetRecord, HeldBlock
 
 _LISTED_REMOVED_COUNT = 1000  # every commit sends them to its client, and a refit stores them

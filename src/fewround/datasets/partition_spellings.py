@@ -13,11 +13,11 @@ from posixpath import dirname
 from fewround.columns.definitions import PARTITION_NULLS
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import match_globs
-from fewround.datasets.truncation import TruncatedList
 from fewround.errors import abbreviate_names
 from fewround.protocol.block_table import Block
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.schema import Schema
+from fewround.protocol.truncation import TruncatedList
 from fewround.storage.partitions import parse_partitions
 
 # After a digit, and only there, `_old` and `_tmp` count too: `very_old` is an ordinary label.

@@ -16,20 +16,20 @@ from fewround.datasets.equal_files import (
     find_reloaded_files,
 )
 from fewround.datasets.globs import match_globs
-from fewround.datasets.hash_index import MAXIMUM_COPIES, BlockPairs, Comparison, HashIndex
-from fewround.datasets.hash_runs import (
+from fewround.datasets.small_files import find_contained_small_files
+from fewround.errors import abbreviate_names
+from fewround.hash_index.index import MAXIMUM_COPIES, BlockPairs, Comparison, HashIndex
+from fewround.hash_index.runs import (
     Entries,
     concatenate_entries,
     locate_values,
     merge_entries,
 )
-from fewround.datasets.small_files import find_contained_small_files
-from fewround.datasets.truncation import TruncatedList
-from fewround.errors import abbreviate_names
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import RowIdentity
 from fewround.protocol.hash_samples import HASH_LIMIT
+from fewround.protocol.truncation import TruncatedList
 from fewround.store.records import DatasetRecord, HeldBlock
 
 _COLLISION_PROBABILITY = 1e-6  # that hash collisions alone refuse a commit

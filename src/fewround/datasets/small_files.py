@@ -9,8 +9,8 @@ from collections.abc import Collection
 
 import numpy as np
 
-from fewround.datasets.hash_index import BlockPairs, Comparison, HashIndex
-from fewround.datasets.hash_runs import Entries, list_entries, merge_entries, merge_samples
+from fewround.hash_index.index import BlockPairs, Comparison, HashIndex
+from fewround.hash_index.runs import Entries, list_entries, merge_entries, merge_samples
 from fewround.protocol.hash_samples import HASH_LIMIT, LOWEST_HASH_COUNT, Hashes, HashSample
 
 # A file with this expected sample size is not small. Its sample has 10 entries, which exceed the

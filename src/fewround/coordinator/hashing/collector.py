@@ -34,8 +34,6 @@ from fewround.coordinator.hashing.sampling import (
 )
 from fewround.coordinator.queries import WorkerQueries
 from fewround.datasets.difference import Difference
-from fewround.datasets.hash_index import Comparison, compute_maximum_hash
-from fewround.datasets.hash_runs import merge_entries
 from fewround.datasets.repeats import (
     ComparedChange,
     IdentityChoice,
@@ -47,6 +45,8 @@ from fewround.datasets.schema_rule import SchemaChange
 from fewround.datasets.small_files import (
     compute_small_row_limit,
 )
+from fewround.hash_index.index import Comparison, compute_maximum_hash
+from fewround.hash_index.runs import merge_entries
 from fewround.mapped_arrays import MappingCorruptionError, verify_on_exit
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.block_table import PackedBlocks

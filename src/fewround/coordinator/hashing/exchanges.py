@@ -16,7 +16,6 @@ from fewround.coordinator.core.exchange import ExchangeRun
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import JobFailedError
 from fewround.coordinator.queries import WorkerQueries
-from fewround.datasets.truncation import TruncatedList
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
@@ -25,6 +24,7 @@ from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.hash_samples import HASH_LIMIT, HashSample, merge_hash_samples
 from fewround.protocol.messages import RowRange
+from fewround.protocol.truncation import TruncatedList
 from fewround.store.records import HeldBlock
 
 DELAY_TIMEOUT_SECONDS = 60.0  # for rows whose holders answered the commit's scan, and then stopped

@@ -14,9 +14,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.coordinator.hashing.index_files import RunList, load_index, load_run_list, save_index
-from fewround.datasets.hash_index import HashIndex, compute_maximum_hash
-from fewround.datasets.hash_runs import BLOCK_RECORD, Indices, mark_members
 from fewround.datasets.repeats import ComparedChange
+from fewround.hash_index.index import HashIndex, compute_maximum_hash
+from fewround.hash_index.runs import BLOCK_RECORD, Indices, mark_members
 from fewround.mapped_arrays import MappedArrays, MappingCorruptionError
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.hash_samples import HashSettings, add_rate_margin

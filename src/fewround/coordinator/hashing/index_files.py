@@ -19,8 +19,8 @@ from fewround.cache_files import (
     save_cached_value,
     write_cache_file,
 )
-from fewround.datasets.hash_index import HashIndex
-from fewround.datasets.hash_runs import ARRAY_TYPES, HashRun
+from fewround.hash_index.index import HashIndex
+from fewround.hash_index.runs import ARRAY_TYPES, HashRun
 from fewround.protocol.hash_samples import HASH_FORMAT, HashSettings
 
 _LIST_NAME = "runs"

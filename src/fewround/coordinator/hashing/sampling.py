@@ -13,8 +13,6 @@ from fewround.coordinator.hashing.exchanges import (
     iterate_groups,
 )
 from fewround.coordinator.hashing.index_cache import SnapshotIndex
-from fewround.datasets.hash_index import HashIndex
-from fewround.datasets.hash_runs import Entries, HashRun, mark_members
 from fewround.datasets.partition_spellings import create_partition_filter
 from fewround.datasets.repeats import (
     ComparedChange,
@@ -27,6 +25,8 @@ from fewround.datasets.small_files import (
     needs_second_search,
     plan_hash_search,
 )
+from fewround.hash_index.index import HashIndex
+from fewround.hash_index.runs import Entries, HashRun, mark_members
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.hash_samples import (
     HASH_LIMIT,

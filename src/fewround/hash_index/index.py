@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.datasets.hash_runs import (
+from fewround.hash_index.runs import (
     BLOCK_RECORD,
     BlockRecords,
     Entries,

@@ -8,10 +8,10 @@ from functools import cached_property
 
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.disk_changes import DiskChanges
-from fewround.datasets.truncation import TruncatedList
 from fewround.protocol.commit import MissingFile, MissingFiles
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.protocol.file_table import find_file
+from fewround.protocol.truncation import TruncatedList
 
 _JOB_PART_NAME = re.compile(r"part-\d+-tid-(\d+)-")  # see `storage.job_markers`
 

@@ -1,0 +1,1 @@
+"""The index of the sampled hashes of a snapshot's rows."""
