@@ -16,7 +16,7 @@ published 6.6 standard errors off.
 | Save each model's progress | Not needed. A job's key is a digest of the model's id, version and limits, the delivery, and the previous job. Its `request_id` is the run's id, so a resumed run gets the same job in any state, and a new call retries only passing failures |
 | Early jobs in the store | No: a refused commit would leave refused jobs, and a failover jobs without a snapshot. An early job exists only in memory until the commit succeeds. At most four start early, since eight waiting jobs fill the admission |
 
-The last verdict and the run's end are one transaction. With two, `model delete` directly after a run saw it unfinished.
+The last verdict and the run's end are one transaction. With two, `model delete` directly after a run could find it unfinished.
 
 A run waits for an earlier one whose result it may refit, unless that run is delayed: tonight's delivery may have overwritten
 the files that it waits for, for up to 30 minutes.

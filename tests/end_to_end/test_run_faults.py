@@ -123,3 +123,28 @@ def test_nights_continue_after_the_restore_of_an_earlier_backup(tmp_path):
         assert "Delivery ratio: undefined" in nights.run_night(4, exit_code=3)
         result = nights.run_night(4, ACCEPT_JOB=nights.read_held_result(4)["job_id"])
         assert (result["row_count"], result["changes"]["new_blocks"]) == (4 * ROW_COUNT, None)
+
+
+@pytest.mark.parametrize("is_same_delivery", [True, False])
+def test_import_recovers_the_results_that_a_restore_has_lost(tmp_path, is_same_delivery):
+    (tmp_path / "data/w0").mkdir(parents=True)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        portfolio = Portfolio(cluster, tmp_path)
+        portfolio.create_model("a")
+        portfolio.run_delivery("1", create_rows(1))
+        cluster.back_up_store(tmp_path / "1.zip")
+        expected = portfolio.run("--delivery", path := portfolio.deliver("2", create_rows(2)))["a"]
+        content = portfolio.get_path("2").read_bytes()
+        cluster.restore_store(tmp_path / "1.zip")
+        words = "model", "import", portfolio.get_name("a"), portfolio.get_path("2").parent
+        assert [len(cluster.run_json(*words)["results"]) for _ in range(2)] == [1, 0]
+        if is_same_delivery:
+            assert portfolio.run("--delivery", path)["a"]["job_id"] == expected["job_id"]
+        else:
+            shutil.rmtree(portfolio.root / "2")
+            words = portfolio.list_words("--name", "2")
+            assert "No published file" in cluster.run_command(*words, exit_code=1).stderr
+        assert portfolio.get_path("2").read_bytes() == content
+        latest = cluster.client.get_model(portfolio.get_name("a"))["published"]
+        snapshot = cluster.client.get_dataset(portfolio.dataset)["snapshot"]
+        assert (latest["delivery"], latest["snapshot"]) == ("2", snapshot)

@@ -65,7 +65,8 @@ def read_new_nights(
     has_recorded_result = any(f"{name}.json" in files for name in recorded)
     for name in names[-keep_count:]:
         is_published = f"{name}.json" in files
-        if (name in known and not is_published) or (has_recorded_result and name not in recorded):
+        is_known = name in known and (not is_published or known[name]["status"] == "published")
+        if is_known or (has_recorded_result and name not in recorded):
             continue
         path = directory / (f"{name}.json" if is_published else f".{name}.json")
         text, fit = _read_fit(path)

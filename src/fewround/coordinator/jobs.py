@@ -31,8 +31,9 @@ from fewround.coordinator.levels_cache import LevelsCache
 from fewround.coordinator.manifests.assignments import LogHead, prepare_log
 from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import create_stored_result
-from fewround.coordinator.models import decisions, records
+from fewround.coordinator.models import records
 from fewround.coordinator.models.lineage import Lineage
+from fewround.coordinator.preparations import schedule_preparation
 from fewround.coordinator.removed_files import describe_removed_blocks
 from fewround.coordinator.submission_check import CheckResult, SubmissionCheck
 from fewround.errors import Reason, RefusalError, abbreviate_names, create_reason
@@ -51,8 +52,7 @@ from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind, list_fit_references
-from fewround.protocol.messages import PreparationRequest
-from fewround.protocol.results import FitResult, HeldDelivery, ManifestForm, Result
+from fewround.protocol.results import FitResult, ManifestForm, Result
 from fewround.protocol.submission_digests import (
     compute_fits_digest,
     compute_submission_digest,
@@ -70,8 +70,6 @@ from fewround.store.repository import Repository
 
 _FULL_STORE_RETRY_SECONDS = 1.0
 _PLAN_POLL_SECONDS = 0.25
-_PREPARATION_DELAY_SECONDS = 0.5  # so that saving and sending the result come first
-_MODEL_PREPARATION_DELAY_SECONDS = 0.1  # until then, a worker may evict the job's new sums
 _MEMBER_POLL_SECONDS = 0.1
 _RESUMPTION_POLL_SECONDS = 0.002
 _RESUMPTION_POLL_COUNT = 100  # it limits the wait for a job that commits or loads a snapshot
@@ -242,11 +240,6 @@ class JobService:
         """End the job, unless it was accepted."""
         if job_id in self.active and job_id not in self._repository.jobs:
             self.active[job_id].task.cancel()
-
-    def release_stored_sums(self, dataset: str) -> None:
-        """Let the workers evict the sums of the deleted models of `dataset`."""
-        names = frozenset(model.name for model in records.list_models(self._repository))
-        self._driver.request_preparation(PreparationRequest("", dataset, (), model_names=names))
 
     def get_status(self, job_id: str) -> JobStatus:
         status = catalog.get_job(self._repository, job_id)
@@ -458,9 +451,9 @@ class JobService:
             await self._deferred_comparisons.check_snapshot(status.dataset, status.snapshot)
             assert job.execution
             manifest = replace(result.manifest, submitter=status.submitter)
-            held = await self._list_held_deliveries(status)
+            held = await self.lineage.list_held_deliveries(status)
             result = replace(result, commit=job.commit, manifest=manifest, held_deliveries=held)
-            self._schedule_preparation(status, job.execution)
+            schedule_preparation(self._repository, self._driver, status, job.execution)
             return await _retry_while_full(
                 job, partial(self._save_result, status, job.execution, result)
             )
@@ -480,30 +473,6 @@ class JobService:
                 job.execution.close_job()
         content = encode_unsuccessful_job(status, job.commit)
         return await _retry_while_full(job, partial(self._save_final_status, status, content))
-
-    async def _list_held_deliveries(self, status: JobStatus) -> list[HeldDelivery] | None:
-        """Return the holds in the job's snapshot, except one that this job judges again."""
-        holders = await self.lineage.list_holders(status.dataset, status.snapshot)
-        run = records.find_run(self._repository, status.request_id) if status.model else None
-        own = status.model, run and run.target.delivery
-        others = (holder for holder in holders if (holder.model, holder.delivery) != own)
-        return decisions.list_held_deliveries(others) or None
-
-    def _schedule_preparation(self, status: JobStatus, execution: Execution) -> None:
-        """Have the workers compute the stored sums that a refit of the job's result needs."""
-        if (fit := execution.fit) is None:
-            return
-        is_backfill = records.has_later_result(self._repository, status)
-        model = None if is_backfill else status.model
-
-        def request_preparation() -> None:
-            names = frozenset(item.name for item in records.list_models(self._repository))
-            message = execution.create_preparation(model)
-            self._driver.request_preparation(replace(message, model_names=names if model else None))
-
-        if model or fit.manifest.next_basis or fit.manifest.expected_jump:
-            delay = _MODEL_PREPARATION_DELAY_SECONDS if model else _PREPARATION_DELAY_SECONDS
-            asyncio.get_running_loop().call_later(delay, request_preparation)
 
     async def _save_result(self, status: JobStatus, execution: Execution, result: Result) -> None:
         async with self._assignment_lock.acquire(status.kind):

@@ -10,6 +10,7 @@ from fewround.coordinator.http_api import read_body, read_query
 from fewround.coordinator.leader import Leader
 from fewround.coordinator.middleware import create_json_response, get_submitter, require_leader
 from fewround.coordinator.models import records
+from fewround.coordinator.preparations import release_stored_sums
 from fewround.protocol.models import ModelCreation, ModelUpdate, ResultImport, RunRequest
 
 
@@ -55,7 +56,7 @@ async def _update_model(request: web.Request, leader: Leader) -> web.Response:
 async def _delete_model(request: web.Request, leader: Leader) -> web.Response:
     model = records.get_model(leader.repository, request.match_info["name"])
     await leader.runs.models.delete_model(model.name, get_submitter(request))
-    leader.jobs.release_stored_sums(model.dataset)
+    release_stored_sums(leader.repository, leader.driver, model.dataset)
     return create_json_response({})
 
 

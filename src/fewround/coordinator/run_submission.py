@@ -48,7 +48,8 @@ def find_imported_target(repository: Repository, request: RunRequest) -> RunTarg
     name = request.commit and request.commit.name
     if not name or name in dataset.deliveries:
         return None
-    for result in records.list_dataset_results(repository, dataset.name):
+    results = records.list_dataset_results(repository, dataset.name)
+    for result in sorted(results, key=lambda result: result.model not in request.models):
         if result.delivery == name and result.snapshot in dataset.snapshots:
             return RunTarget(delivery=name, snapshot=result.snapshot, position=result.position)
     return None

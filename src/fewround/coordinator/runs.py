@@ -321,9 +321,8 @@ class RunService:
             if error.code in _LEADERSHIP_CODES:
                 raise
             fields = {"message": str(error), "is_transient": error.code == "too_many_jobs"}
-        except Exception as error:  # one model must not stop the others, or end the leadership
-            logger.exception("run_failed", run_id=run.record.run_id, model=name)
-            fields = {"message": f"Internal error: {error!r}"}
+        except Exception as error:
+            fields = {"message": _log_internal_error(name, error)}
         finally:
             if early := run.early_jobs.pop(name, None):
                 self._jobs.discard_early_job(early.job_id)
@@ -337,8 +336,8 @@ class RunService:
         if existing and existing.status == "held" and existing.job_id == request.accept_job:
             accept = partial(self.models.accept_job, existing.job_id or "", run.record.submitter)
             existing = (await _retry_while_full(run, partial(accept, [name])))[0]
-        if existing and existing.status == "published":
-            return existing
+        if existing and decisions.is_final(existing, target):
+            return replace(existing, position=target.position)
         history = records.list_results(repository, name)
         previous = decisions.find_previous_result(history, target)
         plan = decisions.plan_fit(records.get_model(repository, name), previous, request.new_fit)
@@ -413,7 +412,13 @@ class RunService:
     async def _judge_fit(self, fit: ModelResult | _VerifiedFit, target: RunTarget) -> ModelResult:
         if isinstance(fit, ModelResult):
             return fit
-        result = await self.models.judge_result(fit.plan, target, fit.job_id, fit.changes)
+        try:
+            result = await self.models.judge_result(fit.plan, target, fit.job_id, fit.changes)
+        except (LeadershipLostError, StoreUnavailableError):
+            raise
+        except Exception as error:
+            message = _log_internal_error(fit.plan.model.name, error)
+            return decisions.create_result(fit.plan.model, target, status="failed", message=message)
         return replace(result, byte_count=fit.byte_count)
 
     async def _save_results(
@@ -438,6 +443,12 @@ class RunService:
         for result in changed:
             fields = {key: getattr(result, key) for key in ("model", "delivery", "job_id")}
             audit_logger.info(f"result_{result.status}", submitter=run.record.submitter, **fields)
+
+
+def _log_internal_error(model: str, error: Exception) -> str:
+    """Return the message of a defect, which must stop neither other models nor every leader."""
+    logger.exception("run_failed", model=model)
+    return f"Internal error: {error!r}"
 
 
 def _verify_fit(content: bytes) -> tuple[RefitChanges | None, list[str]]:

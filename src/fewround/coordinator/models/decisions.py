@@ -248,6 +248,17 @@ def judge_result(
     )
 
 
+def is_final(existing: ModelResult | None, target: RunTarget) -> bool:
+    """Return whether `existing`, the stored result with the name of `target`, is published for it.
+
+    After a restore, an imported night's name may be committed again with another snapshot.
+    """
+    return existing is not None and (existing.status, existing.snapshot) == (
+        "published",
+        target.snapshot,
+    )
+
+
 def merge_results(
     stored: Sequence[ModelResult | None], verdicts: Sequence[ModelResult], now: float
 ) -> list[ModelResult]:
@@ -256,7 +267,9 @@ def merge_results(
     `stored` has the present result of each of `verdicts`, for the same model and delivery.
     """
     pairs = [
-        (existing, existing if existing and existing.status == "published" else verdict)
+        (existing, replace(existing, position=verdict.position))
+        if existing and is_final(existing, verdict)
+        else (existing, verdict)
         for existing, verdict in zip(stored, verdicts, strict=True)
     ]
     causes = [verdict for _, verdict in pairs if verdict.status != "published"]
@@ -264,7 +277,7 @@ def merge_results(
     results = []
     for existing, verdict in pairs:
         result = verdict
-        if verdict is not existing and verdict.status == "published" and causes:
+        if verdict.status == "published" and causes and not is_final(existing, verdict):
             result = replace(
                 verdict,
                 status="held",

@@ -2,12 +2,14 @@
 
 import asyncio
 
-from fewround.coordinator.models.decisions import list_open_holds
+from fewround.coordinator.models.decisions import list_held_deliveries, list_open_holds
 from fewround.coordinator.models.holds import HoldTrace, Step, select_largest_blocks
-from fewround.coordinator.models.records import list_dataset_results
+from fewround.coordinator.models.records import find_run, list_dataset_results
 from fewround.lru import LruCache
+from fewround.protocol.api import JobStatus
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.models import Hold, ModelResult
+from fewround.protocol.results import HeldDelivery
 from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
@@ -105,6 +107,14 @@ class Lineage:
             for holder in holders
             if holder.hold and await self._is_held(dataset, holder.hold, sequence)
         ]
+
+    async def list_held_deliveries(self, job: JobStatus) -> list[HeldDelivery] | None:
+        """Return the holds in the job's snapshot, except one that this job judges again."""
+        holders = await self.list_holders(job.dataset, job.snapshot)
+        run = find_run(self._repository, job.request_id) if job.model else None
+        own = job.model, run and run.target.delivery
+        others = (holder for holder in holders if (holder.model, holder.delivery) != own)
+        return list_held_deliveries(others) or None
 
     async def _is_held(self, dataset: DatasetRecord, hold: Hold, sequence: int) -> bool:
         snapshots = set(hold.deliveries.values())
