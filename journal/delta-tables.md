@@ -1,5 +1,7 @@
 # Delta tables
 
+The rules for commits and jobs below are superseded by [the table resolver](table-resolver.md).
+
 In a trial of 22 nights, late claims rewrote plain files, and after eight nights half of an approved snapshot
 was gone. A Delta table keeps removed files until a vacuum, but scans refused it. `deltalake` now reads the log.
 The rejected options below were reasoned about, not built.

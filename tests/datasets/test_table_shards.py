@@ -64,9 +64,9 @@ def test_half_of_a_restatement_never_commits(shards):
     versions = {"north": 2, "south": 2}
     assert shards.commit_files("abcd", expect_rows=2) == AMBIGUOUS
     assert shards.commit_files("abcd", table_versions={"north": 2}) == AMBIGUOUS
-    assert shards.commit_files("abcd", table_versions=versions) == {"unfinished_delivery"}
+    assert shards.commit_files("abcd", table_versions=versions) == {"missing_blocks"}
     shards.update_month(2, 20, name="b")
-    assert shards.commit_files("acd", table_versions=versions) == {"unfinished_delivery"}
+    assert shards.commit_files("acd", table_versions=versions) == {"missing_blocks"}
     shards.update_month(1, 100, name="a")  # half of the next one
     assert shards.commit_files("abcd", table_versions=versions) == [10, 20]
 

@@ -15,7 +15,7 @@ from fewround.storage.split import split_block
 from tests.support.blocks import expand_column
 from tests.support.delta_logs import append_actions, create_protocol_action, get_log_path
 
-CONFLICT, UNFINISHED = {"table_conflict"}, {"unfinished_delivery"}
+CONFLICT, MISSING, UNFINISHED = {"table_conflict"}, {"missing_blocks"}, {"unfinished_delivery"}
 
 
 def commit_version_2(workers, first_names="ab"):
@@ -86,8 +86,8 @@ def test_unfinished_copy_refuses_no_stated_commit(workers, part):
         workers.remove_log("b")
     else:
         workers.clear_directory("b")
-    assert workers.commit_files("b") == UNFINISHED
-    assert workers.commit_files("b", table_versions={"": 1}) & {*UNFINISHED, "unreadable_files"}
+    assert workers.commit_files("b") == (MISSING if part == "log" else UNFINISHED)
+    assert workers.commit_files("b", table_versions={"": 1}) & {*MISSING, "unreadable_files"}
     assert workers.commit_files("ab", table_versions={"": 1}) == [2]
     assert workers.commit_files("ab") == (UNFINISHED if part == "truncated log" else [2])
 
@@ -98,7 +98,7 @@ def test_files_of_a_version_may_be_on_different_copies(workers):
     workers.copy_directory("a", "b")
     workers.write_month(3)
     shutil.rmtree(workers.data["a"].directory / "month=2")
-    assert workers.commit_files() == UNFINISHED
+    assert workers.commit_files() == MISSING
     assert workers.commit_files("ab") == [1, 2, 3]
 
 
@@ -110,7 +110,7 @@ def test_stated_versions_commit_a_backlog_in_order(workers):
     for version, expected in enumerate([[1], [2], [2, 3], [3]]):
         assert workers.commit_files(table_versions={"": version}) == expected
         assert bool(workers.find_uncommitted()) == (version < 3)
-    assert workers.commit_files(table_versions={"": 4}) == UNFINISHED
+    assert workers.commit_files(table_versions={"": 4}) == MISSING
     assert workers.commit_files(table_versions={"other": 3}) == {"invalid_change"}
     assert workers.commit_files(table_versions={"": 1}) == CONFLICT
     assert f"--table {workers.get_table_id()}=a" in workers.get_message()
@@ -122,7 +122,7 @@ def test_stated_version_needs_its_files(workers):
     workers.write_month(1)
     workers.update_month(1, 2)
     workers.vacuum_table()
-    assert workers.commit_files(table_versions={"": 0}) == UNFINISHED
+    assert workers.commit_files(table_versions={"": 0}) == MISSING
     assert "VACUUM" in workers.get_message()
     workers.expire_versions()
     assert workers.commit_files(table_versions={"": 0}) == {"unreadable_files"}

@@ -163,7 +163,8 @@ def test_merge_commits_before_its_replica_has_it(cluster):
     for pattern in ("no file", "*.parquet", "*.json"):
         table.merge_rows(add_claims(table.rows[::50]))
         table.update_replica(pattern)
-        assert cluster.client.commit_dataset("lagging")["under_replicated_count"]
+        outcome = cluster.client.commit_dataset("lagging")
+        assert bool(outcome["under_replicated_count"]) == (pattern != "*.parquet")
         assert_matches_pooled_fit(fit_dataset(cluster, "lagging").document, table.rows)
         commit_table(cluster, "lagging", table)
 
@@ -193,7 +194,7 @@ def test_half_of_a_restatement_across_shards_is_refused(cluster):
     versions = ["--table-version", "north=1", "--table-version", "south=1"]
     tables[0].merge_rows(add_claims(tables[0].rows))
     assert list_refusal_codes(cluster, "shards", "--expect-rows", 6000) == {"ambiguous_changes"}
-    assert list_refusal_codes(cluster, "shards", *versions) == {"unfinished_delivery"}
+    assert list_refusal_codes(cluster, "shards", *versions) == {"missing_blocks"}
     tables[1].merge_rows(add_claims(tables[1].rows))
     cluster.run_command("dataset", "commit", "shards", *versions)
     rows = pa.concat_tables(table.rows for table in tables)
@@ -206,8 +207,7 @@ def test_replica_that_returns_with_an_earlier_version_adds_no_rows(cluster):
     table = create_dataset(cluster, "returning")
     cluster.kill("w1")
     table.merge_rows(add_claims(table.rows[::50]))
-    files = cluster.run_json("block", "list", table.directory)["files"]
-    cluster.client.commit_dataset("returning", files=files)
+    cluster.client.commit_dataset("returning", table_versions=1)
     cluster.recover()
     for pattern in ("no file", "*.parquet", "*"):
         table.update_replica(pattern)
@@ -407,12 +407,12 @@ def test_unsupported_table_is_named_in_each_refusal(cluster):
     assert_matches_pooled_fit(fit.document, table.rows)
 
 
-def commit_dropped_column(cluster, dataset):
+def commit_dropped_column(cluster, dataset, **options):
     """Return the rows of the batch whose file keeps `age`, and the snapshot before the drop."""
     directory = cluster.data_root / WORKERS[0] / dataset
     first, second = (create_policies(x).append_column("batch", pa.repeat(x, 1000)) for x in (1, 2))
     write_deltalake(directory, first, partition_by=["batch"])
-    cluster.client.create_dataset(dataset, worker_count=1)
+    cluster.client.create_dataset(dataset, worker_count=1, **options)
     snapshot = cluster.run_json("dataset", "commit", dataset)["snapshot"]
     options = {"mode": "overwrite", "schema_mode": "overwrite", "partition_by": ["batch"]}
     write_deltalake(directory, second.drop_columns("age"), predicate="batch = 2", **options)
@@ -425,8 +425,8 @@ def test_dropped_column_stays_in_an_earlier_snapshot(cluster):
     assert_matches_pooled_fit(fit_dataset(cluster, "dropped", snapshot=snapshot).document, rows)
 
 
-def test_dropped_column_hides_no_repeated_rows(cluster):
-    rows, _ = commit_dropped_column(cluster, "dropped-repeat")
+def test_dropped_column_hides_no_repeated_key(cluster):
+    rows, _ = commit_dropped_column(cluster, "dropped-repeat", key=["policy_id"])
     directory = cluster.data_root / WORKERS[0] / "dropped-repeat"
     write_deltalake(directory, rows.drop_columns("age"), mode="append")
     assert list_refusal_codes(cluster, "dropped-repeat") == {"repeated_rows"}

@@ -15,11 +15,13 @@ ROWS = create_table(2000, 1)
 def cluster(tmp_path):
     write_table(ROWS, tmp_path / "data/w0/claims/1.parquet")
     with run_cluster(tmp_path / "data", tmp_path / "state") as running:
+        running.client.create_dataset("claims", worker_count=1, row_identity="none")
         yield running
 
 
 def submit_fit(cluster):
-    return cluster.client.submit_fit("claims", FORMULA, exposure="exposure")
+    model = {"formula": FORMULA, "family": "poisson", "exposure": "exposure"}
+    return cluster.client.submit({"kind": "fit", "dataset": "claims", "model": model})
 
 
 def test_new_file_refuses_the_submission_also_after_a_restart(cluster):

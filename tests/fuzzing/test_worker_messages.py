@@ -101,11 +101,11 @@ def test_damaged_report_fails_no_request(cluster):
         assert status_code == 200, content
         check_result(cluster, submit_fit(cluster, snapshot="latest"))
 
-    inventory_path = ("first", 6)
+    inventory_path = ("first", 5)
     edits = [
         ((*inventory_path, "schemas", 0), b"\xc1"),
         ((*inventory_path, "schemas", 1), b"\x81\xa3age\x80"),
-        ((*inventory_path, "files", 3, 6), 2),  # schema_index
+        ((*inventory_path, "files", 3, 4), 2),  # schema_index
         *draw_edits(reports, 30, random.Random(0)),
     ]
     for path, value in edits:

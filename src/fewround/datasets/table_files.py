@@ -91,7 +91,7 @@ class TableBlocks:
                 f"{abbreviate_names(examples, limit=3)}"
             )
             is_invalid = all(problem.is_content_invalid for _, problem in missing.values())
-            code: ObstacleCode = "unreadable_files" if is_invalid else "unfinished_delivery"
+            code: ObstacleCode = "unreadable_files" if is_invalid else "missing_blocks"
             self._refuse(code, message, missing, sources)
         self._next[table.name] = list(live.values())
         self._adopt_blocks([*sources.values(), *holders])

@@ -262,7 +262,7 @@ class _TableResolver:
                 f"No answering worker has version {stated} of table {name} yet. Its copies are: "
                 f"{found}. Finish the table's copy, or start its workers."
             )
-            self._refuse("unfinished_delivery", message, *workers)
+            self._refuse("missing_blocks", message, *workers)
         elif not table.holders and all(map(self._has_other_files, workers)):
             message = (
                 f"Table {name} is no longer on {abbreviate_names(workers)}. Restore its "
