@@ -22,7 +22,7 @@ __all__ = [
     "terms",
     "vacuum_directory",
 ]
-__version__ = "0.5.0"
+__version__ = "0.6.0"
 
 # Modules that a command imports before its first request use this, since `typing` takes 5 ms.
 TYPE_CHECKING = False

@@ -40,14 +40,17 @@ def test_examples_run(tmp_path):
 def test_readme_examples_run(tmp_path):
     (tmp_path / "example.py").write_text(read_examples("../README.md", "python"))
     lines = read_examples("../README.md", "sh").splitlines()
-    first_fit, *next_night = (line for line in lines if line.startswith("fewround "))
-    synth = "fewround synth data --rows 2e6 --file-rows 100000"
     setup = [
-        synth,
+        "fewround synth data --rows 2e6 --file-rows 100000",
         "fewround cluster up data --state-dir state",
         "export FEWROUND_CONFIG=state/cluster.json",
         "cp data/worker-000/claims/part-000-00000.parquet policies.parquet",
+        "mkdir export",
+        "fewround synth later --rows 1e5 --workers 1 --seed 2",
+        "cp later/worker-000/claims/*.parquet export/night.parquet",
+        "cp export/night.parquet data/worker-000/claims/",
     ]
-    run_lines([*setup, first_fit, f"{synth} --night 1", *next_night, "python example.py"], tmp_path)
-    assert Fit.load(tmp_path / "tuesday.json").result.changes.new_blocks.block_count == 2
+    night = [line for line in lines if line.startswith("fewround ")]
+    run_lines([*setup, *night, "python example.py"], tmp_path)
+    assert Fit.load(tmp_path / "fits/frequency/2030-01-31.json").nobs == 2_100_000
     assert "Complete and verified" in (tmp_path / "report.html").read_text()
