@@ -18,7 +18,7 @@ from tests.support.parquet_writers import SPARK_LEGACY_METADATA, write_fastparqu
 
 ROW_COUNT = 1200
 FORMULA = (
-    "claims ~ tariff + cover + region + I(risk >= 'medium') + I(last_claim == '0001-01-01')"
+    "claims ~ C(tariff) + cover + region + I(risk >= 'medium') + I(last_claim == '0001-01-01')"
     " + month(start) + I(premium == 12345.67) + I(policy_id % 2)"
 )
 

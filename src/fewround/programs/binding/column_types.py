@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fewround.columns.definitions import complete_definition, infer_definition
 from fewround.columns.float32_labels import describe_rounding, may_be_rounded
-from fewround.columns.logical_types import CHAR, INT96_TYPES
+from fewround.columns.logical_types import CHAR, INT96_TYPES, ZONED_INT96
 from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
@@ -173,7 +173,10 @@ def _check_clock(
         is_local = file.type.has_local_zone and not (saved.time_zone or file.type.is_factor)
         return not is_local or file.is_partition or file.stored_type in INT96_TYPES
 
-    readings = {is_in_utc(file) for file in files if not file.has_only_nulls}
+    files = [file for file in files if not file.has_only_nulls]
+    readings = set(map(is_in_utc, files))
+    if not (source.is_declared or saved.time_zone):  # earlier releases fitted such files in UTC
+        allows_utc_reading |= all(file.stored_type == ZONED_INT96 for file in files)
     if any(readings) and not (allows_utc_reading and all(readings)):
         reading = "in UTC" if all(readings) else "as local times in some files and as UTC in others"
         message = (
