@@ -8,6 +8,8 @@ from tests.history.statements import get_commit_name
 
 PRODUCER_PREFIX = "producer"  # of the names of the clients that send sufficient options
 ORDER_CODES = {"stale_parent"}  # of a request whose delivery another commit has taken
+# The globs of `remove` then match the corrected files themselves.
+REPEATED_REMOVAL_CODES = {"unexpected_row_count", "missing_blocks"}
 WORKER_FAILURE_CODES = {"comparison_failed"}
 # The files of a silent member are unknown, so they may seem absent. They never seem repeated.
 SILENCE_CODES = {
@@ -105,7 +107,9 @@ def check_finished_deliveries(history):
         outcome = call["response"]
         codes = {obstacle["code"] for obstacle in outcome["obstacles"]}
         if outcome["snapshot"] == delivery["snapshot"]:
-            codes -= ORDER_CODES
+            codes -= ORDER_CODES | (
+                REPEATED_REMOVAL_CODES if "remove" in call["request"] else set()
+            )
         if outcome["status"] != "refused":
             if delivery["snapshot"] not in (None, outcome["snapshot"]):
                 yield f"{describe_call(call)} returned {outcome['snapshot']}, not its delivery"

@@ -142,6 +142,8 @@ def report_repeats(
     compared = f"the key ({', '.join(key_columns)})" if key_columns else "all columns"
     if key_columns:
         remedy = "correct the key with `fewround dataset create --key`"
+        if all(others == {key} for key, others in partners.items()):  # a type can merge two texts
+            remedy += "; keys such as '42' and '042' differ only with --column-type NAME=text"
     elif all(map(change.is_allowed, find_repeats(comparison, "none"))):
         remedy = "run `fewround dataset create` once with --row-identity none"
     else:  # every row identity refuses an exact copy
@@ -153,8 +155,6 @@ def report_repeats(
         f"that were replaced or written twice. Only if these are distinct records, {remedy}.",
         tuple(TruncatedList[str](str).add_items({blocks[key].path for key in named}).list_items()),
         tuple(sorted({worker for key in named for worker in blocks[key].holders})),
-        # An inferred type may have merged distinct texts of one file, such as 42 and 042.
-        key_columns if all(others == {key} for key, others in partners.items()) else (),
     )
 
 
