@@ -128,14 +128,15 @@ def test_every_output_gives_the_same_fit_and_prices(cluster, tmp_path, seed, wri
     WRITERS[writer](frame, source)
     fewround.fit(frame, FORMULA, tolerance=1e-4).save(fit_path)
     (tmp_path / "predict").mkdir()
-    run_command("predict", fit_path, source, "--output", tmp_path / "predict/a.parquet")
+    options = ("--column-type", "start=timestamp:Europe/Paris") if writer == "fastparquet" else ()
+    run_command("predict", fit_path, source, "--output", tmp_path / "predict/a.parquet", *options)
     run_command("partition", source, tmp_path / "partition", "--workers", 3, "--shuffle")
     run_command("block", "split", source, "--pieces", 3, "--output-dir", tmp_path / "split")
     expected = fit_reference(frame)
     for command in ("source", "predict", "partition", "split"):
         name, paths = f"{writer}-{command}", sorted((tmp_path / command).rglob("*.parquet"))
         if writer == "plain":
-            with pytest.raises(RefusalError, match=r"'risk' .* do not store the order"):
+            with pytest.raises(RefusalError, match=r"has no order.*risk=low<medium<high"):
                 fit_files(cluster, name, paths)
             continue
         fit = fit_files(cluster, name, paths)
