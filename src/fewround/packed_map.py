@@ -44,6 +44,7 @@ class PackedMap(Mapping[str, _Value]):
         self._root = _EMPTY_ROOT
         self._entry_count = 0
         self._last_comparison: list[tuple[_Node, list[_Change]]] = []  # shared with views
+        self._last_entries: tuple[_Node, list[Any]] | None = None  # the same, decoded
 
     def __len__(self) -> int:
         return self._entry_count
@@ -129,9 +130,18 @@ class PackedMap(Mapping[str, _Value]):
         if not previous:
             yield from ((key, None, value) for key, value in self.iterate_items())
             return
+        if self._last_entries and self._last_entries[0] is previous._root:
+            yield from self._last_entries[1]
+            return
         decode = self._decode_value
-        for key, old, new in self._compare_lines(previous._root):
-            yield key.decode(), decode(key, old) if old else None, decode(key, new) if new else None
+        remaining = (
+            (key.decode(), decode(key, old) if old else None, decode(key, new) if new else None)
+            for key, old, new in self._compare_lines(previous._root)
+        )
+        entries = list(islice(remaining, _CACHED_CHANGE_COUNT))
+        if len(entries) < _CACHED_CHANGE_COUNT:
+            self._last_entries = previous._root, entries
+        yield from chain(entries, remaining)
 
     def compare_keys(self, previous: "PackedMap[Any]") -> Iterator[str]:
         """Yield the keys of `compare_entries`, without decoding their values."""
@@ -193,6 +203,7 @@ class PackedMap(Mapping[str, _Value]):
         result: PackedMap[_Value] = object.__new__(PackedMap)
         result._decode, result._root, result._entry_count = self._decode, root, entry_count
         result._decode_list, result._last_comparison = self._decode_list, []
+        result._last_entries = None
         return result
 
 

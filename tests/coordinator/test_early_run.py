@@ -56,7 +56,9 @@ def test_commit_of_many_changed_blocks_has_no_candidate(
     files += [create_file(path) for path in "wxyz"[moved_count:] + "n"]
     leader = MagicMock(repository=dataset.open_repository(), replicas=ReplicaCache())
     leader.commit_locks, leader.hash_samples.compare_rows = defaultdict(asyncio.Lock), compare_rows
-    leader.driver.scan_dataset = AsyncMock(return_value=create_inventories({"a": files}))
+    leader.driver.scan_dataset = leader.driver.scan_stated_versions = AsyncMock(
+        return_value=create_inventories({"a": files})
+    )
     leader.driver.core.get_locations.return_value = MagicMock(inventories={}, retired_workers=set())
     candidates = []
     outcome = dataset.run(
