@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from fewround.datasets.globs import match_globs
+from fewround.datasets.globs import iterate_matches
 from fewround.datasets.table_copies import Table
 from fewround.errors import abbreviate_names
 from fewround.protocol.block_table import Block, PackedBlocks, get_identity
@@ -33,24 +33,26 @@ class TableBlocks:
     """Collects the blocks of each table of the next snapshot."""
 
     def __init__(self, parent: PackedBlocks[Any], remove_globs: Sequence[str]) -> None:
-        self._remove_globs = remove_globs
-        self._parent: defaultdict[str, dict[str, Block]] = defaultdict(dict)  # by table, identity
+        self._parent, self._remove_globs = parent, remove_globs
+        self._by_table: defaultdict[str, dict[str, Block]] = defaultdict(dict)  # then by identity
         for identity, block in parent.entries.iterate_items():
-            self._parent[block.table][identity] = block
-        self._next: dict[str, list[Block]] = {}  # by table
+            self._by_table[block.table][identity] = block
+        self._names: dict[str, str] = {}  # of the next tables, by the names that `parent` has
+        self._new: list[tuple[str, Block]] = []  # each live file that its table has not committed
+        self._dropped: set[str] = set()  # the committed blocks that their table no longer has
         self._adopted: set[str] = set()  # the plain blocks that a log lists as live or removed
         self._changes = TableChanges()
 
     def keep_table(self, name: str, recorded_name: str) -> None:
-        self._next[name] = list(self._parent[recorded_name].values())
+        self._names[recorded_name] = name
 
     def add_table(
         self, table: Table, sources: Mapping[str, TableFiles], holders: Sequence[Inventory]
     ) -> None:
         """`sources` have the table's version. `holders` may have the files that they lack."""
-        committed = self._parent[table.recorded_name].values() if table.recorded_name else ()
+        committed = self._by_table[table.recorded_name] if table.recorded_name else {}
         # Delta never changes a file, so a copy with other bytes is only no holder.
-        fixed = {} if table.authority else {block.path: block for block in committed}
+        fixed = {} if table.authority else {block.path: block for block in committed.values()}
         live: dict[str, Block] = {}
         disputed = set()
         for files in _omit_equal_copies(source.files for source in sources.values()):
@@ -93,42 +95,48 @@ class TableBlocks:
             is_invalid = all(problem.is_content_invalid for _, problem in missing.values())
             code: ObstacleCode = "unreadable_files" if is_invalid else "missing_blocks"
             self._refuse(code, message, missing, sources)
-        self._next[table.name] = list(live.values())
+        for identity, block in committed.items():
+            if (file_block := live.get(block.path)) and file_block.id == block.id:
+                del live[block.path]
+            else:
+                self._dropped.add(identity)
+        self._new += [(table.name, block) for block in live.values()]
+        if table.recorded_name:
+            self.keep_table(table.name, table.recorded_name)
         self._adopt_blocks([*sources.values(), *holders])
 
     def compute_changes(self) -> TableChanges:
-        changes = self._changes
-        old = {
-            key: (name, block)
-            for name, blocks in self._parent.items()
-            for key, block in blocks.items()
-        }
+        changes, dropped = self._changes, self._dropped | self._adopted
+        for recorded_name, blocks in self._by_table.items():
+            if (name := self._names.get(recorded_name)) is None:
+                dropped.update(blocks if recorded_name else ())
+            elif name != recorded_name:
+                changes.block_tables |= dict.fromkeys(blocks.keys() - dropped, name)
         new: dict[str, tuple[str, Block]] = {}
         repeated = []
-        for name, blocks in self._next.items():
-            for block in blocks:
-                identity = get_identity(block.id, block.path, block.row_count)
-                if (other := new.setdefault(identity, (name, block)))[1] is not block:
-                    repeated.append((other, (name, block)))
-        for identity, (name, block) in new.items():
-            old_name, old_block = old.get(identity, (_PLAIN, None))
-            if is_added := old_block is None or old_block.path != block.path:
-                changes.additions.append(Addition(block.id, block.path))
-                changes.removals += [identity] if old_block else []
-            if is_added or old_name != name:
-                changes.block_tables[identity] = name
-        for identity in old.keys() - new.keys():
-            name, block = old[identity]
-            if name or identity in self._adopted:
-                changes.removals.append(identity)
-                changes.has_removed_rows |= block.row_count > 0
+        for name, block in self._new:
+            identity = get_identity(block.id, block.path, block.row_count)
+            old = self._parent.get(identity)
+            if identity in new:
+                repeated.append((new[identity], (name, block)))
+            elif old and old.table and identity not in dropped:
+                repeated.append(((self._names[old.table], old), (name, block)))
             else:
-                changes.plain_count += 1
+                new[identity], changes.block_tables[identity] = (name, block), name
+                if old is None or old.path != block.path:
+                    changes.additions.append(Addition(block.id, block.path))
+                    changes.removals += [identity] if old else []
+        dropped -= new.keys()
+        changes.has_removed_rows = any(self._parent[identity].row_count for identity in dropped)
+        changes.plain_count = len(self._by_table[_PLAIN].keys() - dropped - new.keys())
         changes.additions.sort(key=lambda addition: (addition.path, addition.block_id))
-        changes.removals.sort()
+        changes.removals = sorted([*changes.removals, *dropped])
         self._check_repeated_files(repeated)
-        kept = (old[key][1].path for key in new.keys() & old.keys()) if self._remove_globs else ()
-        if paths := sorted(path for path in kept if match_globs(self._remove_globs, [path])):
+        if paths := sorted(
+            block.path
+            for identity, block in iterate_matches(self._parent, self._remove_globs)
+            if identity in new or (block.table and identity not in dropped)
+        ):
             message = (
                 f"--remove matches live files of a Delta table: {abbreviate_names(paths)}. Only "
                 "the table's log removes its files, so delete their rows in the table."
@@ -138,7 +146,7 @@ class TableBlocks:
 
     def _adopt_blocks(self, copies: Sequence[TableFiles | Inventory]) -> None:
         """Find the plain blocks that the table has had. Those that are not live leave."""
-        plain = self._parent[_PLAIN]
+        plain = self._by_table[_PLAIN]
         for files in _omit_equal_copies(copy.files for copy in copies) if plain else ():
             for file in files:
                 path = file.path.removeprefix(UNCONVERTED_PREFIX)
