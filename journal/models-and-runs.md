@@ -34,6 +34,7 @@ A hold names the deliveries that broke a limit. Its blocks are derived from the 
 | Skipped or refused nights, and backlogs | Refit each missed snapshot; score each delivery's blocks alone | The latter. Missed snapshots may have lost their files, and a backlog has none. It reads the new blocks twice more, and only after a gap |
 | A compaction removes the held blocks | Release; hold every replacement; hold replacements only if other blocks left too | The last. Releasing publishes the rows. Holding all would need a person after every correction |
 | Only the held blocks are compacted, in a delivery with new rows | Trust the ratio of parts; score the largest new files alone | The latter. The ratio of parts samples 512 files, and one compacted file among 2,000 is usually not among them |
+| The nightly script corrects some files of a held night | Hold while any of its blocks remains; judge the night again | The latter. The call states that it corrects this night, and the remaining blocks are scored alone |
 | Another model | Holds of the dataset; of the model; of the model and of those that have not passed the delivery | The last. A model that passed it has its own evidence, and a new model has none |
 
 What remains: a producer removes exactly the held files, and writes their rows again in the same files as many correct rows. Its

@@ -37,6 +37,7 @@ class Site:
         self.row_count = 0
         self.night = 0
         self.design_from = ""
+        self.correction_keys = {}  # by night
 
     def run_spark(self, *call):
         print(json.dumps(call), file=self.producer.stdin, flush=True)
@@ -68,9 +69,15 @@ class Site:
 
     def start_script(self):
         command = [NIGHTLY_SCRIPT, "claims", "model.toml", "fits", f"night-{self.night:02}"]
+        with Path("files.tmp").open("w") as listing:
+            subprocess.run(["fewround", "block", "list", "table"], stdout=listing, check=True)
+        Path("files.tmp").rename("files.txt")  # another attempt may be reading it
+        command += ["--files=files.txt", "--remove=*", "--expect-rows", str(self.row_count)]
+        if key := self.correction_keys.get(self.night):
+            command += ["--idempotency-key", key]
         with Path("nightly.log").open("a") as log:
             return subprocess.Popen(
-                [*command, "--expect-rows", str(self.row_count)],
+                command,
                 env=os.environ | {"DESIGN_FROM": self.design_from},
                 stdout=log,
                 stderr=log,
@@ -99,7 +106,7 @@ def approve_design(site):
 def delay_delivery(site):
     site.run_script(expected_exit_code=3)
     site.deliver_files(replica_count=1)
-    site.run_script(expected_exit_code=3)
+    site.run_script()  # one holder suffices
 
 
 def deliver_without_claims(site):
@@ -111,6 +118,7 @@ def deliver_without_claims(site):
     if not withheld["changes"]["exceeds_max_rate_change"]:
         raise AssertionError(f"the month without claims gave {withheld['changes']}")
     site.run_spark("drop_month", "2030-01")
+    site.correction_keys[site.night] = "withdrawn"
 
 
 def lose_machine(site):

@@ -191,6 +191,23 @@ def test_hold_stops_only_the_models_that_have_not_passed_the_delivery(portfolio)
     assert portfolio.run("--snapshot", "3")["new"]["job_id"] == later["new"]["job_id"]
 
 
+def test_declared_bounds_hold_a_delivery(portfolio):
+    path, name = portfolio.directory / "model.toml", portfolio.get_name("a")
+    path.write_text(
+        f'formula = "{FORMULA}"\nexposure = "exposure"\n[mean_bounds]\nage = [50, 57]\n'
+    )
+    words = "model", "update", name, "--model", path, "--max-rate-change", "none"
+    assert "Limits: mean age 50 to 57." in portfolio.cluster.run_command(*words).stdout
+    portfolio.run_delivery("2", create_rows(2))
+    rows = create_rows(3)
+    result = portfolio.run_delivery("3", rows.assign(age=rows.age + 10), exit_code=3)["a"]
+    assert ("age has the mean" in result["message"], list(result["hold"]["deliveries"])) == (
+        True,
+        ["3"],
+    )
+    portfolio.run_delivery("4", create_rows(4), remove=["3"])
+
+
 def test_other_fits_of_the_snapshot_say_so(portfolio, held_job_id):
     run_command, path = portfolio.cluster.run_command, portfolio.directory / "fit.json"
     text = run_command("fit", portfolio.dataset, "--formula", FORMULA, "--output", path).stdout

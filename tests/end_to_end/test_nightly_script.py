@@ -104,6 +104,20 @@ def test_correction_of_an_interrupted_night_supersedes_its_result(cluster, tmp_p
     assert "has corrected" in nights.run_night(night, exit_code=3)
 
 
+def test_correction_of_one_file_judges_the_nights_other_files_again(nights):
+    nights.write_file(2)
+    for name in (20, 21):
+        nights.write_file(name, rate=0)
+    nights.run_night(2, count_rows(4), exit_code=3)
+    for name, exit_code in ((20, 3), (21, 0)):
+        nights.write_file(name)
+        options = count_rows(4), f"--remove={name}.parquet", f"--idempotency-key={name}"
+        result = nights.run_night(2, *options, exit_code=exit_code)
+    assert "held_deliveries" not in result
+    nights.write_file(3)
+    nights.run_night(3, count_rows(5))
+
+
 def test_refused_correction_stops_the_first_call_until_it_is_abandoned(nights):
     nights.write_file(2)
     nights.interrupt_night(2)

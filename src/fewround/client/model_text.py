@@ -37,7 +37,7 @@ def format_model(model: Document) -> str:
     options = [
         f"{key}: {value}"
         for key, value in specification.items()
-        if key not in ("formula", "terms") and value is not None
+        if key not in ("formula", "terms", "mean_bounds") and value is not None
     ]
     if model["design_from"]:
         options.append(f"design from job {model['design_from']}")
@@ -93,7 +93,12 @@ def _format_retention(model: Document) -> str:
 
 def _format_limits(model: Document) -> str:
     rate_change, ratio = model["max_rate_change"], model["max_delivery_ratio"]
-    if rate_change is None:
-        return "none" if ratio is None else f"delivery ratio {ratio:g}"
-    ratio = DEFAULT_MAX_DELIVERY_RATIO if ratio is None else ratio
-    return f"rate change {100 * rate_change:g}%, delivery ratio {ratio:g}"
+    limits = []
+    if rate_change is not None:
+        limits.append(f"rate change {100 * rate_change:g}%")
+        ratio = DEFAULT_MAX_DELIVERY_RATIO if ratio is None else ratio
+    if ratio is not None:
+        limits.append(f"delivery ratio {ratio:g}")
+    bounds = model["model"].get("mean_bounds") or {}
+    limits += [f"mean {name} {lower:g} to {upper:g}" for name, (lower, upper) in bounds.items()]
+    return ", ".join(limits) or "none"

@@ -63,7 +63,8 @@ class ModelRecord(Struct, frozen=True, kw_only=True):
 
     @property
     def has_limits(self) -> bool:
-        return (self.max_rate_change, self.max_delivery_ratio) != (None, None)
+        limits = self.max_rate_change, self.max_delivery_ratio
+        return limits != (None, None) or bool(self.model.mean_bounds)
 
 
 class RunTarget(Struct, frozen=True, kw_only=True):

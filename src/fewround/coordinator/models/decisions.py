@@ -185,6 +185,11 @@ def list_held_deliveries(holders: Iterable[ModelResult]) -> list[HeldDelivery]:
     ]
 
 
+def is_same_night(holder: RunTarget, target: RunTarget) -> bool:
+    """Return whether `target` repeats or corrects the delivery of `holder`, and judges it again."""
+    return holder.delivery == target.delivery or bool(target.night and holder.night == target.night)
+
+
 def select_applicable_holds(
     holders: Iterable[ModelResult], plan: FitPlan, target: RunTarget
 ) -> list[ModelResult]:
@@ -194,7 +199,7 @@ def select_applicable_holds(
     """
 
     def is_applicable(holder: ModelResult) -> bool:
-        if holder.delivery == target.delivery or compute_order(holder) > compute_order(target):
+        if is_same_night(holder, target) or compute_order(holder) > compute_order(target):
             return False
         is_passed = plan.previous is not None and holder.position[0] <= plan.previous.position[0]
         return holder.model == plan.model.name or (plan.model.has_limits and not is_passed)

@@ -2,7 +2,11 @@
 
 import asyncio
 
-from fewround.coordinator.models.decisions import list_held_deliveries, list_open_holds
+from fewround.coordinator.models.decisions import (
+    is_same_night,
+    list_held_deliveries,
+    list_open_holds,
+)
 from fewround.coordinator.models.holds import HoldTrace, Step, select_largest_blocks
 from fewround.coordinator.models.records import find_run, list_dataset_results
 from fewround.lru import LruCache
@@ -112,8 +116,11 @@ class Lineage:
         """Return the holds in the job's snapshot, except one that this job judges again."""
         holders = await self.list_holders(job.dataset, job.snapshot)
         run = find_run(self._repository, job.request_id) if job.model else None
-        own = job.model, run and run.target.delivery
-        others = (holder for holder in holders if (holder.model, holder.delivery) != own)
+        others = (
+            holder
+            for holder in holders
+            if not (run and holder.model == job.model and is_same_night(holder, run.target))
+        )
         return list_held_deliveries(others) or None
 
     async def _is_held(self, dataset: DatasetRecord, hold: Hold, sequence: int) -> bool:
