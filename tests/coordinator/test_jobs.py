@@ -108,6 +108,19 @@ async def test_concurrent_commit_never_yields_the_earlier_snapshots_answer(
 
 
 @run_in_event_loop
+async def test_commit_between_the_check_and_the_acceptance_withdraws_the_refusal(tmp_path):
+    async with run_leader(SqliteStore(tmp_path), True) as (leader, connection):
+        async with leader.jobs._submission_lock.acquire("fit"):
+            submission = asyncio.create_task(leader.jobs.submit_job(SUBMISSION))
+            answer_scan(leader, connection, await connection.scans.get(), "a", "b")
+            await asyncio.sleep(0.05)
+            await commit_files(leader.repository, "a", "b")
+        status = await submission
+        latest_id = leader.repository.datasets["claims"].latest_snapshot
+        assert (status.status, status.snapshot) == ("queued", latest_id)
+
+
+@run_in_event_loop
 async def test_refusal_that_names_40000_paths_fits_in_etcd(tmp_path):
     paths = [f"year=2026/part-{index:05d}-{'0' * 36}.parquet" for index in range(40_000)]
     with run_etcd(tmp_path) as etcd:

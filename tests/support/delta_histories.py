@@ -4,11 +4,9 @@ import random
 from dataclasses import dataclass, field, replace
 from itertools import count
 
-import xxhash
-
 from fewround.protocol.datasets import FileEntry, FileProblem, Inventory, TableFiles
 from fewround.protocol.file_table import FileTable
-from fewround.protocol.tables import TableLog
+from fewround.protocol.tables import TableLog, compute_paths_digest
 from tests.support.stores import create_file
 
 OPERATIONS = (
@@ -176,7 +174,7 @@ class DeltaHistory:
             table_id=f"table-{directory.created_at}",
             version=len(directory.log) - 1,
             checksums=tuple(checksum for checksum, _ in log),
-            paths_digest=sum(xxhash.xxh3_64_intdigest(path.encode()) for path in live) % 2**63,
+            paths_digest=compute_paths_digest(live),
             last_change=changes[-1] if changes else None,
             origin_checksum=changes[0][1] if changes and not directory.expired_count else 0,
         )

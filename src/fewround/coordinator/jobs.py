@@ -179,6 +179,7 @@ class JobService:
         refused = await self._find_repeated_refusal(submission, submitter)
         check = await self._check_submission(submission, submitter)
         async with self._submission_lock.acquire(get_job_kind(submission).name):
+            check = await self._submission_check.update_result(submission.dataset, check)
             dataset = catalog.get_dataset(self._repository, submission.dataset)
             snapshot_id = catalog.resolve_snapshot(dataset, submission.snapshot)
             if commit := _get_commit(submission):

@@ -5,6 +5,7 @@ import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from fewround.coordinator import catalog
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.uncommitted import (
@@ -28,6 +29,9 @@ _EXAMINED_FILE_COUNT = 4096  # between two steps of the event loop
 class CheckResult:
     scanned_workers: frozenset[str] | None = None  # None if no check was needed
     refusal: Reason | None = None
+    # With uncommitted changes, the scans that show them, and the snapshot that lacks them.
+    inventories: Mapping[str, Inventory] | None = None
+    snapshot_id: str | None = None
 
 
 class SubmissionCheck:
@@ -54,7 +58,25 @@ class SubmissionCheck:
             )
             return CheckResult(refusal=create_reason("unreachable_blocks", message, [name]))
         inventories = {worker: item for worker, item in scanned.items() if not item.stall_reason}
-        return CheckResult(frozenset(inventories), await self._find_changes(name, inventories))
+        return await self._check_inventories(name, inventories)
+
+    async def update_result(self, name: str, result: CheckResult) -> CheckResult:
+        """Return `result` for the latest snapshot, since a commit may have followed its refusal."""
+        while result.inventories and result.snapshot_id != self._get_latest_snapshot(name):
+            result = await self._check_inventories(name, result.inventories)
+        return result
+
+    def _get_latest_snapshot(self, name: str) -> str | None:
+        return catalog.get_dataset(self._repository, name).latest_snapshot
+
+    async def _check_inventories(
+        self, name: str, inventories: Mapping[str, Inventory]
+    ) -> CheckResult:
+        snapshot_id = self._get_latest_snapshot(name)
+        refusal = await self._find_changes(name, inventories)
+        return CheckResult(
+            frozenset(inventories), refusal, inventories if refusal else None, snapshot_id
+        )
 
     async def _wait_for_reconnections(self, members: set[str]) -> None:
         """A running worker connects to a restarted coordinator within `_RECONNECTION_SECONDS`."""
@@ -65,13 +87,13 @@ class SubmissionCheck:
             await asyncio.sleep(_POLL_SECONDS)
 
     async def _find_changes(self, name: str, inventories: Mapping[str, Inventory]) -> Reason | None:
-        dataset = self._repository.datasets[name]
+        dataset = catalog.get_dataset(self._repository, name)
         snapshot = await self._repository.load_snapshot(name, dataset.latest_snapshot or "")
         candidates = await self._list_candidates(snapshot, inventories)
         has_new_logs = has_other_logs(dataset.table_state, inventories)
         if not (candidates or has_new_logs or any(item.problems for item in inventories.values())):
             return None
-        dataset = self._repository.datasets[name]  # a commit may have ended in the meantime
+        dataset = catalog.get_dataset(self._repository, name)  # a commit may have just ended
         blocks = await self._repository.load_blocks(dataset)
         committed_ids = await self._repository.load_committed_ids(name)
 

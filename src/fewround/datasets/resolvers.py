@@ -43,7 +43,7 @@ def resolve_request(request: CommitRequest, changes: DiskChanges, paths: PathInd
 def _resolve_with_tables(request: CommitRequest, changes: DiskChanges) -> Resolution:
     """Return the delivery of the tables' logs, together with a scan of any plain files."""
     dataset, inventories = changes.replicas.dataset, changes.replicas.inventories
-    tables = resolve_tables(dataset, changes.blocks, request, inventories)
+    tables = resolve_tables(dataset, changes.blocks, request, inventories, changes)
     if tables.obstacles or tables.delivery is None:
         return tables
     selected = select_plain_inventories(dataset, changes.blocks, request, inventories, tables)

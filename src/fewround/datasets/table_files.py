@@ -1,10 +1,13 @@
 """Compares the live files of each table's version with the blocks of a snapshot. No I/O."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import chain
 from typing import Any
 
+from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.globs import iterate_matches
 from fewround.datasets.table_copies import Table
 from fewround.errors import abbreviate_names
@@ -13,6 +16,7 @@ from fewround.protocol.commit import Obstacle, ObstacleCode
 from fewround.protocol.datasets import UNCONVERTED_PREFIX, FileEntry, Inventory, TableFiles
 from fewround.protocol.deliveries import Addition
 from fewround.protocol.file_table import FileTable, find_file
+from fewround.protocol.tables import PATHS_DIGEST_MODULUS, TableLog, compute_paths_digest
 
 _PLAIN = ""  # in place of a table's name
 
@@ -32,19 +36,40 @@ class TableChanges:
 class TableBlocks:
     """Collects the blocks of each table of the next snapshot."""
 
-    def __init__(self, parent: PackedBlocks[Any], remove_globs: Sequence[str]) -> None:
-        self._parent, self._remove_globs = parent, remove_globs
-        self._by_table: defaultdict[str, dict[str, Block]] = defaultdict(dict)  # then by identity
-        for identity, block in parent.entries.iterate_items():
-            self._by_table[block.table][identity] = block
+    def __init__(
+        self, parent: PackedBlocks[Any], remove_globs: Sequence[str], disks: DiskChanges | None
+    ) -> None:
+        self._parent, self._remove_globs, self._disks = parent, remove_globs, disks
         self._names: dict[str, str] = {}  # of the next tables, by the names that `parent` has
         self._new: list[tuple[str, Block]] = []  # each live file that its table has not committed
         self._dropped: set[str] = set()  # the committed blocks that their table no longer has
         self._adopted: set[str] = set()  # the plain blocks that a log lists as live or removed
+        self._has_new_table = False
         self._changes = TableChanges()
 
     def keep_table(self, name: str, recorded_name: str) -> None:
         self._names[recorded_name] = name
+
+    def add_changed_files(self, table: Table, log: TableLog, source: TableFiles) -> bool:
+        """Add the table without visiting its unchanged files. Return whether its digest agrees."""
+        if not (self._disks and table.record) or table.authority or source.problems:
+            return False
+        new = {
+            (file.path, file.block_id) for name in table.current for file in self._new_files[name]
+        }
+        # A path with two ids counts twice, so that the digest differs.
+        files = [file for path, _ in new if (file := _find_live_file(source.files, path))]
+        suspects = self._suspects[table.name].items()
+        dropped = {key: path for key, path in suspects if not _find_live_file(source.files, path)}
+        digest = table.record.log.paths_digest + compute_paths_digest(file.path for file in files)
+        if (
+            digest - compute_paths_digest(dropped.values())
+        ) % PATHS_DIGEST_MODULUS != log.paths_digest:
+            return False
+        self._new += [(table.name, _create_block(file)) for file in files]
+        self._dropped.update(dropped)
+        self.keep_table(table.name, table.name)
+        return True
 
     def add_table(
         self, table: Table, sources: Mapping[str, TableFiles], holders: Sequence[Inventory]
@@ -101,17 +126,20 @@ class TableBlocks:
             else:
                 self._dropped.add(identity)
         self._new += [(table.name, block) for block in live.values()]
+        self._has_new_table |= not table.record
         if table.recorded_name:
             self.keep_table(table.name, table.recorded_name)
         self._adopt_blocks([*sources.values(), *holders])
 
-    def compute_changes(self) -> TableChanges:
+    def compute_changes(self, recorded_names: Set[str]) -> TableChanges:
         changes, dropped = self._changes, self._dropped | self._adopted
-        for recorded_name, blocks in self._by_table.items():
-            if (name := self._names.get(recorded_name)) is None:
-                dropped.update(blocks if recorded_name else ())
-            elif name != recorded_name:
-                changes.block_tables |= dict.fromkeys(blocks.keys() - dropped, name)
+        for old_name in recorded_names:
+            if (name := self._names.get(old_name)) is None:
+                dropped.update(self._by_table[old_name])
+            elif name != old_name:
+                changes.block_tables |= dict.fromkeys(
+                    self._by_table[old_name].keys() - dropped, name
+                )
         new: dict[str, tuple[str, Block]] = {}
         repeated = []
         for name, block in self._new:
@@ -128,7 +156,8 @@ class TableBlocks:
                     changes.removals += [identity] if old else []
         dropped -= new.keys()
         changes.has_removed_rows = any(self._parent[identity].row_count for identity in dropped)
-        changes.plain_count = len(self._by_table[_PLAIN].keys() - dropped - new.keys())
+        if self._has_new_table:
+            changes.plain_count = len(self._by_table[_PLAIN].keys() - dropped - new.keys())
         changes.additions.sort(key=lambda addition: (addition.path, addition.block_id))
         changes.removals = sorted([*changes.removals, *dropped])
         self._check_repeated_files(repeated)
@@ -143,6 +172,36 @@ class TableBlocks:
             )
             self._refuse("table_conflict", message, paths)
         return changes
+
+    @cached_property
+    def _by_table(self) -> Mapping[str, Mapping[str, Block]]:
+        """The parent's blocks by table and identity."""
+        blocks: defaultdict[str, dict[str, Block]] = defaultdict(dict)
+        for identity, block in self._parent.entries.iterate_items():
+            blocks[block.table][identity] = block
+        return blocks
+
+    @cached_property
+    def _new_files(self) -> Mapping[str, Sequence[FileEntry]]:
+        """By worker, the files whose blocks the parent lacks, or has at another path."""
+        files, disks = defaultdict(list), self._disks
+        assert disks
+        for key in chain(disks.get_keys("new"), disks.get_keys("removed"), disks.get_keys("moved")):
+            for worker, file in disks.replicas.iterate_files(key):
+                files[worker].append(file)
+        return files
+
+    @cached_property
+    def _suspects(self) -> Mapping[str, Mapping[str, str]]:
+        """By table and identity, the paths of the parent's blocks that have lost a copy."""
+        paths: defaultdict[str, dict[str, str]] = defaultdict(dict)
+        disks = self._disks
+        assert disks
+        for key, block in chain(
+            disks.iterate_committed("degraded"), disks.iterate_committed("moved")
+        ):
+            paths[block.table][key] = block.path
+        return paths
 
     def _adopt_blocks(self, copies: Sequence[TableFiles | Inventory]) -> None:
         """Find the plain blocks that the table has had. Those that are not live leave."""
@@ -191,9 +250,13 @@ def _create_block(file: FileEntry) -> Block:
     return Block(file.block_id, file.path, file.row_count)
 
 
+def _find_live_file(files: Sequence[FileEntry], path: str) -> FileEntry | None:
+    file = find_file(files, path)
+    return file if file and file.is_live else None
+
+
 def _find_copies(holders: Iterable[Inventory], path: str) -> list[FileEntry]:
-    files = (find_file(holder.files, path) for holder in holders)
-    return [file for file in files if file and file.is_live]
+    return [file for holder in holders if (file := _find_live_file(holder.files, path))]
 
 
 def _omit_equal_copies(copies: Iterable[Sequence[FileEntry]]) -> Iterable[Sequence[FileEntry]]:

@@ -10,6 +10,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.resolution import Resolution
 from fewround.datasets.table_copies import Table, TableCopies
 from fewround.datasets.table_files import TableBlocks, TableChanges
@@ -34,9 +35,13 @@ def resolve_tables(
     parent: PackedBlocks[Any],
     request: CommitRequest,
     inventories: Mapping[str, Inventory],
+    disks: DiskChanges | None = None,
 ) -> Resolution:
-    """Return the changes from `parent` to the stated or latest version of each table."""
-    return _TableResolver(dataset, parent, request, inventories).resolve()
+    """Return the changes from `parent` to the stated or latest version of each table.
+
+    `disks` only saves time, and must be that of `parent` and `inventories`.
+    """
+    return _TableResolver(dataset, parent, request, inventories, disks).resolve()
 
 
 def match_tables(
@@ -103,10 +108,11 @@ class _TableResolver:
         parent: PackedBlocks[Any],
         request: CommitRequest,
         inventories: Mapping[str, Inventory],
+        disks: DiskChanges | None,
     ) -> None:
         self._dataset, self._request, self._inventories = dataset, request, inventories
         self._copies = TableCopies(dataset.table_state, request, inventories)
-        self._blocks = TableBlocks(parent, request.remove)
+        self._blocks = TableBlocks(parent, request.remove, disks)
         self._obstacles = [*self._copies.obstacles, *self._check_unknown_logs()]
         self._records: dict[str, TableRecord] = {}
         # Signs of a later version than the chosen one. A change with --expect-rows overrules them.
@@ -117,7 +123,7 @@ class _TableResolver:
             return Resolution(obstacles=self._obstacles)
         for table in self._copies.tables.values():
             self._resolve_table(table)
-        changes = self._blocks.compute_changes()
+        changes = self._blocks.compute_changes(self._dataset.table_state.tables.keys())
         obstacles = self._obstacles or [
             *changes.obstacles,
             *self._check_new_tables(changes),
@@ -198,7 +204,7 @@ class _TableResolver:
         holders = [self._inventories[worker] for worker in (*table.current, *table.holders)]
         if record and not table.authority and log.has_same_files(record.log):
             self._blocks.keep_table(table.name, table.name)
-        else:
+        elif not self._blocks.add_changed_files(table, log, sources[head]):
             self._blocks.add_table(table, sources, holders)
         log = max((logs[worker] for worker in sources), key=_get_precedence)
         log = replace(log, unlisted_count=max(logs[worker].unlisted_count for worker in sources))

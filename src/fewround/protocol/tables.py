@@ -6,10 +6,17 @@ checksum is that of the version's log file. Iceberg's sequence number and snapsh
 
 from collections.abc import Iterable
 
+import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
 Revision = tuple[int, int]
+PATHS_DIGEST_MODULUS = 2**63
+
+
+def compute_paths_digest(paths: Iterable[str]) -> int:
+    """Return the sum of the paths' hashes, so that a change of files can be checked against it."""
+    return sum(xxhash.xxh3_64_intdigest(path.encode()) for path in paths) % PATHS_DIGEST_MODULUS
 
 
 class TableLog(Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -17,10 +17,9 @@ from urllib.parse import unquote
 
 import msgspec
 import pyarrow as pa
-import xxhash
 
 from fewround.columns.spark_types import apply_table_types
-from fewround.protocol.tables import TableLog
+from fewround.protocol.tables import TableLog, compute_paths_digest
 from fewround.storage.checksums import Signature, get_signature
 from fewround.storage.delta_history import (
     History,
@@ -271,8 +270,7 @@ def _read_version(
             table_id=str(table.metadata().id),
             version=version,
             checksums=tuple(reversed(history.checksums)),
-            paths_digest=sum(xxhash.xxh3_64_intdigest(path.encode()) for path in live_files)
-            % 2**63,
+            paths_digest=compute_paths_digest(live_files),
             last_change=changes[-1] if changes else None,
             origin_checksum=changes[0][1] if changes and history.is_complete else 0,
             restore_version=history.restore_version,
