@@ -79,9 +79,9 @@ def test_terms_are_tested_only_if_the_table_supports_it(model):
             assert {test["p_value"] is not None for test in tests} == {has_test}
 
 
-@pytest.mark.parametrize("term", ["increasing(C(power))", "C(code, credibility=auto)"])
+@pytest.mark.parametrize("term", ["increasing(C(power))", "C(code, credibility=auto)", "s(age)"])
 def test_added_term_with_a_penalty_is_refused(term):
-    with pytest.raises(RefusalError, match="not valid with alpha, credibility or monotonic"):
+    with pytest.raises(RefusalError, match="not valid with alpha, credibility, smooth or"):
         fewround.terms(fewround.fit(ROWS, "claims ~ area"), ROWS, [term])
 
 

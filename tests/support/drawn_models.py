@@ -27,6 +27,8 @@ FEATURE_OPTIONS = {
     Feature.CREDIBILITY: {"term": "C(code, credibility=40)"},
     Feature.ESTIMATED_CREDIBILITY: {"term": "C(household % 30, credibility=auto)"},
     Feature.MONOTONIC: {"term": "increasing(C(power))"},
+    Feature.SMOOTH: {"term": "s(discount, k=5, strength=0.05)"},
+    Feature.ESTIMATED_SMOOTH: {"term": "te(policy % 7, policy % 11, k=[3, 4])"},
     Feature.MODEL_COVARIANCE: {"covariance": "model"},
     Feature.ROBUST_COVARIANCE: {"covariance": "robust"},
     Feature.CLUSTER: {"cluster": "household"},

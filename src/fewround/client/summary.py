@@ -17,6 +17,7 @@ from fewround.results.summary_tables import (
     tabulate_coefficients,
     tabulate_credibility,
     tabulate_path,
+    tabulate_smooths,
 )
 
 
@@ -101,6 +102,8 @@ def format_penalty(fit: FitResult, penalty: PenaltySummary) -> str:
         lines.append("With alpha or a monotonic term, no standard error or test is valid")
     if penalty.credibility:
         lines += ["", format_columns(tabulate_credibility(penalty.credibility))]
+    if penalty.smooths:
+        lines += ["", format_columns(tabulate_smooths(penalty.smooths))]
     return "\n".join(lines)
 
 

@@ -31,6 +31,7 @@ _MAXIMUM_CELL_COUNT = 512  # for one argument; the lowered Hessian grows with it
 _MAXIMUM_MAGNITUDE = 1e20  # products of powers stay finite
 _MINIMUM_INTERVAL_WIDTH = 13  # dense products of fewer columns are faster (journal/splines.md)
 _PART_ROW_COUNT = 2**16
+_PRODUCT_VALUE_COUNT = 2**20  # in the buffers of all products of splines
 _CHUNK_ROW_COUNT = 1024
 
 
@@ -70,6 +71,7 @@ class BatchLowerer:
     def __init__(self, design: Design) -> None:
         self._design = design
         self._buffers: dict[object, FloatArray] = {}
+        self._part_row_count = _PART_ROW_COUNT
 
     def iterate_parts(self, batch: EncodedBatch) -> Iterator[tuple[Lowering | None, EncodedBatch]]:
         """Yield consecutive rows, with their lowering if any. The next part overwrites them."""
@@ -79,8 +81,11 @@ class BatchLowerer:
         design = self._design
         key = design.terms, design.variables, tuple(len(item.levels) for item in design.factors)
         choices = _list_choices(*key)
-        for start in range(0, batch.row_count, _PART_ROW_COUNT):
-            arguments, part = self._lower_part(slice_rows(batch, start, _PART_ROW_COUNT), choices)
+        if product_count := len(batch.variables.products):
+            self._part_row_count = min(_PART_ROW_COUNT, _PRODUCT_VALUE_COUNT // product_count)
+        for start in range(0, batch.row_count, self._part_row_count):
+            rows = slice_rows(batch, start, self._part_row_count)
+            arguments, part = self._lower_part(rows, choices)
             yield (_create_lowering(*key, arguments) if arguments else None), part
 
     def _lower_part(
@@ -100,9 +105,22 @@ class BatchLowerer:
                 powers += local_powers
         lowered = {index for argument in arguments for index in argument.variable_indices}
         variables = list(columns.stored[: len(design.variables)])
+        computed: dict[Expression, Column] = {}
         for index, spline in columns.splines.items():
             if index < len(variables) and index not in lowered:
-                variables[index] = self._compute_column(index, spline, variables[index])
+                variables[index] = computed[spline] = self._compute_column(spline, variables[index])
+        factor_values: dict[Expression, FloatArray] = {}
+        for index, product in columns.products.items():
+            for argument_index, spline in product:
+                if spline not in factor_values:
+                    stored = columns.stored[argument_index]
+                    column = computed.get(spline) or self._compute_column(spline, stored)
+                    factor_values[spline] = get_values(column)
+            values, *others = (factor_values[spline] for _, spline in product)
+            for other in others:
+                values = np.multiply(values, other, self._get_buffer(index, 1)[0, : len(other)])
+            if index < len(variables):
+                variables[index] = Column("float", values)
         return tuple(arguments), replace(
             batch,
             factors=(*batch.factors[: len(design.factors)], *factors),
@@ -119,17 +137,17 @@ class BatchLowerer:
         rows = powers[: argument.degree, : len(values)]
         return Column("integer", levels), [Column("float", row) for row in rows]
 
-    def _compute_column(self, index: int, spline: Expression, argument: Column) -> Column:
+    def _compute_column(self, spline: Expression, argument: Column) -> Column:
         if argument.dictionary is not None and len(argument.dictionary) < len(argument.values) / 8:
             return compute_spline(spline, [argument])
-        values = self._get_buffer(index, 1)[0, : len(argument.values)]
+        values = self._get_buffer(spline, 1)[0, : len(argument.values)]
         values[:] = get_values(argument)
         apply_spline(spline, values)
         return Column("float", values)
 
     def _get_buffer(self, key: object, column_count: int) -> FloatArray:
         if key not in self._buffers:
-            buffer = allocate_array(column_count * _PART_ROW_COUNT, np.dtype(np.float64))
+            buffer = allocate_array(column_count * self._part_row_count, np.dtype(np.float64))
             self._buffers[key] = buffer.reshape(column_count, -1)
         return self._buffers[key]
 

@@ -25,6 +25,7 @@ from fewround.passes.inference.dense_sums import DenseSumsRequest
 from fewround.passes.inference.likelihood import LikelihoodRequest
 from fewround.passes.inference.score_products import RandomInformationRequest, ScoreProductsRequest
 from fewround.passes.layouts.request import LayoutRequest
+from fewround.passes.newton.determinant_gradient import DeterminantGradientRequest
 from fewround.passes.newton.diagnosis import DiagnosisRequest
 from fewround.passes.newton.row_extremes import RowExtremesRequest
 from fewround.passes.newton.separation import SeparationRequest
@@ -53,6 +54,7 @@ AnyRequest = (
     | DenseSumsRequest
     | ColumnMeansRequest
     | DeliveryRequest
+    | DeterminantGradientRequest
     | DiagnosisRequest
     | DistinctValuesRequest
     | GroupTotalsRequest

@@ -215,7 +215,7 @@ def describe_fit(
             diagnostics=_describe_diagnostics(convergence, options.tolerance),
         ),
     )
-    return result if step is None else apply_penalty_to_result(result, solution)
+    return result if step is None else apply_penalty_to_result(result, objective.design, solution)
 
 
 def _describe_diagnostics(convergence: Convergence, tolerance: float) -> FitDiagnostics:

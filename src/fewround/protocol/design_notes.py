@@ -10,6 +10,7 @@ _EXTRAPOLATIONS = {"clip": "constant", "extend": "extrapolated"}
 
 class _Options(Struct):
     extrapolation: Literal["clip", "extend"]
+    smooth_basis: str | None = None
 
 
 class _Spline(Struct):
@@ -55,7 +56,9 @@ def describe_design(document: Mapping[str, Any]) -> list[str]:
         argument = next((x for x in design.variables if x.expression == spline.argument), None)
         if argument is None:
             raise ValueError(f"the argument of the spline {name} is not a variable of the design")
-        if argument.minimum < knots[0] or argument.maximum > knots[-1]:
+        if spline.options.smooth_basis == "cc":
+            note += f" It is cyclic: {knots[0]:.6g} and {knots[-1]:.6g} are the same point."
+        elif argument.minimum < knots[0] or argument.maximum > knots[-1]:
             note += (
                 f" The rows range from {argument.minimum:.6g} to {argument.maximum:.6g};"
                 f" beyond the knots the curve is {_EXTRAPOLATIONS[spline.options.extrapolation]}."

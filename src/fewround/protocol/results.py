@@ -391,10 +391,21 @@ class CredibilityEntry(Record, kw_only=True):
     effective_degrees_of_freedom: float
 
 
+class SmoothEntry(Record, kw_only=True):
+    term: str
+    strengths: list[Annotated[float, Meta(gt=0)]]  # of each of its numbers
+    is_estimated: bool
+    coefficient_count: Count
+    effective_degrees_of_freedom: float
+
+
 class PenaltySummary(Record, kw_only=True):
     effective_degrees_of_freedom: float
     weight_total: Annotated[float, Meta(gt=0)]  # the penalty of `alpha` is per unit of it
     credibility: list[CredibilityEntry]
+    smooths: list[SmoothEntry] | None = None
+    # True if standard errors are estimates: they treat estimated strengths as known.
+    has_approximate_errors: bool | None = None
 
 
 class HoldoutFigures(Record, kw_only=True):

@@ -23,8 +23,10 @@ def derive_columns(design: Design) -> tuple[Design, dict[str, Expression]]:
     }
     arguments = {name: spline.argument for name, spline in design.splines.items()}
     arguments |= {name: columns[0].arguments[0] for name, columns in design.polynomials.items()}
+    definitions = design.specification.terms or {}
     for name, argument in arguments.items():
-        source = (design.specification.terms or {}).get(name, name)
+        operand = name.partition("[")[0]  # of a margin, if the tensor product has a name
+        source = definitions.get(name, definitions.get(operand, name))
         if text := find_source_text(source, argument):
             names[argument] = text
     taken = {*list_columns(*(x.expression for x in design.variables))}

@@ -1,12 +1,19 @@
 """What a fit's standard errors and shape are."""
 
 from fewround.errors import abbreviate_names
-from fewround.protocol.results import EXACT_CLUSTER_COUNT, FitResult
+from fewround.protocol.results import EXACT_CLUSTER_COUNT, FitResult, PenaltySummary
 
-POSTERIOR_NOTE = (
-    "Standard errors are posterior standard deviations given the credibility, and intervals are"
-    " posterior intervals."
-)
+
+def describe_posterior(penalty: PenaltySummary) -> str:
+    priors = ["the credibility"] * bool(penalty.credibility or not penalty.smooths)
+    priors += ["the smoothing"] * bool(penalty.smooths)
+    note = (
+        f"Standard errors are posterior standard deviations given {' and '.join(priors)}, and"
+        " intervals are posterior intervals."
+    )
+    if penalty.has_approximate_errors:
+        note += " They are estimates, which omit the uncertainty of the estimated strengths."
+    return note
 
 
 def get_drift_unit(fit: FitResult) -> str:
@@ -34,7 +41,7 @@ def describe_inference(fit: FitResult) -> list[str]:
     elif model.covariance == "robust":
         sentences.append("Standard errors and tests are robust (HC0).")
     elif fit.covariance is not None and fit.penalty:
-        sentences.append(POSTERIOR_NOTE)
+        sentences.append(describe_posterior(fit.penalty))
     elif fit.covariance is not None:
         sentences.append(
             "Standard errors and tests are model-based: they assume independent rows and the"

@@ -17,6 +17,7 @@ from fewround.protocol.results import (
     Group,
     PathPoint,
     Shift,
+    SmoothEntry,
 )
 
 if TYPE_CHECKING:  # `fewround fit` imports this module, and needs no comparison
@@ -63,6 +64,18 @@ def tabulate_credibility(entries: Sequence[CredibilityEntry]) -> Columns:
         "source": Column("Source", sources, is_printed=False),
         "strength": Column("Credibility", [entry.strength for entry in entries], ".5g"),
         "deviation": Column("Std. deviation", [x.standard_deviation for x in entries], ".4g"),
+        "counts": Column("Degrees of freedom", counts, "s"),
+    }
+
+
+def tabulate_smooths(entries: Sequence[SmoothEntry]) -> Columns:
+    sources = ["estimated" if entry.is_estimated else "given" for entry in entries]
+    strengths = [", ".join(f"{value:.4g}" for value in entry.strengths) for entry in entries]
+    counts = [f"{x.effective_degrees_of_freedom:.2f} of {x.coefficient_count:,}" for x in entries]
+    return {
+        "term": Column("Smooth term", [entry.term for entry in entries]),
+        "source": Column("Source", sources, is_printed=False),
+        "strengths": Column("Strength", strengths, "s"),
         "counts": Column("Degrees of freedom", counts, "s"),
     }
 

@@ -87,6 +87,13 @@ class Variable(Struct, frozen=True, kw_only=True):
     multiplier: float = 1.0
 
 
+class Smoothing(Struct, frozen=True):
+    """The coefficient b of a smooth term's column has the penalty Σ strength roughness b² / 2."""
+
+    roughness: tuple[float, ...]  # along each margin
+    strengths: tuple[float, ...] | None  # of each margin; None if they are estimated
+
+
 class Term(Struct, frozen=True, kw_only=True):
     """Indicators of the cells of zero or more factors, times at most one variable.
 
@@ -100,13 +107,14 @@ class Term(Struct, frozen=True, kw_only=True):
     # The strength that shrinks every cell. Such a term may overlap others, so it is not centred.
     credibility: float | Literal["auto"] | None = None
     direction: Literal[-1, 0, 1] = 0  # 1 if the effects must increase, -1 if they must decrease
+    smoothing: Smoothing | None = None
     # True for a centred power in all rows, which is the working column of the only cell of the
     # previous term that has no parameter. See `restore_cells`.
     replaces_cell: bool = False
 
 
 class SplineOptions(Struct, frozen=True, kw_only=True):
-    """A call of `bs` or `cr`, without its first argument."""
+    """A call of `bs` or `cr` without its first argument, or a margin of a smooth term."""
 
     function: Literal["bs", "cr"]
     degree: int
@@ -117,6 +125,7 @@ class SplineOptions(Struct, frozen=True, kw_only=True):
     spans_constant: bool  # the columns add up to 1
     is_centered: bool
     extrapolation: Literal["clip", "extend"]
+    smooth_basis: Literal["cr", "cc"] | None = None  # "cc" repeats beyond the boundary knots
 
 
 class Spline(Struct, frozen=True, kw_only=True):
@@ -124,6 +133,7 @@ class Spline(Struct, frozen=True, kw_only=True):
     options: SplineOptions
     knots: tuple[float, ...]  # ascending; the first and the last are the boundary knots
     columns: tuple[Expression, ...]  # in the order of their knots, unless they are centred
+    roughness: tuple[float, ...] | None = None  # of each column of a smooth term's margin
 
 
 class Design(Struct, frozen=True, kw_only=True):

@@ -29,7 +29,7 @@ from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike
 from fewround.expressions.nodes import list_columns
 from fewround.model.design.column_types import find_declared_scale
-from fewround.model.design.deferred_columns import DeferredColumns
+from fewround.model.design.deferred_columns import DeferredColumns, find_spline_products
 from fewround.model.design.design import Design, EncodedBatch, Factor, Input, Roles
 from fewround.model.design.periods import (
     has_declared_fallback,
@@ -78,6 +78,7 @@ class Encoder:
             for index, item in enumerate(design.variables)
             if item.expression.operator == "spline" and not checks_values
         }
+        self._products = {} if checks_values else find_spline_products(design.variables)
         expressions = [factor.expression for factor in design.factors]
         expressions += [variable.expression for variable in design.variables]
         self._plan = ColumnPlan(design.roles, expressions)
@@ -111,7 +112,8 @@ class Encoder:
 
     def _are_within_ranges(self, columns: Sequence[Column]) -> bool:
         """The argument of a deferred spline is a variable too."""
-        deferred = columns.splines if isinstance(columns, DeferredColumns) else ()
+        is_deferred = isinstance(columns, DeferredColumns)
+        deferred = {*self._splines, *self._products} if is_deferred else set()
         for index, variable in enumerate(self._design.variables):
             if index not in deferred:
                 entries = get_entries(column := columns[index])
@@ -145,14 +147,18 @@ class Encoder:
         ), selection.errors
 
     def _evaluate_variables(self, selection: Selection) -> Sequence[Column]:
-        if not self._splines or selection.row_count < _MINIMUM_DEFERRED_ROW_COUNT:
+        has_splines = self._splines or self._products
+        if not has_splines or selection.row_count < _MINIMUM_DEFERRED_ROW_COUNT:
             return tuple(filter(None, map(selection.evaluate_number, self._variables)))
         expressions = [item.expression for item in self._variables]
         for index, spline in self._splines.items():
             expressions[index] = spline.arguments[0]
+        for index, product in self._products.items():
+            expressions[index] = expressions[product[0][0]]
         names = dict(zip(expressions, (item.name for item in self._variables), strict=True))
         columns = {key: selection.evaluate_number(Input(name, key)) for key, name in names.items()}
-        return DeferredColumns(tuple(filter(None, map(columns.get, expressions))), self._splines)
+        stored = tuple(filter(None, map(columns.get, expressions)))
+        return DeferredColumns(stored, self._splines, self._products)
 
 
 class _FactorEncoder:
@@ -281,6 +287,7 @@ def compute_row_limit(design: Design, checks_values: bool = False) -> int | None
     """Return the most rows that may be encoded at once, or None for those of any batch."""
     stored_operators = ("column",) if checks_values else ("column", "spline")
     count = sum(item.expression.operator not in stored_operators for item in design.variables)
+    count -= 0 if checks_values else len(find_spline_products(design.variables))
     return (
         _SLICE_VALUE_COUNT >> count.bit_length()
         if count > _MAXIMUM_UNSLICED_VARIABLE_COUNT

@@ -1,4 +1,4 @@
-"""A model's elastic net, credibility terms and monotonic terms, as one convex function.
+"""A model's elastic net and its credibility, smooth and monotonic terms, as one convex function.
 
 It is added to half the deviance. Its coordinates make every kink and constraint that of a single
 coordinate at zero: a penalized coefficient is a coordinate, a monotonic term has the differences of
@@ -114,7 +114,7 @@ class Penalty:
 
     @property
     def has_valid_errors(self) -> bool:
-        """Only credibility is a model of the coefficients, which gives them a covariance."""
+        """Only credibility and smooth terms are a prior, which gives them a covariance."""
         return not (self.alpha or self.directions.any())
 
     @property
@@ -189,7 +189,7 @@ def create_penalty(
     initial_strength: float = 1.0,
     shared_counts: FloatArray | None = None,
 ) -> Penalty:
-    """Return the penalty of `design`. An estimated credibility starts at `initial_strength`.
+    """Return the penalty of `design`. An estimated strength starts at `initial_strength`.
 
     `transform` maps working parameters to coefficients, and `weight_total` is the sum of the
     prior weights. For a path, `dataclasses.replace` the result's `alpha`. See `find_aliases` for
@@ -206,7 +206,10 @@ def create_penalty(
         first = terms[0]
         indices = np.array([i for term in terms for i in term.parameter_indices if i >= 0], np.intp)
         is_restricted[indices] = _is_restricted(design, first)
-        if first.credibility is not None:
+        if first.smoothing is not None:
+            is_restricted[indices] = [_is_restricted(design, term) for term in terms]
+            groups += _list_smooth_groups(terms, indices, initial_strength)
+        elif first.credibility is not None:
             is_estimated = first.credibility == "auto"
             strength = initial_strength if is_estimated else float(first.credibility)
             groups.append(
@@ -244,6 +247,19 @@ def create_penalty(
         alpha=alpha if isinstance(alpha := specification.alpha or 0.0, float | int) else 1.0,
         l1_ratio=specification.l1_ratio or 0.0,
     )
+
+
+def _list_smooth_groups(
+    terms: Sequence[Term], indices: IndexArray, initial_strength: float
+) -> list[PenaltyGroup]:
+    """Return a group for each margin. Its smoothest curve starts with `initial_strength`."""
+    smoothings = [term.smoothing for term in terms if term.smoothing]
+    given, groups = smoothings[0].strengths, []
+    for margin_index, roughness in enumerate(np.transpose([x.roughness for x in smoothings])):
+        members, weights = indices[roughness > 0], roughness[roughness > 0]
+        strength = given[margin_index] if given else initial_strength / float(weights.min())
+        groups.append(PenaltyGroup(terms[0].name, members, weights, strength, not given, True))
+    return groups
 
 
 def select_free_terms(design: Design) -> tuple[Design, list[int]]:
@@ -307,6 +323,8 @@ def _is_intercept(term: Term) -> bool:
 
 
 def _is_restricted(design: Design, term: Term) -> bool:
+    if term.smoothing is not None:
+        return any(term.smoothing.roughness)
     has_net = bool(design.specification.alpha) and not _is_intercept(term)
     return has_net or term.credibility is not None or term.direction != 0
 

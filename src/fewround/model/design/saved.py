@@ -114,8 +114,26 @@ def _has_valid_indices(design: Design) -> bool:
         )
         if term.replaces_cell and not (has_cell and len(term.parameter_indices) == 1):
             return False
+    if not _has_valid_smoothings(design):
+        return False
     used = sorted(i for term in design.terms for i in term.parameter_indices if i != -1)
     return used == list(range(len(design.parameter_names)))
+
+
+def _has_valid_smoothings(design: Design) -> bool:
+    """Each term of a smooth's name is one column, and each margin has a penalized column."""
+    for name in {term.name for term in design.terms if term.smoothing}:
+        terms = [term for term in design.terms if term.name == name]
+        smoothings = [x.smoothing for x in terms if x.smoothing and x.parameter_indices[0] >= 0]
+        sizes = {
+            len(values) for x in smoothings for values in (x.roughness, x.strengths or x.roughness)
+        }
+        if len(smoothings) < len(terms) or len(sizes) > 1 or any(x.factor_indices for x in terms):
+            return False
+        roughness = np.array([smoothing.roughness for smoothing in smoothings])
+        if not (roughness.size and roughness.min() >= 0 and roughness.any(axis=0).all()):
+            return False
+    return True
 
 
 def _has_valid_expressions(design: Design) -> bool:

@@ -11,6 +11,7 @@ from enum import Flag, auto
 from fewround.errors import RefusalError
 from fewround.model.families.families import get_family
 from fewround.model.formula.penalty_syntax import Credibility
+from fewround.model.formula.smooth_syntax import Smooth
 from fewround.protocol.specification import ModelSpecification
 
 
@@ -32,6 +33,8 @@ class Feature(Flag):
     CREDIBILITY = auto()
     ESTIMATED_CREDIBILITY = auto()
     MONOTONIC = auto()
+    SMOOTH = auto()  # with a given strength
+    ESTIMATED_SMOOTH = auto()
     MODEL_COVARIANCE = auto()  # stated, not the default
     ROBUST_COVARIANCE = auto()
     CLUSTER = auto()
@@ -46,6 +49,8 @@ PENALTIES = (
     | Feature.CREDIBILITY
     | Feature.ESTIMATED_CREDIBILITY
     | Feature.MONOTONIC
+    | Feature.SMOOTH
+    | Feature.ESTIMATED_SMOOTH
 )
 SANDWICHES = Feature.ROBUST_COVARIANCE | Feature.CLUSTER
 
@@ -78,8 +83,8 @@ CONFLICTS = (
         SANDWICHES,
         PENALTIES,
         ("covariance",),
-        "Robust and clustered standard errors ignore the bias of alpha, credibility and monotonic"
-        " terms, so they are not valid for this model. Omit covariance and cluster.",
+        "Robust and clustered standard errors ignore the bias of alpha, credibility, smooth and"
+        " monotonic terms, so they are not valid for this model. Omit covariance and cluster.",
     ),
     Conflict(
         Feature.ALPHA_PATH,
@@ -89,11 +94,18 @@ CONFLICTS = (
         " one `alpha`, and write those values instead of auto.",
     ),
     Conflict(
+        Feature.ALPHA_PATH,
+        Feature.ESTIMATED_SMOOTH,
+        ("alpha",),
+        "A path of `alpha` needs a fixed strength for each smooth term. Estimate them in a fit with"
+        " one `alpha`, and write those values as in s(x, strength=0.5).",
+    ),
+    Conflict(
         Feature.TERMS_COMMAND | Feature.DEVIANCE_TEST,
         PENALTIES,
         ("terms",),
-        "Deviance and score tests are not valid with alpha, credibility or monotonic terms. Test"
-        " the model without them, or compare fits by their `folds` or `holdout`.",
+        "Deviance and score tests are not valid with alpha, credibility, smooth or monotonic"
+        " terms. Test the model without them, or compare fits by their `folds` or `holdout`.",
     ),
     Conflict(
         Feature.DEVIANCE_TEST,
@@ -105,10 +117,14 @@ CONFLICTS = (
 
 
 def collect_features(
-    specification: ModelSpecification, credibilities: Iterable[Credibility], is_monotonic: bool
+    specification: ModelSpecification,
+    credibilities: Iterable[Credibility],
+    is_monotonic: bool,
+    smooths: Iterable[Smooth],
 ) -> Feature:
     """Return the features of a model whose terms have `credibilities`."""
     strengths = set(filter(None, credibilities))
+    are_estimated = {smooth.strengths is None for smooth in smooths}
     conditions = {
         Feature.EXPOSURE: specification.exposure is not None,
         Feature.OFFSET: specification.offset is not None,
@@ -125,6 +141,8 @@ def collect_features(
         Feature.CREDIBILITY: bool(strengths - {"auto"}),
         Feature.ESTIMATED_CREDIBILITY: "auto" in strengths,
         Feature.MONOTONIC: is_monotonic,
+        Feature.SMOOTH: False in are_estimated,
+        Feature.ESTIMATED_SMOOTH: True in are_estimated,
         Feature.MODEL_COVARIANCE: specification.covariance == "model",
         Feature.ROBUST_COVARIANCE: specification.covariance == "robust",
         Feature.CLUSTER: specification.cluster is not None,

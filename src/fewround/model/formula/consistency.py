@@ -1,10 +1,12 @@
 """Refusals of a model that can be fitted, but is not the model that the user meant."""
 
-from collections.abc import Iterable, Iterator
+import itertools
+from collections.abc import Iterable, Iterator, Mapping
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.design.design import Input
+from fewround.model.formula.smooth_syntax import Smooth
 
 
 def check_response_is_not_predictor(response: Input, predictors: Iterable[Input]) -> None:
@@ -52,3 +54,21 @@ def _iterate_summands(expression: Expression) -> Iterator[Expression]:
             yield from _iterate_summands(argument)
     else:
         yield expression
+
+
+def check_smooth_terms(smooths: Mapping[str, Smooth], has_intercept: bool) -> None:
+    """Refuse smooth terms, by name, that overlap, or that lack the constant which they omit."""
+    owners: dict[frozenset[object], str] = {}
+    for name, smooth in smooths.items():
+        if smooth.has_main_effects and not has_intercept:
+            message = f"{name} needs the intercept. Remove `0 +` or `- 1` from the formula."
+            raise RefusalError("invalid_model", message, [name])
+        keys = [(margin.argument, margin.options.smooth_basis) for margin in smooth.margins]
+        for size in range(1 if smooth.has_main_effects else len(keys), len(keys) + 1):
+            for subset in itertools.combinations(keys, size):
+                if (owner := owners.setdefault(frozenset(subset), name)) != name:
+                    message = (
+                        f"The terms {owner} and {name} smooth the same effect. Give each effect one"
+                        " term, as in s(x) + s(z) + ti(x, z)."
+                    )
+                    raise RefusalError("aliasing", message, [owner, name])

@@ -36,6 +36,7 @@ from fewround.model.formula.combinations import (
 from fewround.model.formula.consistency import (
     check_exposure_is_not_offset,
     check_response_is_not_predictor,
+    check_smooth_terms,
 )
 from fewround.model.formula.penalty_syntax import (
     DIRECTIONS,
@@ -44,6 +45,7 @@ from fewround.model.formula.penalty_syntax import (
     combine_credibilities,
     read_credibility,
 )
+from fewround.model.formula.smooth_syntax import SMOOTH_FUNCTIONS, Smooth, parse_smooth
 from fewround.model.formula.spline_syntax import parse_spline
 from fewround.model.formula.term_algebra import Operand, OperandTerm, expand_formula
 from fewround.protocol.aggregate import Label
@@ -52,7 +54,9 @@ from fewround.protocol.specification import ModelSpecification
 MAXIMUM_OFFSET_COUNT = 50
 MAXIMUM_POLYNOMIAL_DEGREE = 8
 
-ComponentKind = Literal["inferred", "factor", "raw_polynomial", "polynomial", "spline", "offset"]
+ComponentKind = Literal[
+    "inferred", "factor", "raw_polynomial", "polynomial", "spline", "smooth", "offset"
+]
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -72,6 +76,21 @@ class Component:
     credibility: Credibility = None
     direction: Literal[-1, 0, 1] = 0
     period: Expression | None = None  # the call of `period` around `expression`
+    smooth: Smooth | None = None
+
+    def list_margins(self) -> list["Component"]:
+        """Return the spline of each number of a smooth term, or else this operand."""
+        if self.smooth is None:
+            return [self]
+        return [
+            Component(
+                name=f"{self.name}[{margin.text}]" if self.smooth.margins[1:] else self.name,
+                expression=margin.argument,
+                kind="spline",
+                spline=margin.options,
+            )
+            for margin in self.smooth.margins
+        ]
 
 
 @dataclass(frozen=True, slots=True)
@@ -92,7 +111,9 @@ class ParsedModel:
     features: Feature
 
     def list_components(self) -> list[Component]:
-        return list(dict.fromkeys(item for term in self.terms for item in term.components))
+        """Return the operands, with the margins of each smooth term in its place."""
+        operands = (item for term in self.terms for item in term.components)
+        return list(dict.fromkeys(margin for item in operands for margin in item.list_margins()))
 
 
 def check_specification(specification: ModelSpecification) -> None:
@@ -137,8 +158,11 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     )
     removed_columns = list_columns(*(parse_operand(operand).expression for operand in removed))
     is_monotonic = any(item.direction for term in terms for item in term.components)
-    features = collect_features(specification, (term.credibility for term in terms), is_monotonic)
+    smooths = {item.name: item.smooth for term in terms for item in term.components if item.smooth}
+    credibilities = (term.credibility for term in terms)
+    features = collect_features(specification, credibilities, is_monotonic, smooths.values())
     model = ParsedModel(roles, tuple(terms), tuple(removed_columns), features)
+    check_smooth_terms(smooths, has_intercept=not terms[0].components)
     check_folds(specification)
     check_combination(features)
     check_exposure_is_not_offset(roles.exposure, roles.offset)
@@ -223,6 +247,9 @@ def _parse_terms(
         components = tuple(map(parse_operand, operands))
         if len(components) > 1 and any(component.direction for component in components):
             raise refuse_text(name, "a monotonic term cannot be part of an interaction")
+        if len(components) > 1 and any(component.smooth for component in components):
+            problem = "a smooth term cannot be part of an interaction; use ti(), cr() or bs()"
+            raise refuse_text(name, problem)
         if all(component.kind != "offset" for component in components):
             terms.append(FormulaTerm(name, components))
         elif len(components) == 1:
@@ -284,6 +311,10 @@ def _parse_node(name: str, node: ast.expr) -> Component:
         case "bs" | "cr":
             expression, options = parse_spline(node)
             return Component(name=name, expression=expression, kind="spline", spline=options)
+        case function if function in SMOOTH_FUNCTIONS:
+            smooth = parse_smooth(node)
+            expression = smooth.margins[0].argument
+            return Component(name=name, expression=expression, kind="smooth", smooth=smooth)
         case function if function in DIRECTIONS:
             return _parse_monotonic(name, node, DIRECTIONS[function])
         case "offset":

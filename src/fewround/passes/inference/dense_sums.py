@@ -3,13 +3,15 @@
 It shares the decoding and encoding of rows with the fit, and nothing after them.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
+from fewround.columns.construction import slice_column
+from fewround.model.design.deferred_columns import DeferredColumns
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.passes.contract import DesignRequest
 from fewround.passes.inference.dense_derivatives import evaluate_rows
@@ -172,8 +174,15 @@ def _iterate_terms(design: Design, batch: EncodedBatch, rows: slice) -> Iterator
             yield columns, 1.0
         else:
             variable = design.variables[term.variable_index]
-            values = _read_values(batch.variables[term.variable_index], rows, 0.0)
+            values = _read_variable(batch.variables, term.variable_index, rows)
             yield columns, (values - variable.center) / variable.scale
+
+
+def _read_variable(variables: Sequence[Column], index: int, rows: slice) -> FloatArray:
+    if not isinstance(variables, DeferredColumns):
+        return _read_values(variables[index], rows, 0.0)
+    column = variables.compute_column(index, lambda x: slice_column(x, rows.start, rows.stop))
+    return _read_values(column, slice(None), 0.0)
 
 
 def _read_column(column: Column, rows: slice) -> Any:

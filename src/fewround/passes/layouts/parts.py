@@ -17,6 +17,7 @@ from fewround.kernels.cell_loops import MAXIMUM_VARIABLE_COUNT, SLICE_WIDTH
 from fewround.kernels.cells import CellBatch, CellGroups, Slices, expand_codes
 from fewround.lru import LruCache
 from fewround.model.design.column_types import copy_column_types
+from fewround.model.design.deferred_columns import find_spline_products
 from fewround.model.design.design import Design, EncodedBatch, Roles, Term, find_parameter_indices
 from fewround.model.design.encoding import Encoder
 from fewround.passes.shared_cache import compute_key
@@ -136,6 +137,7 @@ def list_cell_columns(design: Design) -> NameSets:
     if (
         len(design.variables) > MAXIMUM_VARIABLE_COUNT
         or any(variable.expression.operator == "spline" for variable in design.variables)
+        or find_spline_products(design.variables)
         or any(term.variable_index is not None for term in terms)
     ):
         return frozenset()

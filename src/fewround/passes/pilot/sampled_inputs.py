@@ -72,9 +72,9 @@ def _gather_levels(
 
 def _gather_variable(index: int, batch: EncodedBatch, indices: RowIndices) -> NDArray[Any]:
     variables = batch.variables
-    if isinstance(variables, DeferredColumns) and index in variables.splines:
-        argument = select_rows(variables.stored[index], indices)
-        return get_values(DeferredColumns((argument,), {0: variables.splines[index]})[0])
+    if isinstance(variables, DeferredColumns):
+        select = partial(select_rows, row_indices=indices)
+        return get_values(variables.compute_column(index, select))
     return get_values(select_rows(variables[index], indices))
 
 

@@ -1,6 +1,7 @@
-"""The columns of each numeric operand. Those of `poly`, `bs` and `cr` depend on the pooled rows."""
+"""The columns of each numeric operand. Those of `poly` and of splines depend on the pooled rows."""
 
 import dataclasses
+import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -11,9 +12,9 @@ from numpy.polynomial.polynomial import polyder, polyroots
 
 from fewround.columns.row_loops import narrow_short_decimals
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression
+from fewround.expressions.nodes import Expression, create_product
 from fewround.expressions.splines import create_spline_expression, evaluate_spline, get_pieces
-from fewround.model.design.design import Design, Input, Spline, SplineOptions, Variable
+from fewround.model.design.design import Design, Input, Smoothing, Spline, SplineOptions, Variable
 from fewround.model.design.predictor_bounds import SMALL_SPLINE_MAXIMUM
 from fewround.model.design.selection import create_selection_roles
 from fewround.model.formula.parser import Component
@@ -24,6 +25,11 @@ from fewround.programs.binding.column_statistics import (
     summarize_inputs,
 )
 from fewround.programs.binding.quantiles import QuantileQuery, find_quantiles
+from fewround.programs.binding.smooth_bases import (
+    diagonalize_roughness,
+    list_products,
+    wrap_argument,
+)
 from fewround.programs.binding.variables import create_orthogonal_polynomials, raise_to_power
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
@@ -38,6 +44,7 @@ class Basis:
     columns: list[Input]
     spans_constant: bool = False  # `columns` sum to 1, so the first is dropped like a reference
     summaries: dict[Expression, NumberSummary] = field(default_factory=dict)  # need no exchange
+    smoothings: list[Smoothing] | None = None  # of each column of a smooth term
 
 
 def fit_bases(
@@ -60,6 +67,24 @@ def fit_bases(
     ]:
         yield from _narrow_ranges(design, curves)
     return design, bases
+
+
+def create_smooth_basis(
+    component: Component, design: Design, statistics: ColumnStatistics
+) -> Basis:
+    """Return the basis of a smooth term, whose margins `design` and `statistics` have."""
+    smooth = component.smooth
+    assert smooth is not None
+    margins = [design.splines[margin.name] for margin in component.list_margins()]
+    columns, summaries, smoothings = [], {}, []
+    for numbers, factors, roughness in list_products(margins, smooth.has_main_effects):
+        name, product = f"{component.name}[{','.join(map(str, numbers))}]", create_product(factors)
+        ranges = [(statistics.numbers[x].minimum, statistics.numbers[x].maximum) for x in factors]
+        corners = list(map(math.prod, itertools.product(*ranges)))
+        columns.append(Input(name, product))
+        summaries[product] = NumberSummary(min(corners), max(corners), mean=0.0, deviation=1.0)
+        smoothings.append(Smoothing(roughness, smooth.strengths))
+    return Basis(columns, False, summaries, smoothings)
 
 
 def _narrow_ranges(design: Design, bases: Sequence[Basis]) -> Steps[None]:
@@ -100,6 +125,8 @@ def _create_basis(component: Component, design: Design, statistics: ColumnStatis
     options, columns = component.spline, design.splines[name].columns
     argument = statistics.numbers[component.expression]
     extremes = argument.minimum, argument.maximum
+    if options.smooth_basis == "cc":
+        extremes = design.splines[name].knots[0], design.splines[name].knots[-1]
     summaries = {  # like indicators, the columns need no centring or scaling
         column: NumberSummary(*_find_spline_range(column, *extremes), mean=0.0, deviation=1.0)
         for column in columns
@@ -184,6 +211,11 @@ def _create_query(
     if options.function == "bs" and options.extrapolation == "extend":
         lower, upper = variable.minimum, variable.maximum
     is_integer = statistics.numbers[variable.expression].is_integer
+    if options.smooth_basis == "cc" and options.lower_bound is not None:
+        wrapped = wrap_argument(variable.expression, lower, upper)
+        variable = replace(variable, expression=wrapped, minimum=lower, maximum=upper)
+        count = options.quantile_count
+        return QuantileQuery(variable, lower, upper, count, False, True, counts_bounds=True)
     return QuantileQuery(
         variable, lower, upper, options.quantile_count, is_integer, options.function == "cr"
     )
@@ -208,46 +240,73 @@ def _create_spline(
         is_jump = (counts > options.degree) & (narrow_short_decimals(decimals.copy()) == values)
         values = np.where(is_jump, np.minimum(values, decimals), values)
     knots = np.r_[lower, np.repeat(values, counts), upper]
-    columns = _create_spline_columns(variable.expression, options, knots)
+    if options.smooth_basis and len(knots) < 3 + (options.smooth_basis == "cc"):
+        message = (
+            f"Nearly all rows of {variable.name} have one value, so it has only {len(knots)}"
+            " distinct knots. Raise k, or set lower_bound and upper_bound without that value."
+        )
+        raise RefusalError("invalid_model", message, [variable.name])
+    argument, roughness, is_cyclic = variable.expression, None, options.smooth_basis == "cc"
+    argument = wrap_argument(argument, lower, upper) if is_cyclic else argument
+    taylor = _expand_columns(options, knots)
     if options.is_centered:
+        columns = _create_columns(argument, knots, taylor)
         variables = tuple(replace(variable, expression=x, center=0.0, scale=1.0) for x in columns)
         request = MomentsRequest(replace(design, variables=variables), 1)
-        sums = yield from run_exchange("moments", request)
-        columns = _create_spline_columns(variable.expression, options, knots, sums[:, 1])
+        taylor = _constrain_columns(taylor, (yield from run_exchange("moments", request))[:, 1])
+    elif options.smooth_basis:
+        taylor = _constrain_columns(taylor, np.ones(len(taylor)))
     elif not options.spans_constant:
-        columns = columns[1:]
-    if len(columns) <= options.spans_constant:
+        taylor = taylor[1:]
+    if len(taylor) <= options.spans_constant:
         message = f"{variable.name} has no knot inside its range, so it is constant. Pass knots."
         raise RefusalError("aliasing", message, [variable.name])
+    if options.smooth_basis:
+        rotation, weights = diagonalize_roughness(knots, taylor, is_cyclic)
+        taylor, roughness = np.tensordot(rotation, taylor, 1), tuple(weights.tolist())
     return Spline(
-        argument=variable.expression, options=options, knots=tuple(knots.tolist()), columns=columns
+        argument=variable.expression,
+        options=options,
+        knots=tuple(knots.tolist()),
+        columns=_create_columns(argument, knots, taylor),
+        roughness=roughness,
     )
 
 
-def _create_spline_columns(
-    argument: Expression,
-    options: SplineOptions,
-    knots: FloatArray,
-    column_sums: FloatArray | None = None,
-) -> tuple[Expression, ...]:
-    """Return columns that add up to 1, or with their `column_sums`, one fewer of mean zero."""
+def _expand_columns(options: SplineOptions, knots: FloatArray) -> FloatArray:
+    """Return the Taylor coefficients of columns that add up to 1, by column, piece and power."""
     from scipy.interpolate import BSpline, CubicSpline  # 0.3 s, which other models do not need
 
-    degree = options.degree
+    degree, outer_degree = options.degree, int(options.extrapolation == "extend")
     if options.function == "bs":
         identity = np.eye(len(knots) + degree - 1)
         curves = BSpline(np.pad(knots, degree, "edge"), identity, degree)
-        outer_degree = degree if options.extrapolation == "extend" else 0
+        outer_degree *= degree
+    elif options.smooth_basis == "cc":
+        identity = np.eye(len(knots) - 1)
+        curves = CubicSpline(knots, np.r_[identity, identity[:1]], bc_type="periodic")
     else:
         curves = CubicSpline(knots, np.eye(len(knots)), bc_type="natural")
-        outer_degree = 1 if options.extrapolation == "extend" else 0
-    starts = np.append(knots[0], np.unique(knots))
-    # The axes are the column, the piece and the power.
+    starts = _list_starts(knots)
     taylor = np.transpose([curves(starts, k) / math.factorial(k) for k in range(degree + 1)])
     taylor[:, [0, -1], outer_degree + 1 :] = 0.0
-    if column_sums is not None:
-        rotation = np.linalg.qr(column_sums[:, None], mode="complete")[0][:, 1:]
-        taylor = np.tensordot(rotation.T, taylor, 1)
+    return taylor
+
+
+def _list_starts(knots: FloatArray) -> FloatArray:
+    return np.append(knots[0], np.unique(knots))
+
+
+def _constrain_columns(taylor: FloatArray, constraint: FloatArray) -> FloatArray:
+    """Return one fewer column: orthonormal combinations that are orthogonal to `constraint`."""
+    rotation = np.linalg.qr(constraint[:, None], mode="complete")[0][:, 1:]
+    return np.tensordot(rotation.T, taylor, 1)
+
+
+def _create_columns(
+    argument: Expression, knots: FloatArray, taylor: FloatArray
+) -> tuple[Expression, ...]:
+    starts = _list_starts(knots)
     return tuple(create_spline_expression(argument, np.c_[starts, item]) for item in taylor)
 
 

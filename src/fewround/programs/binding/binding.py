@@ -1,7 +1,7 @@
 """The program that turns a model's text into a `Design` for the pooled rows."""
 
 import dataclasses
-from collections.abc import Container, Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -10,7 +10,7 @@ from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.nodes import Expression, create_column, find_innermost_argument
 from fewround.model.average_levels import add_average_level
 from fewround.model.design.column_types import copy_column_types
-from fewround.model.design.design import Design, Factor, Input, Roles, Term, Variable
+from fewround.model.design.design import Design, Factor, Input, Roles, Smoothing, Term, Variable
 from fewround.model.design.periods import (
     add_later_periods,
     has_declared_fallback,
@@ -28,7 +28,12 @@ from fewround.model.formula.parser import (
     parse_where,
 )
 from fewround.passes.binding.levels import InputQuery, LevelsRequest, RowTotals
-from fewround.programs.binding.bases import Basis, fit_bases, list_spline_arguments
+from fewround.programs.binding.bases import (
+    Basis,
+    create_smooth_basis,
+    fit_bases,
+    list_spline_arguments,
+)
 from fewround.programs.binding.column_statistics import (
     ColumnStatistics,
     create_levels_request,
@@ -107,7 +112,7 @@ def bind_design(
     coded_terms, parameter_names, plans = code_operands(model.terms, operands)
     design, statistics = operands.design, operands.statistics
     design = replace(design, parameter_names=tuple(parameter_names))
-    design = yield from _add_terms(design, coded_terms, plans, statistics, run)
+    design = yield from _add_terms(design, coded_terms, plans, operands, run)
     bound = _create_bound_design(design, statistics, operands.merged_levels)
     known = {item.expression for item in design.variables}
     names = {
@@ -180,6 +185,9 @@ def bind_operands(
     design, bases = yield from fit_bases(design, numeric, statistics, frozen)
     for basis in bases.values():
         statistics.numbers.update(basis.summaries)
+    for component in (x for term in model.terms for x in term.components if x.smooth):
+        bases[component.name] = create_smooth_basis(component, design, statistics)
+        statistics.numbers.update(bases[component.name].summaries)
     if frozen and follows_data:
         _keep_shifts(statistics, frozen)
     return BoundOperands(replace(design, factors=factors), bases, statistics, merged_levels)
@@ -405,7 +413,7 @@ def _add_terms(
     design: Design,
     coded_terms: Sequence[CodedTerm],
     plans: Sequence[VariablePlan | None],
-    statistics: ColumnStatistics,
+    operands: BoundOperands,
     run: ExchangeRunner,
 ) -> Steps[Design]:
     if not coded_terms:
@@ -414,7 +422,7 @@ def _add_terms(
     common_plans = [None if is_penalized or not plan else plan.common for plan in plans]
     distinct_plans = dict.fromkeys(filter(None, (*plans, *common_plans)))
     indices = {plan: index for index, plan in enumerate(distinct_plans)}
-    numbers = statistics.numbers
+    numbers = operands.statistics.numbers
     if queries := [
         InputQuery(plan.input, "number") for plan in indices if plan.input.expression not in numbers
     ]:
@@ -434,6 +442,7 @@ def _add_terms(
             variable_index=None if plan is None else indices[plan],
             parameter_indices=(-1 if common else first, *others),
             credibility=coded.source.credibility,
+            smoothing=_find_smoothing(coded, operands.bases),
             direction=next((component.direction for component in coded.source.components), 0),
         )
         terms.append(term)
@@ -441,5 +450,12 @@ def _add_terms(
             term = replace(term, factor_indices=(), parameter_indices=(first,), replaces_cell=True)
             terms.append(replace(term, variable_index=indices[common]))
     variables = [plan.create_variable(numbers) for plan in indices]
-    variables += list_spline_arguments(design, statistics)
+    variables += list_spline_arguments(design, operands.statistics)
     return replace(design, variables=tuple(variables), terms=tuple(terms))
+
+
+def _find_smoothing(term: CodedTerm, bases: Mapping[str, Basis]) -> Smoothing | None:
+    for name, index in term.numeric_columns:
+        if smoothings := bases[name].smoothings:
+            return smoothings[index]
+    return None

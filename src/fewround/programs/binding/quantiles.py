@@ -37,6 +37,7 @@ class QuantileQuery:
     count: int
     is_integer: bool
     ignores_repeats: bool  # has no effect beyond `MAXIMUM_DISTINCT_COUNT` distinct values
+    counts_bounds: bool = False  # as two of the distinct values, if `is_integer` is false
 
     @property
     def has_bin_per_value(self) -> bool:
@@ -59,6 +60,8 @@ class QuantileQuery:
     def select_quantiles(self, values: FloatArray) -> FloatArray:
         """Return the quantiles of the ascending `values`."""
         values = values[(self.lower <= values) & (values <= self.upper)]
+        if self.counts_bounds:
+            values = np.union1d(values, [self.lower, self.upper])
         return np.interp(self.locate_quantiles(len(values)), np.arange(len(values)), values)
 
 

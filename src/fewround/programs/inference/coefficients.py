@@ -10,6 +10,7 @@ from fewround.model.design.design import Design, has_basis_column
 from fewround.model.matrices import EPSILON
 from fewround.programs.newton.accuracy import Solution
 from fewround.programs.newton.objective import Objective
+from fewround.programs.newton.penalized_step import PenalizedStep
 from fewround.programs.newton.rounding import compute_resolution, compute_user_magnitudes
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import (
@@ -18,6 +19,7 @@ from fewround.protocol.results import (
     CredibilityEntry,
     FitResult,
     PenaltySummary,
+    SmoothEntry,
 )
 
 _CANCELLATION = 1e4  # a variance from the covariance loses the square of this factor
@@ -112,8 +114,8 @@ def compute_information_criteria(
     )
 
 
-def apply_penalty_to_result(result: FitResult, solution: Solution) -> FitResult:
-    """Keep the posterior errors of a model with credibility alone, and tests of its other terms."""
+def apply_penalty_to_result(result: FitResult, design: Design, solution: Solution) -> FitResult:
+    """Keep the posterior errors of credibility and smooth terms, and the tests of the others."""
     step = solution.penalized
     assert step is not None
     penalty, dispersion = step.penalty, solution.credibility_dispersion or result.dispersion
@@ -127,15 +129,21 @@ def apply_penalty_to_result(result: FitResult, solution: Solution) -> FitResult:
             effective_degrees_of_freedom=float(step.degrees_of_freedom[group.indices].sum()),
         )
         for group in penalty.groups
+        if not group.is_smooth
     ]
     summary = PenaltySummary(
         effective_degrees_of_freedom=float(step.degrees_of_freedom.sum()),
         weight_total=penalty.weight_total,
         credibility=groups,
+        smooths=_describe_smooths(design, step) or None,
+        has_approximate_errors=(penalty.has_valid_errors and penalty.has_estimated_strength)
+        or None,
     )
+    is_untested = penalty.is_restricted.copy()
+    is_untested[[term.parameter_indices[0] for term in design.terms if term.smoothing]] = True
     coefficients = [
-        structs.replace(entry, statistic=None, p_value=None) if is_restricted else entry
-        for entry, is_restricted in zip(result.coefficients, penalty.is_restricted, strict=True)
+        structs.replace(entry, statistic=None, p_value=None) if lacks_test else entry
+        for entry, lacks_test in zip(result.coefficients, is_untested, strict=True)
     ]
     result = structs.replace(result, penalty=summary, coefficients=coefficients)
     if penalty.has_valid_errors:
@@ -145,3 +153,19 @@ def apply_penalty_to_result(result: FitResult, solution: Solution) -> FitResult:
     return structs.replace(
         result, coefficients=coefficients, term_tests=[], covariance=None, covariance_root=None
     )
+
+
+def _describe_smooths(design: Design, step: PenalizedStep) -> list[SmoothEntry]:
+    entries = []
+    for name in dict.fromkeys(term.name for term in design.terms if term.smoothing):
+        indices = [term.parameter_indices[0] for term in design.terms if term.name == name]
+        groups = [group for group in step.penalty.groups if group.term == name]
+        entry = SmoothEntry(
+            term=name,
+            strengths=[group.strength for group in groups],
+            is_estimated=groups[0].is_estimated,
+            coefficient_count=len(indices),
+            effective_degrees_of_freedom=float(step.degrees_of_freedom[indices].sum()),
+        )
+        entries.append(entry)
+    return entries

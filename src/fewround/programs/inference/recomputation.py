@@ -127,7 +127,7 @@ def _invert_information(information: FloatArray) -> FloatArray:
 def _load_penalty(
     fit: dict[str, Any], design: Design, transform: FloatArray
 ) -> Steps[Penalty | None]:
-    """Return the penalty of a saved fit, at the credibility that it reports."""
+    """Return the penalty of a saved fit, at the strengths that it reports."""
     if not is_penalized(design):
         return None
     counts = None
@@ -137,7 +137,12 @@ def _load_penalty(
     try:
         summary = msgspec.convert(fit.get("penalty"), PenaltySummary)
         penalty = create_penalty(design, transform, summary.weight_total, shared_counts=counts)
-        return penalty.replace_strengths([entry.strength for entry in summary.credibility])
+        strengths = {entry.term: [entry.strength] for entry in summary.credibility}
+        strengths |= {entry.term: entry.strengths for entry in summary.smooths or ()}
+        names = dict.fromkeys(group.term for group in penalty.groups)
+        if names.keys() != strengths.keys():
+            raise ValueError("it has other terms")
+        return penalty.replace_strengths([value for name in names for value in strengths[name]])
     except ValueError as error:
         message = f"The saved fit is damaged: its `penalty` is not that of its design ({error})."
         raise RefusalError("invalid_model", message) from None

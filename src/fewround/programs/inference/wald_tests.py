@@ -16,7 +16,7 @@ def compute_term_tests(
     """Return, for each term that is not shrunk, the test that all its coefficients are zero."""
     indices_by_term: dict[str, list[int]] = {}
     for term in design.terms:
-        if term.credibility is not None:
+        if term.credibility is not None or term.smoothing is not None:
             continue
         indices = indices_by_term.setdefault(term.name, [])
         indices += [index for index in term.parameter_indices if index >= 0]

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Generic, NamedTuple, TypeVar
 
+from fewround.programs.newton.laplace_term import add_laplace_term
 from fewround.programs.newton.line_search import SAFE_CHANGE
 from fewround.programs.newton.newton_step import (
     NewtonStep,
@@ -157,6 +158,7 @@ def _advance(
         step = correct_step(previous, sums)
     else:
         step = compute_newton_step(iteration.objective, sums)
+        step = yield from add_laplace_term(iteration.objective, step)
         if _is_limited_by_bounds(iteration):
             step = yield from certify_with_row_extremes(iteration.objective, step)
     iteration.objective, iteration.step = step.objective, step

@@ -46,8 +46,12 @@ class MarginalLikelihood:
         information: BorderedInformation,
         dispersion: float,
         previous: Penalty,
+        determinant_gradient: FloatArray | None,
     ) -> None:
-        """`previous` has the strengths of the last round, and the limits on their changes."""
+        """`previous` has the strengths of the last round, and the limits on their changes.
+
+        `determinant_gradient`, in working parameters, adds the change of the information with them.
+        """
         self._penalty, self._information, self._dispersion = step.penalty, information, dispersion
         self._groups = groups = [group for group in step.penalty.groups if group.is_estimated]
         self._weights = np.zeros((len(groups), len(step.point)))
@@ -59,6 +63,9 @@ class MarginalLikelihood:
         # At its minimum, the score less the slopes of any kinks balances the quadratic penalty.
         self._origin = step.point
         self._score = information.multiply_penalty(step.penalty.ridge_weights, step.point)
+        self._determinant_gradient = np.zeros(len(step.point))
+        if determinant_gradient is not None:
+            self._determinant_gradient = determinant_gradient @ step.model.basis
         diagonal = np.maximum(step.model.information_diagonal, 1e-250)
         ratios = [diagonal[group.indices] / group.weights for group in groups]
         means = np.log([ratio.mean() for ratio in ratios])
@@ -162,20 +169,26 @@ class MarginalLikelihood:
         means = scales * information.convert_to_coefficients(self._origin + change)
         deviance = float(means @ means - (self._score + score) @ change)
         means /= math.sqrt(self._dispersion)
+        # The determinant's gradient t adds -t'(H + S)⁻¹S b to the derivative of a group's penalty.
+        bias = information.convert_to_coefficients(inverse.solve(self._determinant_gradient))
+        shifted = means - math.sqrt(self._dispersion) * scales * bias
         root = scales[:, None] * information.convert_to_coefficients(inverse.root)
         diagonal, shares = weights * inverse.diagonal, parts / np.where(weights > 0, weights, 1.0)
         row_squares = np.einsum("ij,ij->i", root, root)
-        squares, traces = shares @ means**2, shares @ (diagonal + row_squares)
-        ranks, weighted_means = shares @ self._is_counted, shares * means
-        projections = weighted_means @ root
-        overlaps = 2 * projections @ projections.T + self._sum_squared_products(shares, root)
-        own_overlaps = diagonal * (diagonal + 2 * row_squares + 2 * means**2) - self._is_counted
+        squares, traces = shares @ (means * shifted), shares @ (diagonal + row_squares)
+        ranks = shares @ self._is_counted
+        products = (shares * means) @ root @ ((shares * shifted) @ root).T
+        overlaps = products + products.T + self._sum_squared_products(shares, root)
+        own_overlaps = (
+            diagonal * (diagonal + 2 * row_squares + 2 * means * shifted) - self._is_counted
+        )
         overlaps += (shares * own_overlaps) @ shares.T
         gradient = squares + traces - ranks
         prior = float(np.log(weights[self._is_counted]).sum())
+        determinant = inverse.log_determinant + float(self._determinant_gradient @ change)
         return _Criterion(
             logs,
-            deviance / self._dispersion + inverse.log_determinant - prior,
+            deviance / self._dispersion + determinant - prior,
             gradient,
             np.diag(gradient) - overlaps,
             logs + np.log(np.maximum(ranks - traces, 1e-9) / np.maximum(squares, 1e-100)),

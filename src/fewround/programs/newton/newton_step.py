@@ -126,7 +126,7 @@ def compute_newton_step(objective: Objective, sums: RoundSums) -> NewtonStep:
 def _compute_penalized_step(objective: Objective, penalty: Penalty, sums: RoundSums) -> NewtonStep:
     estimate_dispersion = partial(estimate_credibility_dispersion, objective, sums)
     model = create_quadratic_model(penalty, sums.estimate, sums.gradient, sums.hessian)
-    step = solve_with_strengths(penalty, model, estimate_dispersion)
+    step = solve_with_strengths(penalty, model, estimate_dispersion, objective.determinant_gradient)
     if step is None:
         return NewtonStep(objective, sums, np.zeros(len(model.score)), Decomposition(sums.hessian))
     if sums.is_sampled:
@@ -153,6 +153,7 @@ def certify_with_row_extremes(objective: Objective, step: NewtonStep) -> Steps[N
         root = decomposition.compute_independent_root()
     request = RowExtremesRequest(objective.design, step.sums.estimate, root)
     extremes = yield from run_exchange("ranges", request)
+    objective = replace(objective, determinant_gradient=step.objective.determinant_gradient)
     return compute_newton_step(objective, replace(step.sums, row_extremes=(request, extremes)))
 
 

@@ -48,6 +48,7 @@ class Objective:
     totals: ResponseTotals
     penalty: Penalty | None = None
     subspace: FloatArray | None = None  # an orthonormal basis of the allowed estimates
+    determinant_gradient: FloatArray | None = None  # see `laplace_term`
 
     @property
     def residual_degrees_of_freedom(self) -> int:
@@ -99,7 +100,14 @@ class Objective:
         """Return the same objective in the working parameters of `design`."""
         bounds, transform = create_predictor_bounds(design), get_coefficient_transform(design)
         penalty = self.penalty and self.penalty.replace_transform(transform)
-        return replace(self, design=design, bounds=bounds, transform=transform, penalty=penalty)
+        return replace(
+            self,
+            design=design,
+            bounds=bounds,
+            transform=transform,
+            penalty=penalty,
+            determinant_gradient=None,
+        )
 
     def convert_estimate(self, source: "Objective", estimate: FloatArray) -> FloatArray:
         """Return an `estimate` of `source`, which may have other centres, in these parameters."""

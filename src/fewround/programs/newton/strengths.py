@@ -21,7 +21,10 @@ _LOG_DISPERSION_TOLERANCE = 1e-3
 
 
 def solve_with_strengths(
-    penalty: Penalty, model: QuadraticModel, get_dispersion: Callable[[PenalizedStep], float]
+    penalty: Penalty,
+    model: QuadraticModel,
+    get_dispersion: Callable[[PenalizedStep], float],
+    determinant_gradient: FloatArray | None,
 ) -> PenalizedStep | None:
     """Return the step with estimated strengths. `penalty` has those of the last round."""
     if not penalty.has_estimated_strength:
@@ -49,7 +52,9 @@ def solve_with_strengths(
         dispersion, previous_residual = dispersion * math.exp(damping * residual), residual
         if information is None or not np.array_equal(information.is_active, step.is_active):
             information = BorderedInformation(penalty, model, step.is_active)
-        likelihood = MarginalLikelihood(step, information, dispersion, penalty)
+        likelihood = MarginalLikelihood(
+            step, information, dispersion, penalty, determinant_gradient
+        )
         if (strengths := likelihood.find_strengths(index == 0)) is not None:
             step = solve_step(penalty.replace_strengths(strengths), step.point)
         elif abs(residual) < _LOG_DISPERSION_TOLERANCE:

@@ -1,10 +1,10 @@
 """The section of the report that describes a fit's penalties."""
 
 from fewround.protocol.results import FitResult, PenaltySummary
-from fewround.results.inference_text import POSTERIOR_NOTE
+from fewround.results.inference_text import describe_posterior
 from fewround.results.report.charts import format_number
 from fewround.results.report.layout import Card, Section, create_table
-from fewround.results.summary_tables import tabulate_credibility
+from fewround.results.summary_tables import tabulate_credibility, tabulate_smooths
 
 
 def describe_penalty(fit: FitResult, penalty: PenaltySummary) -> Section:
@@ -12,7 +12,7 @@ def describe_penalty(fit: FitResult, penalty: PenaltySummary) -> Section:
         "Effective degrees of freedom": format_number(penalty.effective_degrees_of_freedom),
         "Non-zero coefficients": format_number(sum(x.estimate != 0 for x in fit.coefficients)),
     }
-    note = POSTERIOR_NOTE
+    note = describe_posterior(penalty)
     if fit.covariance is None:
         note = (
             "With alpha or a monotonic term, no standard error or test is valid. The bound on the"
@@ -20,4 +20,7 @@ def describe_penalty(fit: FitResult, penalty: PenaltySummary) -> Section:
         )
     table = create_table(tabulate_credibility(penalty.credibility))
     cards = [Card("Terms with credibility", table, is_wide=True)] if table.rows else []
+    if penalty.smooths:
+        table = create_table(tabulate_smooths(penalty.smooths))
+        cards.append(Card("Smooth terms", table, is_wide=True))
     return Section("penalty", "Penalty", note, cards, figures)

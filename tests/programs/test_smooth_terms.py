@@ -1,0 +1,210 @@
+"""Smooth terms in fits, refits and the commands on their results, and their refusals."""
+
+import copy
+import re
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import fewround
+from fewround import RefusalError
+from fewround.programs.inference.recomputation import recompute_fit
+from tests.support.combinations import refit_on_sources, verify_on_frame
+from tests.support.relativities import check_relativities
+from tests.support.rows import create_source, run_program
+from tests.support.smooths import ROWS, predict_link
+
+CYCLE = "s(hour, bs='cc', lower_bound=0, upper_bound=24)"
+FORMULAS = [
+    f"claims ~ fuel + s(age) + {CYCLE}",
+    "claims ~ te(age, log(value)) + C(district, credibility=auto)",
+    "claims ~ s(age) + s(value, strength=0.1) + ti(age, value, k=4)",
+    "claims ~ te(age, hour, bs=['cr', 'cc'])",
+]
+
+
+@pytest.mark.parametrize("formula", FORMULAS)
+def test_tables_report_and_recomputation_reproduce_the_fit(formula):
+    fit = fewround.fit(ROWS, formula, exposure="exposure")
+    check_relativities(fit, ROWS)
+    check_relativities(fit, ROWS, fewround.evaluate(fit, ROWS))
+    assert verify_on_frame(fit, ROWS) == []
+
+
+@pytest.mark.parametrize("formula", FORMULAS)
+def test_deferred_columns_give_the_fit_of_stored_ones(formula):
+    """Batches of 16,384 rows or more compute their splines and products in the kernel's buffers."""
+    rows = ROWS.assign(copies=4)
+    fit = fewround.fit(pd.concat([rows] * 4), formula, exposure="exposure")
+    expected = fewround.fit(rows, formula, exposure="exposure", weights="copies")
+    np.testing.assert_allclose(fit.predict(rows), expected.predict(rows), rtol=2e-3)
+    assert fit.deviance == pytest.approx(expected.deviance, rel=1e-5)
+    assert verify_on_frame(fit, pd.concat([rows] * 4)) == []
+
+
+def test_result_summary_and_report_describe_the_smooths():
+    fit = fewround.fit(ROWS, f"claims ~ fuel + te(age, value) + {CYCLE}", exposure="exposure")
+    tensor, cycle = fit.document["penalty"]["smooths"]
+    assert (len(tensor["strengths"]), tensor["coefficient_count"]) == (2, 24)
+    assert (cycle["term"], cycle["is_estimated"], cycle["coefficient_count"]) == (CYCLE, True, 8)
+    assert fit.edf == pytest.approx(
+        2 + sum(x["effective_degrees_of_freedom"] for x in (tensor, cycle))
+    )
+    assert fit.document["penalty"]["has_approximate_errors"]
+    assert [test.term for test in fit.result.term_tests] == ["Intercept", "fuel"]
+    assert fit.pvalues.notna().sum() == 2
+    for text in (str(fit.summary()), fit.render_report()):
+        assert "They are estimates, which omit the uncertainty of the estimated strengths." in text
+        assert "It is cyclic: 0 and 24 are the same point." in text
+        assert "Smooth term" in text
+
+
+def test_reported_strengths_reproduce_the_fit():
+    fit = fewround.fit(ROWS, "claims ~ te(age, value)")
+    strengths = fit.result.penalty.smooths[0].strengths
+    given = fewround.fit(ROWS, f"claims ~ te(age, value, strength={strengths})")
+    assert np.abs((given.params.to_numpy() - fit.params) / fit.bse).max() < 0.02
+    assert given.result.penalty.has_approximate_errors is None
+    assert not given.result.penalty.smooths[0].is_estimated
+
+
+def test_cycle_repeats_and_a_curve_continues_linearly():
+    fit = fewround.fit(ROWS, f"claims ~ s(age) + {CYCLE}")
+    cycle = predict_link(fit, pd.DataFrame({"age": 30, "hour": [-21, 3, 27, 0, 24, 24 - 1e-9]}))
+    np.testing.assert_allclose(cycle, cycle[[1, 1, 1, 3, 3, 3]], atol=1e-8)
+    line = predict_link(fit, pd.DataFrame({"age": [85, 90, 95], "hour": 0}))
+    assert line[2] - line[1] == pytest.approx(line[1] - line[0])
+
+
+def test_trend_and_cycle_of_one_number():
+    time = np.random.default_rng(0).uniform(2000, 2010, 3000)
+    truth = 0.1 * (time - 2005) + np.sin(2 * np.pi * time)
+    rows = pd.DataFrame({"time": time, "y": np.random.default_rng(1).normal(truth, 0.3)})
+    formula = "y ~ s(time, k=5) + s(time, bs='cc', lower_bound=0, upper_bound=1)"
+    fit = fewround.fit(rows, formula, family="gaussian")
+    assert np.abs(fit.predict(rows) - truth).max() < 0.06
+
+
+def test_straight_effect_has_one_degree_of_freedom():
+    rows = ROWS.assign(y=0.01 * ROWS.age + np.tile([-1.0, 1.0], len(ROWS) // 2))
+    rows = pd.concat([rows, rows.assign(y=0.02 * rows.age - rows.y)])  # residuals cancel by age
+    fit, line = (fewround.fit(rows, f"y ~ {x}", family="gaussian") for x in ("s(age)", "age"))
+    assert fit.edf == pytest.approx(2, abs=1e-3)
+    np.testing.assert_allclose(fit.predict(rows), line.predict(rows), atol=1e-6)
+
+
+@pytest.mark.parametrize("value_count", [2, 3, 5])
+def test_fewer_values_than_knots(value_count):
+    rows = ROWS.assign(band=ROWS.hour * value_count // 24)
+    fit, levels = (fewround.fit(rows, f"claims ~ {term}") for term in ("s(band)", "C(band)"))
+    assert 1.99 < fit.edf < value_count + 0.01
+    assert levels.deviance - 0.01 < fit.deviance < levels.deviance + value_count
+
+
+@pytest.mark.parametrize("unit", [1e-9, 1e9])
+def test_unit_and_origin_do_not_matter(unit):
+    rows, formula = ROWS.assign(age=(ROWS.age + 2000) * unit), "claims ~ te(age, value)"
+    fit, expected = fewround.fit(rows, formula), fewround.fit(ROWS, formula)
+    np.testing.assert_allclose(fit.predict(rows), expected.predict(ROWS), rtol=1e-3)
+
+
+def test_named_smooth_of_a_date():
+    rows = ROWS.assign(day=pd.Timestamp("2024-01-01") + pd.to_timedelta(ROWS.hour * 15, "D"))
+    terms = {"season": "te(age, month(day), bs=['cr', 'cc'])"}
+    fit = fewround.fit(rows, "claims ~ season", terms=terms)
+    assert fit.result.penalty.smooths[0].term == "season"
+    check_relativities(fit, rows)
+
+
+def test_refit_keeps_the_knots_and_estimates_the_strengths():
+    formula, first_rows = "claims ~ s(hour) + te(age, value)", ROWS[:3000].query("age < 70")
+    first = fewround.fit(first_rows, formula)
+    refit = refit_on_sources(first, [create_source(ROWS[:5000]), create_source(ROWS[5000:], "b")])
+    expected = fewround.fit(ROWS, formula, design_from=first)
+    assert refit.document["design"]["splines"] == first.document["design"]["splines"]
+    assert refit.edf > first.edf + 1
+    assert np.abs((refit.params - expected.params) / expected.bse).max() < 0.03
+
+
+def test_comparison_of_smooths_with_other_knots():
+    first = fewround.fit(ROWS, "claims ~ fuel + s(age) + te(value, hour)")
+    second = fewround.fit(ROWS, "claims ~ fuel + s(age, k=15) + te(value, hour)")
+    assert "s(age" in str(first.compare(second))
+    assert "age" in first.render_comparison(second)
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda document: document["penalty"].pop("smooths"),
+        lambda document: document["penalty"]["smooths"][0]["strengths"].pop(),
+        lambda document: document["design"]["terms"][2].update(smoothing=None),
+        lambda document: document["design"]["terms"][2]["smoothing"].update(roughness=[1.0]),
+        lambda document: document["design"]["terms"][2]["smoothing"].update(roughness=[-1.0, 1.0]),
+    ],
+)
+def test_damaged_smooth_is_refused(damage):
+    document = copy.deepcopy(fewround.fit(ROWS[:500], "claims ~ te(age, value)").document)
+    damage(document)
+    with pytest.raises(RefusalError, match="damaged"):
+        run_program(recompute_fit(document), [create_source(ROWS[:500])])
+
+
+@pytest.mark.parametrize(
+    ("terms", "problem", "remedy"),
+    [
+        ("s(age, value)", "for two, use te(x, z)", "te(age, value)"),
+        ("s(age, 5)", "as in s(x, k=10)", "s(age, k=5)"),
+        ("s(age, bs='tp')", "bs must be 'cr' (cubic) or 'cc'", "s(age, bs='cr')"),
+        ("s(district, bs='re')", "C(x, credibility=auto)", "C(district, credibility=auto)"),
+        ("s(age, sp=1)", "write strength=", "s(age, strength=1)"),
+        ("s(age, fx=True)", "write cr(x, df=k)", "cr(age, df=10)"),
+        ("s(age, by=fuel)", "an interaction with cr()", "cr(age, df=4) * fuel"),
+        ("s(age):fuel", "cannot be part of an interaction", "cr(age, df=4):fuel"),
+        ("increasing(s(age))", "one factor, number, cut() or bs()", "increasing(bs(age, df=4))"),
+        ("s(age, k=2)", "k must be an integer from 3 to 50", "s(age, k=3)"),
+        ("s(age, k=51)", "k must be an integer from 3 to 50", "s(age, k=50)"),
+        ("s(hour, bs='cc', k=3)", "from 4 to 50", "s(hour, bs='cc', k=4)"),
+        ("s(hour, bs='cc', upper_bound=24)", "needs both", CYCLE),
+        ("s(age, strength=0)", "omit it to estimate it", "s(age)"),
+        ("te(age, value, k=[4, 4, 4])", "a list of 2", "te(age, value, k=[4, 4])"),
+        ("te(age, value, strength=[1, None])", "or for none", "te(age, value, strength=1)"),
+        ("te(age, value, hour, k=20)", "product of k", "te(age, value, hour, k=3)"),
+        ("te(age, age)", "must differ", "te(age)"),
+        ("0 + te(age, value)", "needs the intercept", "te(age, value)"),
+        ("s(age) + te(age, value)", "s(x) + s(z) + ti(x, z)", "s(age) + s(value) + ti(age, value)"),
+        ("s(age) + s(age, k=5)", "smooth the same effect", "s(age)"),
+        ("age + s(age)", "s(age)[1]", "s(age)"),
+        ("s(fuel)", "fuel", "fuel"),
+        ("s(0 * age)", "is no range", "s(age)"),
+        ("te(age, claims)", "response", "te(age, value)"),
+    ],
+)
+def test_refusal_and_its_remedy(terms, problem, remedy):
+    with pytest.raises(RefusalError, match=re.escape(problem)):
+        fewround.fit(ROWS[:2000], f"claims ~ {terms}")
+    assert fewround.fit(ROWS[:2000], f"claims ~ {remedy}").verify() == []
+
+
+def test_number_with_one_dominant_value_needs_bounds():
+    generator = np.random.default_rng(0)
+    values = generator.uniform(1, 2, 200_000) * (generator.random(200_000) < 0.08)
+    rows = pd.DataFrame({"amount": values, "claims": generator.poisson(0.2, 200_000)})
+    with pytest.raises(RefusalError, match="only 2 distinct knots"):
+        fewround.fit(rows, "claims ~ s(amount)")
+    assert fewround.fit(rows, "claims ~ s(amount, lower_bound=1)").edf < 5
+
+
+def test_separation_along_the_straight_line_is_refused():
+    rows = ROWS.assign(has_claim=(ROWS.age > 40).astype(int))
+    with pytest.raises(RefusalError) as refusal:
+        fewround.fit(rows, "has_claim ~ s(age)", family="binomial")
+    assert refusal.value.reason.code == "separation"
+
+
+def test_range_without_claims_is_smoothed():
+    rows = ROWS.assign(claims=ROWS.claims * (ROWS.age < 70))
+    fit = fewround.fit(rows, "claims ~ s(age)")
+    assert fit.predict(rows.query("age > 75")).max() < 0.01
+    assert verify_on_frame(fit, rows) == []
