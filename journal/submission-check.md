@@ -15,6 +15,12 @@ The check waits for a worker that answers probes, as long as `delay_timeout`, an
 coordinator's leadership it also waits for members that have not connected, or a restart would hide every file. A refusal is saved as a
 final job in one write, so clients see the same status and reason as before. A removed block on a disk refuses no job.
 
+The scan no longer overlaps the first exchange. On one worker with 2,000 small files, a fit without `--snapshot` took 132 and 142 ms, against
+120 and 124 ms in 0.5.0; with 5,000 files it took 414 against 253 ms, in one run on a busy machine. Runs and `refit --commit` have no such check.
+
+A commit can land between the check and the acceptance. The history checker found 13 refusals for a file that the job's own snapshot had, so a
+refusal is evaluated again under the submission's lock.
+
 `FileCheck`, `arrival_times`, `birth_times`, the workers' first inventories, and the time fields of inventories are deleted. One time is left: a
 job that misses a removed block waits if an empty directory above it is older than the snapshot, because that may be a mount point. It
 ends a wait, and selects no row.

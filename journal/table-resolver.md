@@ -43,10 +43,17 @@ Seeded histories and real tables found these in the first version:
 
 - A replica that ran `VACUUM` and lost its history had the highest version, and the primary's next append looked like a lag. The commit
   said "unchanged". An expired revision now counts as earlier only if a known later change exists.
-- That made such a replica a conflict after the next commit. The record keeps the digests of the last eight sets of files, which identify it.
+- That made such a replica a conflict after the next commit. A list of the last committed sets of files identified it, but also a
+  primary that had returned to such a set. The record now has the digest of each lagging worker's own files.
 - A table that was created again and emptied was ignored as a template, so fits kept the old rows.
 - A `--files` list of a version left the record behind, and a lagging replica could then undo it. A list or delivery that equals the live
   files now records the version.
+
+## Cost
+
+A comparison of all live files with the parent took 0.63 s of CPU time for a night on 100,000 files, in 50 tables with two copies, where 0.5.0
+took 0.29 s. The resolver now takes candidates from the incremental index of the disks, and accepts them if they explain the change in the
+digest of the live paths: 0.40 s. Otherwise it compares everything. The first commit takes 8 s, against 4.3 s. These are single runs on a busy machine.
 
 ## What stays ambiguous
 

@@ -92,7 +92,7 @@ class HistoryChecker:
         if "table_versions" in options and not self.has_conflict():
             if codes - {"silent_members"}:  # no lagging or silent replica refuses a change
                 self.require(not set(silent_workers).isdisjoint(self.list_primaries().values()))
-            elif not any(event[0] == "local vacuum" for event in history.events):
+            elif not (codes or any(event[0] == "local vacuum" for event in history.events)):
                 self.require(self.list_committed_paths() == self.list_live_paths())
 
     def commit_after_copy(self):

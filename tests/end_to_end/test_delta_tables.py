@@ -199,6 +199,15 @@ def test_half_of_a_restatement_across_shards_is_refused(cluster):
     cluster.run_command("dataset", "commit", "shards", *versions)
     rows = pa.concat_tables(table.rows for table in tables)
     assert_matches_pooled_fit(fit_dataset(cluster, "shards").document, rows)
+    model = cluster.data_root.parent / "shards.toml"
+    model.write_text(f'formula = "{FORMULA}"\nfamily = "poisson"\nexposure = "exposure"\n')
+    cluster.run_command("model", "create", "frequency", "--dataset", "shards", "--model", model)
+    run = "run", "shards", "--output-dir", model.with_name("fits")
+    process = cluster.run_command(*run, "--name", "unstated", exit_code=3)
+    assert "a run needs the version of each" in process.stdout + process.stderr
+    cluster.run_command(*run, "--name", "stated", *versions)
+    published = json.loads((model.with_name("fits") / "frequency/stated.json").read_text())
+    assert_matches_pooled_fit(published, rows)
     cluster.run_command("dataset", "commit", "shards", "--remove-table", "south")
     assert_matches_pooled_fit(fit_dataset(cluster, "shards").document, tables[0].rows)
 

@@ -192,7 +192,7 @@ class TableCopies:
                 others.append(worker)
         for worker in others:
             log = self.logs[worker]
-            if tables := [table for table in by_id[log.table_id] if self._is_behind(log, table)]:
+            if tables := [table for table in by_id[log.table_id] if self._is_behind(worker, table)]:
                 tables[0].holders.append(worker)
             elif self._is_set_aside(worker):
                 self._superseded.append(log)
@@ -210,11 +210,12 @@ class TableCopies:
             if old.content_revision[0] > base.content_revision[0]
         )
 
-    def _is_behind(self, log: TableLog, table: Table) -> bool:
-        """Return whether `log` may precede the table's base, and no current copy disproves it."""
+    def _is_behind(self, worker: str, table: Table) -> bool:
+        """Return whether a worker's log may precede the table's base, and no copy disproves it."""
+        log = self.logs[worker]
         if not log.last_change:
-            digests = table.record.earlier_digests if table.record and table.current else ()
-            return log.paths_digest in digests or _may_precede(log, table.base)
+            digests = table.record.lagging_digests if table.record else {}
+            return log.paths_digest == digests.get(worker) or _may_precede(log, table.base)
         logs = [
             self.logs[name] for name in table.current if self.logs[name].has_ancestor(table.base)
         ]

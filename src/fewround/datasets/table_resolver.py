@@ -23,8 +23,6 @@ from fewround.protocol.deliveries import Delivery
 from fewround.protocol.tables import TableLog, TableRecord, TableState
 from fewround.store.records import DatasetRecord
 
-_EARLIER_DIGEST_COUNT = 8
-
 
 def has_tables(dataset: DatasetRecord, inventories: Mapping[str, Inventory]) -> bool:
     return bool(dataset.table_state.tables) or any(item.is_table for item in inventories.values())
@@ -292,7 +290,7 @@ class _TableResolver:
 
     def _create_record(self, table: Table, log: TableLog) -> TableRecord:
         old = table.record
-        workers, digests = {*table.current, *table.holders}, list[int]()
+        workers, digests = {*table.current, *table.holders}, dict[str, int]()
         if old and not table.authority:
             if log.version < old.log.version and not log.has_ancestor(old.log):
                 log = old.log  # later versions have added files, and removed them again
@@ -300,12 +298,17 @@ class _TableResolver:
                 log = replace(log, last_change=log.last_change or old.log.last_change)
             log = replace(log, origin_checksum=log.origin_checksum or old.log.origin_checksum)
             workers.update(worker for worker in old.workers if not self._has_other_files(worker))
-            digests += [*old.earlier_digests, old.log.paths_digest]
-        earlier = [digest for digest in digests if digest != log.paths_digest]
+            digests = dict.fromkeys(old.workers, old.log.paths_digest) | old.lagging_digests
+        logs = self._copies.logs
+        digests |= {worker: logs[worker].paths_digest for worker in workers if worker in logs}
+        ahead = {worker for worker in table.current if logs[worker].has_ancestor(log)}
+        lagging = {
+            name: digests[name] for name in workers - ahead if digests[name] != log.paths_digest
+        }
         return TableRecord(
             log=log.trim_history(1),
             workers=tuple(sorted(workers)),
-            earlier_digests=tuple(earlier[-_EARLIER_DIGEST_COUNT:]),
+            lagging_digests=dict(sorted(lagging.items())),
         )
 
     def _check_new_tables(self, changes: TableChanges) -> Iterator[Obstacle]:

@@ -66,8 +66,8 @@ class TableRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     log: TableLog  # with only its last checksum
     workers: tuple[str, ...] = ()  # those that had a copy at the last commit
-    # The `paths_digest` of the last earlier commits. It identifies a copy whose changes expired.
-    earlier_digests: tuple[int, ...] = ()
+    # By worker, the `paths_digest` of each copy that lagged. Its log may have no change to compare.
+    lagging_digests: dict[str, int] = {}
 
 
 class TableState(Struct, frozen=True, kw_only=True, omit_defaults=True):
