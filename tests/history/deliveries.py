@@ -86,11 +86,10 @@ class Producer:
             statement = create_file_statement(header, previous_blocks, blocks, self.generator)
             self.statements = [statement]
         self.disks.versions.append(blocks)
-        self.publish_statements(blocks)
+        self.publish_statements()
 
-    def publish_statements(self, blocks):
+    def publish_statements(self):
         scan_fields = {"parent": self.workload.snapshots[-1]}
-        self.workload.delivered_ids = {block.id for block in blocks}
         self.workload.commit_requests.append(
             [
                 entry

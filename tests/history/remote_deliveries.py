@@ -105,7 +105,7 @@ class RemoteProducer(Producer):
             statements = list_scan_statements(self.blocks, blocks)
             # The others are accepted as unchanged until the delivery begins.
             self.statements = [x for x in statements if x.get("files") == hashes["files"]]
-            self.publish_statements(blocks)
+            self.publish_statements()
         self.blocks = blocks
         with workload.record_delivery(blocks) as event:
             times = (value for count, value in self.count_times.items() if count < max(index, 1))

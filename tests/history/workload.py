@@ -43,7 +43,6 @@ class Workload:
         self.is_current_release = True  # earlier ones lack compact manifests and `refit --commit`
         self.snapshots = []
         self.commit_requests = []  # for each delivery, the requests that state its result
-        self.delivered_ids = set()  # of the blocks of the last delivery that has begun
 
     def retry_call(self, client, operation, **request):
         """Return the first response, or None after an error that a repetition cannot resolve."""
@@ -238,11 +237,9 @@ class Workload:
             request = generator.choice(requests) | EARLY_COMMIT_OPTIONS
             if "idempotency_key" in request and generator.random() < 0.5:
                 request["idempotency_key"] = uuid.uuid4().hex  # its first copy never arrived
-            # Without its parent, a commit with `reinstate` would be a new request to roll back, and
-            # the list before an append a new request to remove the file, once no worker has it.
-            listed_ids = set(request.get("files", {}).values()) - {None}
-            is_identified = listed_ids and not listed_ids < self.delivered_ids
-            if is_identified and "reinstate" not in request and generator.random() < 0.7:
+            # Without its parent, a commit with `reinstate` would be a new request to roll back.
+            is_identified = any(request.get("files", {}).values()) and "reinstate" not in request
+            if is_identified and generator.random() < 0.7:
                 del request["parent"]  # a script runs again, and knows only its list of hashes
             self.recorder.call(client, "commit_dataset", **request)
         self.stopping.wait(generator.uniform(0, 0.8))

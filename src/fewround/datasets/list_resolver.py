@@ -89,7 +89,9 @@ class _ListResolver:
         files = self._request.files or {}
         candidates: defaultdict[str, list[str]] = defaultdict(list)  # identities by name
         if not has_all_hashes(self._request):
-            others = (self._changes.iterate_held(kind) for kind in ("moved", "duplicated"))
+            others = [self._changes.iterate_held(kind) for kind in ("moved", "duplicated")]
+            if self._replicas.has_local_paths:  # a replica may have arrived since the last commit
+                others.append(self._changes.iterate_held("relocated"))
             for key, _ in chain(iterate_new_blocks(self._request, self._changes), *others):
                 for name in files.keys() & self._replicas.list_names(key):
                     candidates[name].append(key)
@@ -130,7 +132,10 @@ class _ListResolver:
         names = {location for _, block in others for location in block.get_locations()}
         selected = list(others)
         for old in committed:
-            is_rotated = old.id in self._changes.get_keys("moved") and not (
+            is_moved = old.id in self._changes.get_keys("moved") or (
+                old.id in replicas.active.pieces and name not in replicas.list_names(old.id)
+            )
+            is_rotated = is_moved and not (
                 replicas.list_names(old.id).isdisjoint(self._request.files or ())
             )
             if old.id in self._removed or (is_rotated and others):
@@ -212,10 +217,11 @@ class _ListResolver:
         if not has_all_hashes(request) or (request.incremental and request.previous is None):
             dropped = {*self._removed, *self._overwritten, *self._contested, *omitted}
             kept_lost = {key: block for key, block in lost.items() if key not in dropped}
+        deleted = {} if omitted and self._may_undo_append() else lost
         unlisted = (
             parent[key]
             for key in (omitted if request.previous is None else ())
-            if key not in self._contested and not (key in lost and self._are_mounted(lost[key]))
+            if key not in self._contested and not (key in deleted and self._are_mounted(lost[key]))
         )
         return {
             **self._ambiguities,
@@ -240,6 +246,17 @@ class _ListResolver:
                 self._iterate_unlisted_files() if self._may_skip_delivery() else ()
             ),
         }
+
+    def _may_undo_append(self) -> bool:
+        """Return whether the list adds no block, and has the size of an earlier snapshot.
+
+        It may then be that snapshot's list, and the later files may have left with an old disk.
+        """
+        summaries = (record.summary for record in self._replicas.dataset.snapshots.values())
+        row_counts = {item.row_count for item in summaries if item.block_count == len(self._listed)}
+        if not row_counts or any(key not in self._parent for key in self._listed):
+            return False
+        return sum(self._parent[key].row_count for key in self._listed) in row_counts
 
     def _are_mounted(self, block: HeldBlock) -> bool:
         """Return False if a last holder has no file at all, and so may lack its volume."""

@@ -163,10 +163,12 @@ class _ScanResolver:
             if key not in self._replaced and (is_complete or key in vacated):
                 self._renamed.add(key)
                 self._add_block(held)
-        if not replicas.has_local_paths:
-            for old in self._find_kept_blocks(moved[key].path for key in self._renamed):
+        for held in map(moved.__getitem__, self._renamed):
+            names = held.locations if replicas.has_local_paths else [held.path]
+            for old in self._find_kept_blocks(names):
                 if old.id not in self._renamed:
                     self._replaced[old.id] = old
+        if not replicas.has_local_paths:
             self._omit_conflicts()
 
     def _add_block(self, block: HeldBlock) -> None:

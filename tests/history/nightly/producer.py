@@ -170,7 +170,7 @@ class NightlyProducer(Producer):
                 self.generator.choice(self.retry_clients), "commit_dataset", **request
             )
 
-    def publish_statements(self, blocks):
+    def publish_statements(self):
         """The commit that adds the partition column `_batch` must declare its type."""
         had_column, has_column = (
             any(part.has_batch_directory for part in parts) for parts in self.disks.versions[-2:]
@@ -179,7 +179,7 @@ class NightlyProducer(Producer):
             for statement in self.statements:
                 for fields in statement.get("deliveries", [statement]):
                     fields["column_types"] = {"_batch": "number"}
-        super().publish_statements(blocks)
+        super().publish_statements()
 
     def commit_statement(self, version_count):
         self.retry_unchanged_commit()  # with the next night's files on the disks
