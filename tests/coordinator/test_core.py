@@ -268,6 +268,28 @@ def test_check_of_a_submission_waits_for_a_hashing_worker_but_not_for_a_paused_o
     assert [len(scans) for scans in scenario.scans.values()] == [1, 1, 2]
 
 
+@pytest.mark.parametrize("scan_seconds", [1, 35])
+def test_slow_check_finds_the_holder_for_a_job_that_may_not_wait(scan_seconds):
+    scenario = Scenario(only="abc")
+    scenario.open_job("earlier")
+    scenario.outputs.clear()
+    scenario.inventories["only"], scenario.hashing = create_inventory("abcd"), {"only"}
+    scenario.handle_event(
+        events.InventoriesRequested("check", "claims", waits_for_late_workers=False)
+    )
+    first_scan = scenario.scans["only"][-1]
+    scenario.advance_time(scan_seconds)
+    assert not scenario.outputs
+    reply = ScanReply(first_scan.scan_id, "claims", None, "w", scenario.inventories["only"])
+    scenario.handle_event(events.MessageReceived("only", reply))
+    assert scenario.outputs[0].inventories == scenario.inventories
+    scenario.open_job(delay_timeout=0, scanned_workers=frozenset(["only"]))
+    scenario.start_exchange()
+    scenario.advance_time(1)
+    scenario.complete_task("only")
+    assert sorted(block_id for _, block_id, _, _ in scenario.get_coverage()) == list("abcd")
+
+
 def test_delay_reason_names_a_replaced_file_and_not_its_running_worker():
     scenario = Scenario(only="abc")
     files = (*scenario.inventories["only"].files, FileEntry("d.pq", "t", ROW_COUNT))

@@ -2,6 +2,8 @@
 
 import json
 import os
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -53,3 +55,22 @@ def test_file_of_a_stopped_worker_does_not_refuse_the_accepted_job(cluster, arri
     assert_matches_pooled_fit(result, ROWS)
     assert result["manifest"]["silent_workers"] == ["w0"]
     assert submit_fit(cluster)["status"] == "refused"
+
+
+def test_restart_during_the_check_hides_no_file_of_a_worker_that_counts_as_checked(cluster):
+    directory = cluster.data_root / "w0/claims"
+    content = write_table(create_table(40, 2), directory / "2.parquet").read_bytes()
+    for index in range(8000):
+        (directory / f"2-{index}.parquet").write_bytes(content)
+    with ThreadPoolExecutor() as executor:
+        submission = executor.submit(submit_fit, cluster)
+        time.sleep(0.2)  # the time of the fault
+        cluster.kill("w0")
+        cluster.recover()
+        result = json.loads(cluster.client.wait(submission.result()["job_id"]))
+    if result["status"] == "refused":
+        assert result["reason"]["code"] == "uncommitted_changes"
+    else:
+        assert_matches_pooled_fit(result, ROWS)
+        assert result["manifest"]["silent_workers"] == ["w0"]
+    assert submit_fit(cluster)["reason"]["code"] == "uncommitted_changes"
