@@ -3,7 +3,6 @@
 One version of each table gives its files. Other copies only hold them.
 """
 
-from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from decimal import Decimal
 from typing import Any
@@ -320,7 +319,8 @@ class _TableResolver:
         if not new:
             return
         if self._dataset.latest_snapshot is None:
-            if len(new) > 1 and not (request.tables or self._is_stated()):
+            is_stated = request.expect_rows is not None or self._has_all_versions()
+            if len(new) > 1 and not (request.tables or is_stated):
                 message = (
                     f"The workers have {len(new)} Delta tables: {listed}. If the dataset has them "
                     "all, pass --expect-rows N, or --table NAME=WORKER for each."
@@ -345,9 +345,6 @@ class _TableResolver:
                 "that it replaces."
             )
             yield Obstacle("ambiguous_changes", message, workers=workers)
-
-    def _is_stated(self) -> bool:
-        return self._request.expect_rows is not None or self._has_all_versions()
 
     def _has_all_versions(self) -> bool:
         tables = self._copies.tables.values()
@@ -426,16 +423,15 @@ def _get_precedence(log: TableLog) -> tuple[int, int]:
 
 def _check_decimal_partitions(inventories: Mapping[str, Inventory]) -> Iterator[Obstacle]:
     """Yield an obstacle for the first two partition values that round to one float64."""
-    values: defaultdict[tuple[str, float], list[Decimal]] = defaultdict(list)
+    values: dict[tuple[str, float], Decimal] = {}
     partitions = (inventory.decimal_partitions for inventory in inventories.values())
     for name, text in sorted({pair for pairs in partitions for pair in pairs}):
         value = Decimal(text)
-        others = values[name, int(value) if value == int(value) else float(value)]
-        if others and others[0] != value:
+        key = name, int(value) if value == int(value) else float(value)
+        if (other := values.setdefault(key, value)) != value:
             message = (
-                f"The partition values {others[0]} and {value} of column {name!r} are one float64. "
+                f"The partition values {other} and {value} of column {name!r} are one float64. "
                 "Partition the Delta table by a column of text."
             )
             yield Obstacle("column_type", message, columns=(name,))
             return
-        others.append(value)
