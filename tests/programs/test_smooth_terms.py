@@ -9,7 +9,9 @@ import pytest
 
 import fewround
 from fewround import RefusalError
+from fewround.model.design.saved import load_model
 from fewround.programs.inference.recomputation import recompute_fit
+from fewround.results.curves import evaluate_variable
 from tests.support.combinations import refit_on_sources, verify_on_frame
 from tests.support.relativities import check_relativities
 from tests.support.rows import create_source, run_program
@@ -75,6 +77,20 @@ def test_cycle_repeats_and_a_curve_continues_linearly():
     np.testing.assert_allclose(cycle, cycle[[1, 1, 1, 3, 3, 3]], atol=1e-8)
     line = predict_link(fit, pd.DataFrame({"age": [85, 90, 95], "hour": 0}))
     assert line[2] - line[1] == pytest.approx(line[1] - line[0])
+
+
+@pytest.mark.parametrize("term", ["te(age, hour, k=[8, 6])", "ti(age, hour, k=8)", "s(age, k=8)"])
+def test_column_ranges_cover_a_symmetric_piece(term, caplog):
+    """Equally spaced knots give a middle piece whose cubic coefficient is rounding error."""
+    age, hour = np.indices((73, 31)).reshape(2, -1)
+    rows = pd.DataFrame({"age": age + 18, "hour": hour, "claims": (age + hour) % 3})
+    fit = fewround.fit(rows, f"claims ~ {term}")
+    design = load_model(fit.result)[0]
+    for variable in (design.variables[item.variable_index] for item in design.terms[1:]):
+        values = evaluate_variable(variable, {"age": age + 18, "hour": hour})
+        assert variable.minimum <= values.min() and values.max() <= variable.maximum
+    fit.predict(rows)
+    assert "outside the fitted range" not in caplog.text
 
 
 def test_trend_and_cycle_of_one_number():

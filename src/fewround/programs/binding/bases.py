@@ -315,9 +315,10 @@ def _find_spline_range(column: Expression, minimum: float, maximum: float) -> tu
     pieces = get_pieces(column)
     starts = pieces[:, 0]
     points = [np.array([minimum, maximum]), starts, np.nextafter(starts, -np.inf)]
-    for start, *coefficients in pieces:
-        if any(coefficients[2:]):
-            points.append(start + polyroots(polyder(coefficients)).real)
+    for start, slope in zip(starts, polyder(pieces[:, 1:], axis=1), strict=True):
+        # A leading coefficient that is rounding error, as in a symmetric piece, spoils the roots.
+        for size in np.flatnonzero(slope[1:]) + 2:
+            points.append(start + polyroots(slope[:size]).real)
     values = evaluate_spline(column, np.clip(np.concatenate(points), minimum, maximum))
     margin = _ROUNDING_MARGIN * float(np.abs(values).max())
     return float(values.min()) - margin, float(values.max()) + margin

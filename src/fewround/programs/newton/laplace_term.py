@@ -17,6 +17,9 @@ from fewround.protocol.exchange import Steps, run_exchange
 _MAXIMUM_EVENT_COUNT = 2000
 # In events, as a predicted decrease of the deviance: a shorter step keeps the last gradient.
 _NEGLIGIBLE_DECREASE = 0.2
+# A step beyond both is never the last, and ends too far from the estimate for a useful gradient:
+# in events for each degree of freedom, and as a change of a row's log information.
+_LONG_DECREASE, _LONG_CHANGE = 4.0, 0.1
 
 
 def add_laplace_term(objective: Objective, step: NewtonStep) -> Steps[NewtonStep]:
@@ -31,11 +34,15 @@ def add_laplace_term(objective: Objective, step: NewtonStep) -> Steps[NewtonStep
         )
         or step.sums.is_sampled
         or not decomposition.is_well_conditioned
-        or objective.totals.event_count > _MAXIMUM_EVENT_COUNT * penalized.degrees_of_freedom.sum()
     ):
         return step
-    is_short = step.decrease < _NEGLIGIBLE_DECREASE * objective.event_information
-    if is_short and objective.determinant_gradient is not None:
+    degrees_of_freedom = penalized.degrees_of_freedom.sum()
+    decrease = step.decrease / objective.event_information
+    if (
+        objective.totals.event_count > _MAXIMUM_EVENT_COUNT * degrees_of_freedom
+        or (decrease > _LONG_DECREASE * degrees_of_freedom and step.bound_change() > _LONG_CHANGE)
+        or (decrease < _NEGLIGIBLE_DECREASE and objective.determinant_gradient is not None)
+    ):
         return step
     root = decomposition.compute_independent_root()
     request = DeterminantGradientRequest(objective.design, step.estimate, root @ root.T)

@@ -15,6 +15,8 @@ from fewround.protocol.aggregate import FloatArray
 
 # Of a log strength between rounds. A standard error changes by at most half as much.
 _STATIONARY_LOG_CHANGE = 2e-3
+# A smooth term has few degrees of freedom, so it moves by a small share of a standard error.
+_STATIONARY_SMOOTH_LOG_CHANGE = 2e-2
 # The active coordinates and the dispersion depend on the strengths, and the reverse.
 _ALTERNATION_LIMIT = 20
 _LOG_DISPERSION_TOLERANCE = 1e-3
@@ -79,7 +81,8 @@ def are_strengths_stationary(previous: Penalty, step: PenalizedStep, weight_chan
     by so little, `weight_change`, that even a strongly shrunk term does not notice.
     """
     for old, new in zip(previous.groups, step.penalty.groups, strict=True):
-        if abs(math.log(new.strength / old.strength)) > _STATIONARY_LOG_CHANGE:
+        limit = _STATIONARY_SMOOTH_LOG_CHANGE if new.is_smooth else _STATIONARY_LOG_CHANGE
+        if abs(math.log(new.strength / old.strength)) > limit:
             credibility = max(float(step.degrees_of_freedom[new.indices].mean()), 1e-5)
             if weight_change > _STATIONARY_LOG_CHANGE * credibility:
                 return False

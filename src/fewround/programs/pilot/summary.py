@@ -109,11 +109,17 @@ def bind_objective(
         )
     # With one boundary, the rows whose response is not at it can prove that the estimate exists.
     can_be_separated = family.lower_boundary is not None and (
-        family.upper_boundary is not None
-        or (objective.penalty is not None and objective.penalty.aliases.size > 0)
-        or not summary.event_decomposition.is_well_conditioned
+        family.upper_boundary is not None or not _is_identified_by_events(objective, summary)
     )
     return objective, summary, Doubts(can_be_separated, is_deferred)
+
+
+def _is_identified_by_events(objective: Objective, summary: Summary) -> bool:
+    """Return whether the events determine every direction that no penalty shrinks."""
+    if (penalty := objective.penalty) is None:
+        return summary.event_decomposition.is_well_conditioned
+    basis = penalty.to_parameters[:, ~penalty.is_shrunk]
+    return not basis.size or Decomposition(basis.T @ summary.event_gram @ basis).is_well_conditioned
 
 
 def summarize_rows(
