@@ -55,7 +55,7 @@ def test_command_takes_saves_and_prints_the_roles(cluster):
     assert "--claim-count" in cluster.run_command(*words, exit_code=3).stderr
     words += ("--amount", "density * claims", "--claim-count", "claims")
     text = cluster.run_command(*words).stdout
-    assert "Amount: density * claims. Claim count: claims.\nLeak check: verified" in text
+    assert "Amount: density * claims. Claim count: claims.\nLeak check: in sample" in text
     result = cluster.run_json(*words)
     assert (result["amount"], result["claim_count"]) == ("density * claims", "claims")
     assert result["actual"] == pytest.approx(TRAINING.total.sum())
@@ -73,14 +73,23 @@ def test_http_takes_the_roles_only_with_a_severity(cluster, frequency):
         assert read_error_code(cluster, "/v1/jobs", request | {key: value}) == "invalid_request"
 
 
-def test_fits_of_one_snapshot_are_verified_on_other_data(cluster, frequency):
+def test_fits_of_one_snapshot_are_evaluated_on_other_data(cluster, frequency):
     severity = cluster.client.fit("training", **SEVERITY)
     for result in (
         cluster.client.evaluate(frequency, severity=severity.job_id, dataset="test"),
         fewround.evaluate(frequency, TEST, severity=severity),
     ):
-        assert (result["leak_check"], result["amount"]) == ("verified", "total")
+        assert (result["leak_check"], result["amount"]) == ("other_data", "total")
         assert result["actual"] == pytest.approx(TEST.total.sum())
+
+
+def test_only_the_holdout_of_a_snapshot_is_verified(cluster):
+    holdout = "policy % 5 == 0"
+    frequency = cluster.client.fit("training", "claims ~ 1", holdout=holdout)
+    severity = cluster.client.fit("training", **SEVERITY, holdout=holdout)
+    for where, expected in ((None, "verified"), ("policy % 2 == 0", "in_sample")):
+        result = cluster.client.evaluate(frequency, severity=severity, where=where)
+        assert result["leak_check"] == expected
 
 
 @pytest.mark.parametrize("dataset", list(DATASETS)[1:])
@@ -96,7 +105,7 @@ def test_severity_of_another_dataset_needs_the_option(cluster, frequency, datase
 def test_fits_of_frames_are_checked_on_a_cluster(cluster, frequency):
     own, severity = fewround.fit(TRAINING, "claims ~ 1"), fewround.fit(TRAINING, **SEVERITY)
     result = cluster.client.evaluate(own, severity=severity, dataset="test")
-    assert result["leak_check"] == "verified"
+    assert result["leak_check"] == "other_data"
     for pair in ((own, fewround.fit(TEST, **SEVERITY)), (frequency, severity)):
         with pytest.raises(RefusalError, match="different data"):
             cluster.client.evaluate(pair[0], severity=pair[1], dataset="test")
@@ -116,7 +125,7 @@ def test_severity_of_another_snapshot_needs_the_option(tmp_path, manifest):
         same = client.fit("policies", **SEVERITY)
         write_rows(root, "policies", "renamed", TEST[:1800], compression="zstd")
         client.commit_dataset("policies")
-        assert client.evaluate(frequency, severity=same, **options)["leak_check"] == "verified"
+        assert client.evaluate(frequency, severity=same, **options)["leak_check"] == "other_data"
         for severity in (earlier, client.refit(same)):
             with pytest.raises(RefusalError, match="to one snapshot"):
                 client.evaluate(frequency, severity=severity, **options)

@@ -344,3 +344,12 @@ def test_step_of_an_earlier_release_keeps_the_stored_float32():
 def test_restored_decimal_is_the_shortest_one(magnitude):
     values = np.float32(magnitude * np.random.default_rng(0).uniform(-1, 1, 5000))
     assert restore_decimals(values, 9).tolist() == [float(str(value)) for value in values]
+
+
+@pytest.mark.parametrize(("scale", "start"), [(2, 0), (2, 12_000), (0, 0), (4, -1)])
+def test_scale_rounds_a_tie_alike_in_each_stored_type(scale, start):
+    values = (np.arange(5, 10_000, 10) + start * 10 ** (scale + 1)) / 10 ** (scale + 1)
+    line = {"x": [0.0, 1.0, 2.0], "y": [0.0, 1.0, 2.0]}
+    fit = fewround.fit(line, "y ~ x", family="gaussian", **declare_scale(scale))
+    for stored in (values, np.float32(values), np.float32(values).astype(float)):
+        assert list(fit.predict({"x": stored})) == pytest.approx(values.round(scale), abs=1e-6)

@@ -89,3 +89,9 @@ def test_saved_fit_compares_a_later_period():
     rows = {"x": ["2024M8", "2024M9"], "y": [1, 3]}
     fit = fewround.fit(rows, "y ~ I(period(x, format='%YM%m') >= '2024M9')")
     assert list(fit.predict({"x": ["2024M10", "2023M12"]})) == pytest.approx([3, 1], rel=0.01)
+
+
+def test_cycle_is_compared_by_position_whatever_the_other_rows():
+    for labels in ([11, 12, 1], [11, 12], list(range(1, 13))):
+        assert count_rows(labels, "period(x, cycle=12) >= 'Nov'") == 2
+    assert count_rows(["30.11", "01.01"], "period(x, format='%d.%m') < '01.07'") == 1

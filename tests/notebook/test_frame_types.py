@@ -164,3 +164,20 @@ def test_unused_field_does_not_repeat_a_single_row(value):
 def test_unused_series_is_a_column():
     fit = fewround.fit(YEARS, "y ~ year")
     assert len(fit.predict({"year": 2021, "id": pd.Series([1, 2])})) == 2
+
+
+RISKS = {"x": ["low", "medium", "high"] * 2, "y": [9, 19, 29, 11, 21, 31]}
+
+
+@pytest.mark.parametrize(
+    "order", ["low<medium<high", "low < medium < high", "none<low<medium", "low<medium<high<High"]
+)
+def test_declared_order_arranges_the_levels(order):
+    fit = fewround.fit(RISKS, "y ~ x", column_types={"x": order})
+    assert list(fit.params.index) == ["Intercept", "x[T.medium]", "x[T.high]"]
+
+
+@pytest.mark.parametrize("order", ["Low<Medium<High", "low<Medium<high", "low <medium", "a<b"])
+def test_declared_order_must_spell_the_labels(order):
+    with pytest.raises(fewround.RefusalError, match=r"order of column 'x'.*lacks its label"):
+        fewround.fit(RISKS, "y ~ x", column_types={"x": order})

@@ -131,3 +131,44 @@ def test_level_that_also_takes_null_rows_is_constrained(labels, index):
     term = f"increasing(C(grade, missing={labels[index]!r}))"
     actual = predict_levels(frame.assign(grade=frame.grade.mask(is_null)), term)
     assert actual == pytest.approx([frame.y.mean()] * 3, rel=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("operand", "labels"),
+    [
+        ("period(grade, format='%m%Y')", [112030, 122030, 12031, 22031]),
+        ("period(grade, cycle=12)", [11, 12, 1, 2]),
+        ("C(period(grade, cycle=12), fallback=11)", [11, 12, 1, 2]),
+        ("C(period(grade, cycle=12), levels=[12, 11, 2, 1])", [12, 11, 2, 1]),
+        ("period(grade, format='%b-%y')", ["Nov-30", "Dec-30", "Jan-31", "Feb-31"]),
+        ("grade", ["Nov 2030", "Dec 2030", "Jan 2031", "Feb 2031"]),
+        ("grade", ["30. Nov 2030", "31. Dec 2030", "1. Jan 2031", "2. Feb 2031"]),
+    ],
+)
+def test_periods_are_constrained_in_time(operand, labels):
+    frame = create_frame(labels)
+    expected = compute_isotonic_rates(frame)
+    assert predict_levels(frame, f"increasing({operand})") == pytest.approx(expected, rel=0.01)
+
+
+def test_placeholder_is_not_constrained():
+    frame = create_frame([11, 12, 1, 2, 999], [*RATES, 0.8])
+    rates = predict_levels(frame, "increasing(period(grade, cycle=12, placeholders=[999]))")
+    expected = [*compute_isotonic_rates(frame[:-ROW_COUNT]), frame.y[-ROW_COUNT:].mean()]
+    assert rates == pytest.approx(expected, rel=0.01)
+
+
+def test_cycle_without_a_beginning_needs_its_levels():
+    frame = create_frame([7, 1], [1, 2])
+    with pytest.raises(fewround.RefusalError, match="no evident order"):
+        predict_levels(frame, "increasing(period(grade, cycle=12))")
+    rates = predict_levels(frame, "increasing(C(period(grade, cycle=12), levels=[7, 1]))")
+    assert rates == pytest.approx(get_level_means(frame.y), rel=0.01)
+
+
+def test_label_outside_a_declared_order_does_not_cancel_it():
+    frame = create_frame(["D", "C", "B", "A"])
+    with pytest.raises(fewround.RefusalError, match="no evident order"):
+        predict_levels(frame, "increasing(grade)", column_types={"grade": "D<C<B"})
+    rates = predict_levels(frame, "increasing(grade)", column_types={"grade": "D<C<B<A"})
+    assert rates == pytest.approx(compute_isotonic_rates(frame), rel=0.01)

@@ -326,3 +326,23 @@ def test_summary_and_report_show_the_format():
     note = "code has periods in the format %YQ%q, up to 2031Q1."
     assert note in str(fit.summary())
     assert note in fit.render_report()
+
+
+@pytest.mark.parametrize(("operand", "labels"), CALENDARS)
+def test_refit_constrains_a_new_period_after_the_others(operand, labels):
+    frames = create_periods("month", labels)
+    document = fit_claims(pd.concat(frames[:2]), f"increasing(C({operand}))")
+    refitted = refit_locally(document, pd.concat(frames[:2]), pd.concat(frames[2:]))
+    assert list(refitted["design"]["factors"][0]["monotonic_levels"]) == labels
+
+
+def test_placeholder_has_a_level_only_with_fitted_rows():
+    frames = create_periods("month", [11, 12, 999])
+    fitted, term = pd.concat(frames[:2]), "period(month, cycle=12, placeholders=[999])"
+    with pytest.raises(RefusalError, match=r"placeholders=\[999\]\), and fit the model to rows"):
+        Fit(fit_claims(fitted, MONTH)).predict(frames[2])
+    document = fit_claims(fitted, term)
+    with pytest.raises(RefusalError, match="placeholder 999 has a level only if fitted rows"):
+        Fit(document).predict(frames[2])
+    prices = Fit(refit_locally(document, fitted, frames[2])).predict(frames[2])
+    assert prices.sum() == pytest.approx(frames[2].claims.sum(), rel=0.01)

@@ -294,3 +294,36 @@ def test_severity_may_count_other_claims(count):
 def test_severity_exposure_may_be_a_copy_of_the_claim_count():
     models = fit_models(WEIGHTED_ROWS, "claims", {}, "amount", exposure="paid")
     check_totals(evaluate_models(WEIGHTED_ROWS, models, amount="amount"), ROWS.amount)
+
+
+@pytest.mark.parametrize("weights", [None, "claims"])
+def test_model_of_the_total_amount_is_not_the_cost_of_one_claim(weights):
+    roles = {"amount": "amount", "claim_count": "claims"}
+    severity = fit_severity("amount ~ cover", {"weights": weights})
+    only_single_claims = ROWS[ROWS.claims.le(1) | ROWS.year.lt(2024)]
+    for rows in (ROWS, TEST_ROWS, only_single_claims):
+        with pytest.raises(RefusalError, match=r"total of a row's claims.*I\(amount / claims\)"):
+            evaluate_last_year(fit_frequency(), severity, rows, **roles)
+    severity = fit_severity("I(amount / claims) ~ cover", {"weights": weights})
+    check_totals(evaluate_last_year(fit_frequency(), severity, **roles), TEST_ROWS.amount, 0.1)
+
+
+def test_amount_of_single_claims_is_the_cost_of_one_claim():
+    severity = fit_severity("amount ~ cover", {}, f"claims == 1 and {PAST}")
+    evaluation = evaluate_last_year(fit_frequency(), severity, amount="amount")
+    check_totals(evaluation, TEST_ROWS.amount, 0.1)
+    rows = ROWS.assign(claims=ROWS.claims.clip(0, 1))
+    models = fit_models(rows, "claims", {}, "amount")
+    check_totals(evaluate_models(rows, models, amount="amount"), rows.amount)
+
+
+def test_table_of_claims_states_that_a_row_is_one_claim():
+    claims = {"amount": ROWS.cost.repeat(ROWS.claims).to_numpy()}
+    frequency, options = fewround.fit(ROWS, "claims ~ 1"), {"allow_different_data": True}
+    total, single = (
+        (frequency, fewround.fit(claims, f"{response} ~ 1", family="gamma"))
+        for response in ("amount", "I(amount / 1)")
+    )
+    with pytest.raises(RefusalError, match=r"I\(amount / 1\)"):
+        evaluate_models(ROWS, total, amount="amount", **options)
+    check_totals(evaluate_models(ROWS, single, amount="amount", **options), ROWS.amount)

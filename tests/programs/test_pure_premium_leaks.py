@@ -20,6 +20,7 @@ ROWS = create_policies(6000).assign(
     is_closed=True,
 )
 TRAINING, TEST = ROWS[:4000], ROWS[4000:]
+FIFTH = "policy % 5 == 0"
 CLAIM_ROWS = TRAINING.query("claims > 0")
 
 
@@ -28,9 +29,9 @@ def fit_severity(rows, terms="1", where="claims > 0", **options):
     return fewround.fit(rows, f"amount ~ {terms}", **options)
 
 
-def check_verified(frequency, severity, rows, **options):
+def check_outcome(expected, frequency, severity, rows, **options):
     evaluation = fewround.evaluate(frequency, rows, severity=severity, **options)
-    assert evaluation["leak_check"] == "verified"
+    assert evaluation["leak_check"] == expected
     assert evaluation["actual"] == pytest.approx(rows.amount.sum())
 
 
@@ -45,14 +46,17 @@ def check_needs_option(frequency, severity, rows, expected=None):
 
 @pytest.mark.parametrize("convert", [pd.DataFrame, pd.DataFrame.convert_dtypes, dict, pa.table])
 @pytest.mark.parametrize("rows", [TRAINING, TRAINING[:1500].assign(exposure=2), TEST])
-def test_fits_of_one_frame_are_verified_on_any_rows(convert, rows):
+def test_fits_of_one_frame_are_evaluated_on_any_rows(convert, rows):
     frequency = fewround.fit(convert(TRAINING), "claims ~ tier", exposure="exposure")
-    check_verified(frequency, fit_severity(TRAINING, where="0 < amount < 3000"), rows)
+    expected = "in_sample" if rows is TRAINING else "other_data"
+    check_outcome(expected, frequency, fit_severity(TRAINING, where="0 < amount < 3000"), rows)
 
 
 def test_added_column_keeps_the_frame():
     severity = fit_severity(TRAINING.assign(decade=TRAINING.age // 10), "decade")
-    check_verified(fewround.fit(TRAINING, "claims ~ 1"), severity, TEST.assign(decade=3))
+    check_outcome(
+        "other_data", fewround.fit(TRAINING, "claims ~ 1"), severity, TEST.assign(decade=3)
+    )
 
 
 OTHER_FRAMES = {
@@ -95,35 +99,57 @@ def test_stratified_splits_with_equal_counts_are_different_frames(dropped_column
 
 @pytest.mark.parametrize("is_allowed", [False, True])
 @pytest.mark.parametrize(
-    ("frequency_options", "severity_options", "where", "is_refused"),
+    ("frequency_options", "severity_options", "where", "expected"),
     [
-        ({"holdout": "policy % 5 == 0"}, {}, None, True),
-        ({"holdout": "policy % 5 == 0"}, {"holdout": "policy % 10 == 0"}, None, True),
-        ({"where": "policy < 4000"}, {}, "policy >= 4000", True),
+        ({"holdout": "policy % 5 == 0"}, {}, None, None),
+        ({"holdout": "policy % 5 == 0"}, {"holdout": "policy % 10 == 0"}, None, None),
+        ({"where": "policy < 4000"}, {}, "policy >= 4000", None),
         (
             {"where": "tier < 'high'"},
             {"where": "claims > 0 and tier > 'low'"},
             "tier > 'mid'",
-            True,
+            None,
         ),
-        ({"holdout": "policy % 10 == 0"}, {"holdout": "policy % 5 == 0"}, None, False),
-        ({"holdout": "policy >= 4000"}, {"where": "claims > 0 and policy < 3000"}, None, False),
-        ({"holdout": "tier == 'high'"}, {"where": "claims > 0 and tier < 'high'"}, None, False),
-        ({"holdout": "policy % 5 == 0"}, {}, "True", False),
-        ({"where": "policy < 4000"}, {}, None, False),
+        (  # each row is left out, by one conjunct or by the other
+            {"where": "policy < 4000", "holdout": FIFTH},
+            {"holdout": FIFTH},
+            f"policy >= 4000 or {FIFTH}",
+            None,
+        ),
+        ({"holdout": FIFTH}, {"holdout": FIFTH}, None, "verified"),
+        ({"holdout": FIFTH}, {"holdout": FIFTH}, "policy % 10 == 0", "verified"),
+        ({"holdout": "policy % 10 == 0"}, {"holdout": FIFTH}, None, "verified"),
+        (
+            {"holdout": "policy >= 4000"},
+            {"where": "claims > 0 and policy < 3000"},
+            None,
+            "verified",
+        ),
+        (
+            {"holdout": "tier == 'high'"},
+            {"where": "claims > 0 and tier < 'high'"},
+            None,
+            "verified",
+        ),
+        ({"holdout": FIFTH}, {}, "True", "in_sample"),
+        ({"holdout": FIFTH}, {}, f"{FIFTH} or policy == 1", "in_sample"),
+        ({"holdout": FIFTH}, {"holdout": FIFTH}, "True", "in_sample"),
+        ({}, {"holdout": FIFTH}, FIFTH, "in_sample"),
+        ({"where": "policy < 4000"}, {}, None, "in_sample"),
     ],
 )
 def test_rows_that_only_the_severity_saw_are_refused(
-    frequency_options, severity_options, where, is_refused, is_allowed
+    frequency_options, severity_options, where, expected, is_allowed
 ):
     frequency = fewround.fit(ROWS, "claims ~ 1", **frequency_options)
     options = {"severity": fit_severity(ROWS, **severity_options), "where": where}
-    if is_refused:
+    if expected is None:
         with pytest.raises(RefusalError, match="do not exclude their claims"):
             fewround.evaluate(frequency, ROWS, allow_different_data=is_allowed, **options)
     else:
         evaluation = fewround.evaluate(frequency, ROWS, allow_different_data=is_allowed, **options)
-        assert evaluation["leak_check"] == "verified"
+        assert evaluation["leak_check"] == expected
+        assert f"Leak check: {expected.replace('_', ' ')}." in frequency.render_report(evaluation)
         assert evaluation["ratio"] == pytest.approx(1, abs=0.15)
 
 
@@ -143,7 +169,7 @@ def test_absent_column_of_the_frequency_holdout_hides_no_leak():
     with pytest.raises(RefusalError, match="evaluate rows with policy"):
         fewround.evaluate(frequency, rows, severity=fit_severity(ROWS), where="True")
     severity = fit_severity(ROWS, holdout="policy >= 4000")
-    check_verified(frequency, severity, rows, where="True")
+    check_outcome("other_data", frequency, severity, rows, where="True")
 
 
 @pytest.mark.parametrize("has_dates", [False, True])
@@ -161,6 +187,36 @@ def test_hashed_predictor_with_two_types_is_refused():
     severity = fit_severity(ROWS.astype({"policy": str}), "C(hash(policy) % 2)")
     with pytest.raises(RefusalError, match="'policy' with different types"):
         fewround.evaluate(frequency, ROWS, severity=severity, allow_different_data=True)
+
+
+@pytest.mark.parametrize(
+    ("holdout", "own_types", "other_types"),
+    [
+        ("hash(policy) % 5 == 0", {}, {"policy": "number,scale=-1"}),
+        ("policy >= 3996", {"policy": "number,scale=-1"}, {}),
+        ("zoned >= '2023-12-01'", {}, {"zoned": "timestamp:America/Los_Angeles"}),
+        ("zoned >= '2023-12-01'", {"zoned": "timestamp"}, {"zoned": "timestamp:UTC"}),
+        ("start >= '2023-12-01'", {}, {"start": "timestamp:UTC,source=Europe/Berlin"}),
+        ("tier > 'low'", {}, {"tier": "mid<low<high"}),
+    ],
+)
+def test_holdout_that_is_read_with_two_types_is_refused(holdout, own_types, other_types):
+    rows = ROWS.assign(zoned=ROWS.start.dt.tz_localize("Europe/Berlin"))
+    frequency = fewround.fit(rows, "claims ~ 1", holdout=holdout, column_types=own_types)
+    severity = fit_severity(rows, holdout=holdout, column_types=other_types)
+    with pytest.raises(RefusalError, match="Fit both with one type"):
+        fewround.evaluate(frequency, rows, severity=severity, column_types=own_types)
+    severity = fit_severity(rows, holdout=holdout, column_types=own_types)
+    evaluation = fewround.evaluate(frequency, rows, severity=severity, column_types=own_types)
+    assert evaluation["leak_check"] == "verified"
+
+
+def test_local_times_are_another_reading_than_utc():
+    rows = ROWS.assign(start=ROWS.start.dt.tz_localize("Europe/Berlin"))
+    frequency = fewround.fit(rows, "claims ~ year(start)", column_types={"start": "timestamp"})
+    severity = fit_severity(rows, "month(start)", column_types={"start": "timestamp:UTC"})
+    with pytest.raises(RefusalError, match="different time zones"):
+        fewround.evaluate(frequency, rows, severity=severity)
 
 
 def test_utc_is_the_same_reading_as_no_zone():

@@ -53,6 +53,7 @@ from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind, list_fit_references
 from fewround.protocol.results import FitResult, ManifestForm, Result
+from fewround.protocol.saved_fits import DataIdentity
 from fewround.protocol.submission_digests import (
     compute_fits_digest,
     compute_submission_digest,
@@ -614,7 +615,8 @@ class JobService:
             expected_share=estimate_work_share(submission, fits, new_blocks, snapshot.row_count),
             get_latest_commit=get_latest_commit,
         )
-        program = create_program(submission, fits, new_blocks, deliveries)
+        data = DataIdentity(status.dataset, snapshot.id)
+        program = create_program(submission, fits, new_blocks, deliveries, data)
         levels = self._levels if kind.uses_cached_levels else LevelsCache()
         execution = Execution(self._driver, job, program, set(members), levels, is_committed)
         self.active[status.job_id].execution = execution

@@ -31,6 +31,7 @@ from fewround.protocol.results import (
     Result,
     RoundEntry,
 )
+from fewround.protocol.saved_fits import DataIdentity, join_frame_digests
 from fewround.protocol.tokens import compute_estimate_digest
 from fewround.results.checksums import add_checksum
 
@@ -78,6 +79,11 @@ def run_on_frame(program: Program, frame: Frame) -> Result:
         numeric_digests=_hash_numeric_columns(frame) if is_premium_part else {},
     )
     return add_checksum(result)
+
+
+def identify_frame(frame: Frame) -> DataIdentity:
+    digests = join_frame_digests(frame.row_count, {"numeric": _hash_numeric_columns(frame)})
+    return DataIdentity(_DATASET, _SNAPSHOT_ID, digests)
 
 
 def _hash_numeric_columns(frame: Frame) -> dict[str, str]:

@@ -16,7 +16,7 @@ from fewround.client.submissions import (
     create_term_tests,
 )
 from fewround.errors import RefusalError
-from fewround.notebook.execution import run_on_frame
+from fewround.notebook.execution import identify_frame, run_on_frame
 from fewround.notebook.frame_rows import Frame
 from fewround.programs.jobs import create_program
 from fewround.protocol.api import AnySubmission
@@ -132,4 +132,5 @@ def _run_job(request: object, frame: Frame) -> Result:
         if isinstance(reference, str):
             raise TypeError(f"without a cluster, {name} must be a Fit object, not a job id")
         fits[name] = reference
-    return run_on_frame(create_program(submission, fits, None), frame)
+    data = identify_frame(frame) if "severity" in fits else None
+    return run_on_frame(create_program(submission, fits, None, data=data), frame)

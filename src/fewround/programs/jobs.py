@@ -25,7 +25,7 @@ from fewround.protocol.api import (
 )
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Program
-from fewround.protocol.saved_fits import SavedFit
+from fewround.protocol.saved_fits import DataIdentity, SavedFit
 
 _DENSE_PASS_SHARE = 16.0  # of a fit's work
 
@@ -35,12 +35,14 @@ def create_program(
     fits: Mapping[str, SavedFit],
     new_blocks: Sequence[Block] | None,
     deliveries: Mapping[str, Set[str]] = {},
+    data: DataIdentity | None = None,
 ) -> Program:
     """Return the job's program. `fits` has each fit of `list_fit_references`.
 
-    `new_blocks` refer to the previous fit, and `deliveries` groups their ids as in `Bounds`.
+    `new_blocks` refer to the previous fit, and `deliveries` groups their ids as in `Bounds`. A pure
+    premium needs the `data` that the job reads.
     """
-    return require_equal_zone_rules(_run_program(submission, fits, new_blocks, deliveries))
+    return require_equal_zone_rules(_run_program(submission, fits, new_blocks, deliveries, data))
 
 
 def _run_program(
@@ -48,9 +50,10 @@ def _run_program(
     fits: Mapping[str, SavedFit],
     new_blocks: Sequence[Block] | None,
     deliveries: Mapping[str, Set[str]],
+    data: DataIdentity | None,
 ) -> Program:
     """Select the program at its first step, so that a damaged fit refuses the job."""
-    return (yield from _select_program(submission, fits, new_blocks, deliveries))
+    return (yield from _select_program(submission, fits, new_blocks, deliveries, data))
 
 
 def _select_program(
@@ -58,6 +61,7 @@ def _select_program(
     saved_fits: Mapping[str, SavedFit],
     new_blocks: Sequence[Block] | None,
     deliveries: Mapping[str, Set[str]],
+    data: DataIdentity | None,
 ) -> Program:
     fits = {name: upgrade_result(fit) for name, fit in saved_fits.items()}
     match submission:
@@ -75,7 +79,8 @@ def _select_program(
             if where == saved_fits["fit"].model.fitted_condition:  # as a report requests
                 where = fits["fit"].model.fitted_condition
             declared = submission.amount, submission.claim_count, submission.allow_different_data
-            options = PremiumOptions(fits["severity"], *declared) if "severity" in fits else None
+            severity = fits.get("severity")
+            options = PremiumOptions(severity, *declared, data) if severity else None
             return evaluate_fit(fits["fit"], where, by, holdout, options)
         case RecomputationSubmission():
             return recompute_fit(submission.fit)

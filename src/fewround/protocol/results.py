@@ -571,6 +571,9 @@ class GroupTable(Record, kw_only=True):
     histogram: Histogram | None = None  # of a banded column of the model
 
 
+LeakCheck = Literal["verified", "in_sample", "other_data", "unverified"]  # see docs/selection.md
+
+
 class EvaluationResult(Result, kw_only=True, tag="evaluate"):
     fit_job_id: str
     where: str | None
@@ -585,10 +588,10 @@ class EvaluationResult(Result, kw_only=True, tag="evaluate"):
     lift: list[Group]
     tables: list[GroupTable]
     severity_job_id: str | None = None  # the fit that multiplies the other to a pure premium
-    # Of a pure premium: its declared or default roles, and whether both fits had the same data.
+    # Of a pure premium: its declared or default roles, and the outcome of its leak check.
     amount: str | None = None
     claim_count: str | None = None
-    leak_check: Literal["verified", "unverified"] | None = None
+    leak_check: LeakCheck | None = None
     log_likelihood: float | None = None  # only of a negative binomial; comparable across shapes
 
 

@@ -25,6 +25,14 @@ class SavedCoefficient(Record):
     estimate: float
 
 
+class DataIdentity(Struct, frozen=True):
+    """The snapshot or the data frame that a job reads."""
+
+    dataset: str
+    snapshot: str
+    frame_digests: dict[str, str] = {}  # see `SavedFit`
+
+
 class SavedFit(Struct, frozen=True, kw_only=True):
     """A submission carries it, so that the job depends on no other job."""
 
@@ -45,6 +53,10 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     pearson_dispersion: float | None = None
     operand_ranges: list[dict[str, Any]] = []  # see `FitResult`
     frame_digests: dict[str, str] = {}  # see `_collect_frame_digests`; empty for a snapshot
+
+    @property
+    def data_identity(self) -> DataIdentity:
+        return DataIdentity(self.dataset, self.snapshot, self.frame_digests)
 
 
 def extract_saved_fit(fit: FitResult) -> SavedFit:
@@ -80,8 +92,13 @@ def _collect_frame_digests(manifest: FitManifest) -> dict[str, str]:
         "numeric": manifest.numeric_digests,
         "positive": {name: digests[0] for name, digests in (manifest.claim_digests or {}).items()},
     }
+    return join_frame_digests(manifest.snapshot_row_count, groups)
+
+
+def join_frame_digests(row_count: int, groups: dict[str, dict[str, str]]) -> dict[str, str]:
+    """Return the `frame_digests` of a frame, from its columns' digests of each kind."""
     digests = {f"{kind}:{name}": group[name] for kind, group in groups.items() for name in group}
-    return {"row_count": str(manifest.snapshot_row_count)} | digests
+    return {"row_count": str(row_count)} | digests
 
 
 def _list_approved_levels(fit: FitResult) -> dict[str, list[Label]]:

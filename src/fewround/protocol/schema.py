@@ -110,7 +110,7 @@ def format_definition(definition: ColumnDefinition) -> str:
 
 def parse_definition(text: str) -> ColumnDefinition:
     """Return the declaration of `--column-type NAME=text`, or raise `ValueError`."""
-    labels = tuple(text.split("<"))
+    labels = tuple(text.split(" < " if text.count(" < ") == text.count("<") else "<"))
     if len(labels) == len(set(labels)) > 1:
         return ColumnDefinition(ColumnType("text", is_declared=True), labels)
     match = _DECLARATION.fullmatch(text)

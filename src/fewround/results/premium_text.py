@@ -3,7 +3,15 @@
 from fewround.protocol.results import EvaluationResult
 
 _LEAK_CHECKS = {
-    "verified": "Leak check: verified, since both models were fitted to the same data.",
+    "verified": "Leak check: verified. Neither model was fitted to any of these rows.",
+    "in_sample": (
+        "Leak check: in sample. A model was fitted to some or all of these rows, so this is no"
+        " holdout test."
+    ),
+    "other_data": (
+        "Leak check: other data. The models' conditions do not exclude these rows, so each one that"
+        " is also in their data is in sample."
+    ),
     "unverified": (
         "Leak check: unverified. The models were fitted to different data, so the severity model"
         " may have seen these claims."

@@ -1,15 +1,12 @@
 """How many rows of an evaluation were fitted, from the two results' manifests and conditions."""
 
+from fewround.expressions.conditions import are_disjoint, split_conjunction
 from fewround.expressions.nodes import Expression
 from fewround.expressions.syntax import parse_expression
 from fewround.model.design.saved import load_model
 from fewround.model.design.upgrade.rewriter import inherit_condition
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.protocol.specification import join_conditions
-
-# Each comparison and its negation. A condition that a null leaves undecided is refused.
-_NEGATIONS = {"less": "greater_equal", "greater": "less_equal", "equal": "not_equal"}
-_NEGATIONS |= {value: key for key, value in _NEGATIONS.items()}
 
 
 def has_same_files(fit: FitResult, evaluation: EvaluationResult) -> bool:
@@ -29,9 +26,8 @@ def count_fitted_rows(fit: FitResult, evaluation: EvaluationResult) -> tuple[int
         if not (fit.manifest.is_compact or evaluation.manifest.is_compact):
             maximum_shared = shared
     fitted, evaluated = list_conjuncts(fit, evaluation)
-    for own, other in ((fitted, evaluated), (evaluated, fitted)):
-        if any(other.issuperset(_split_conjunction(_negate(condition))) for condition in own):
-            return 0, 0
+    if are_disjoint(fitted, evaluated):
+        return 0, 0
     # The fewest rows that each result can have selected from the shared files.
     counts = [shared - (x.manifest.snapshot_row_count - x.row_count) for x in (fit, evaluation)]
     lower = max(
@@ -54,24 +50,6 @@ def list_conjuncts(fit: FitResult, evaluation: EvaluationResult) -> list[frozens
     }
     where = upgraded.get(evaluation.where) or inherit_condition(evaluation.where, design)
     return [
-        frozenset(_split_conjunction(parse_expression(text)) if text else ())
+        frozenset(split_conjunction(parse_expression(text)) if text else ())
         for text in (model.fitted_condition, where)
     ]
-
-
-def _split_conjunction(condition: Expression) -> list[Expression]:
-    if condition.operator == "and":
-        return [part for argument in condition.arguments for part in _split_conjunction(argument)]
-    if condition.operator == "not" and (negated := _negate(*condition.arguments)) != condition:
-        return _split_conjunction(negated)
-    return [condition]
-
-
-def _negate(condition: Expression) -> Expression:
-    if condition.operator == "not":
-        return condition.arguments[0]
-    if condition.operator == "or":
-        return Expression("and", tuple(map(_negate, condition.arguments)))
-    if operator := _NEGATIONS.get(condition.operator):
-        return Expression(operator, condition.arguments, condition.constants)
-    return Expression("not", (condition,))

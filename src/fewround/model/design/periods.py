@@ -145,8 +145,11 @@ def suggest_period_declaration(factor: Factor, unknown: Sequence[Label]) -> str:
     """Return a sentence with the declaration that makes `unknown` labels acceptable, or ""."""
     formats, others = factor.period_formats, [key for key in unknown if not is_period(factor, key)]
     labels = [k for k in factor.levels if k not in (factor.missing_label, *factor.placeholders)]
+    if placeholders := [label for label in unknown if label in factor.placeholders]:
+        return f" The placeholder {placeholders[0]!r} has a level only if fitted rows have it."
     if formats and others and not _has_horizon(factor, formats[0]):
-        return f" The label {period_formats.describe_mismatch(formats[0], others[0])}."
+        mismatch = period_formats.describe_mismatch(formats[0], others[0])
+        return f" The label {mismatch}, and fit the model to rows that have it."
     is_declared = formats and not others and (len(formats) == 1 or find_automatic_formats(labels))
     operand = name_operand(factor.expression)
     calls = period_formats.suggest_declarations(operand, [*labels, *unknown])

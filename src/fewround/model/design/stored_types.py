@@ -142,6 +142,8 @@ def apply_scale(column: Column, scale: Scale | None) -> Column:
             " With fewer places as N,",
             "number,scale=N",
         )
+    if is_float:  # a tie such as 2.675 rounds alike as a float32, also widened, and as a float64
+        numbers = np.where(np.abs(numbers) > limit, numbers, restore_decimals(numbers, 9))
     with np.errstate(over="ignore", invalid="ignore"):
         has_digits = np.abs(numbers) < 2**52 * 10.0**-scale
         return _replace_entries(column, np.where(has_digits, numbers.round(scale), numbers))

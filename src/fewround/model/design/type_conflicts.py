@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.design.design import Roles
 from fewround.protocol.rows import UTC_ZONE
+from fewround.protocol.schema import format_type
 
 
 def find_conflicting_columns(first: Roles, second: Roles) -> set[str]:
@@ -25,9 +26,23 @@ def find_conflicting_columns(first: Roles, second: Roles) -> set[str]:
             for x in (old, new)
         }
         source_zones = {old.source_zone, new.source_zone} - {None} if old.has_local_zone else ()
-        if old.kind == new.kind and max(map(len, (readings, sequences, source_zones))) > 1:
+        # A declared `timestamp` has the local times of any zone, which are not those of UTC.
+        zones = {item.time_zone for item in (old, new) if item.is_declared}
+        if old.kind == new.kind and max(map(len, (readings, sequences, source_zones, zones))) > 1:
             names.add(name)
     return names
+
+
+def find_declaration_conflicts(first: Roles, second: Roles) -> set[str]:
+    """Return the columns that one of two fits of the same data declares with another type."""
+    types = dict(first.column_types)
+    return {
+        name
+        for name, own in second.column_types
+        for other in [types.get(name, own)]
+        if (own.is_declared or other.is_declared) and "stored" not in (own.kind, other.kind)
+        if format_type(own) != format_type(other)
+    }
 
 
 def find_hash_conflicts(first: Roles, second: Roles, expressions: Iterable[Expression]) -> set[str]:

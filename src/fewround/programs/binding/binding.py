@@ -42,6 +42,7 @@ from fewround.programs.binding.column_statistics import (
 )
 from fewround.programs.binding.column_types import check_bare_categoricals, check_saved_zones
 from fewround.programs.binding.levels import (
+    check_declared_order,
     check_known_labels,
     check_label_types,
     check_reference,
@@ -167,7 +168,10 @@ def bind_operands(
         if name not in by_name
     )
     for factor in observed:
-        check_reference(factor, components[factor.name], statistics.factors[factor.name], frozen)
+        component, summary = components[factor.name], statistics.factors[factor.name]
+        check_reference(factor, component, summary, frozen)
+        if frozen is None:
+            check_declared_order(factor, component, summary, design.roles)
     truncated_names = {name for name, item in statistics.factors.items() if item.is_truncated}
     factors, merged_levels = yield from choose_levels(
         replace(design, factors=observed),
@@ -180,7 +184,7 @@ def bind_operands(
     )
     for factor in factors:
         component, summary = components[factor.name], statistics.factors[factor.name]
-        by_name[factor.name] = order_monotonic_levels(factor, component, summary, bool(frozen))
+        by_name[factor.name] = order_monotonic_levels(factor, component, summary, frozen)
     factors = tuple(by_name[name] for name in statistics.factors)
     design, bases = yield from fit_bases(design, numeric, statistics, frozen)
     for basis in bases.values():

@@ -15,7 +15,8 @@ from fewround.columns.text import match_unicode_forms, normalize_label
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike, suggest_match
 from fewround.expressions.nodes import Expression, create_constant, list_columns
 from fewround.limits import MAXIMUM_LEVEL_COUNT
-from fewround.model.design.design import Design, Factor, Input
+from fewround.model.design.column_types import list_column_types
+from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.periods import bind_periods, suggest_period_declaration
 from fewround.model.families.families import get_family
 from fewround.model.formula.parser import Component
@@ -31,6 +32,7 @@ from fewround.programs.binding.refit_levels import follow_levels
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
 from fewround.protocol.results import MergedLevel
+from fewround.protocol.schema import describe_declaration
 
 
 def create_observed_factor(component: Component, summary: LabelSummary) -> Factor:
@@ -74,11 +76,33 @@ def check_reference(
     is_stated = (
         component.levels or component.reference is not None or component.uses_exposure_reference
     )
-    is_known = is_stated or summary.category_order or _find_frozen_factor(observed, frozen)
+    is_known = is_stated or summary.category_order or find_frozen_factor(observed, frozen)
     if summary.has_unstored_order and not is_known:
         message = (
             f"{observed.name} is an ordered categorical, but its files do not store the order. List"
             " the labels with C(..., levels=[...]), or declare their order with --column-type."
+        )
+        raise RefusalError("invalid_model", message, [observed.name])
+
+
+def check_declared_order(
+    observed: Factor, component: Component, summary: LabelSummary, roles: Roles
+) -> None:
+    """Refuse a declared order that has no level of `observed`, or has one in another spelling."""
+    order = set() if summary.is_unordered else set(summary.category_order)
+    is_declared = any(item.is_declared for item in list_column_types(roles, observed.expression))
+    labels = [label for label in summary.labels if isinstance(label, str)]
+    if not (order and is_declared and labels) or component.levels or summary.is_truncated:
+        return
+    absent = {str(label).strip().casefold() for label in order.difference(labels)}
+    others = sorted(label for label in labels if label not in order)
+    misspelled = [label for label in others if label.strip().casefold() in absent]
+    if misspelled or (len(others) == len(labels) and all(isinstance(key, str) for key in order)):
+        (name,) = list_columns(observed.expression)
+        message = (
+            f"The order of column {name!r} ({abbreviate_names(map(repr, summary.category_order))})"
+            f" lacks its label {abbreviate_names(map(repr, misspelled or others))}. With the labels"
+            f" as the data spells them, declare {describe_declaration(name, 'LOW<HIGH')}."
         )
         raise RefusalError("invalid_model", message, [observed.name])
 
@@ -96,7 +120,7 @@ def choose_levels(
 
     The factors of `truncated_names` have too many labels to list. One record covers their others.
     """
-    saved = {x.name: _find_frozen_factor(x, frozen, components) for x in observed.factors}
+    saved = {x.name: find_frozen_factor(x, frozen, components) for x in observed.factors}
     matched = []
     for factor in observed.factors:
         component, approved = components[factor.name], saved[factor.name]
@@ -225,7 +249,7 @@ def sum_by_level(
     return [table.T[[0, 1, 3]] for table in totals.tables]
 
 
-def _find_frozen_factor(
+def find_frozen_factor(
     factor: Factor, frozen: Design | None, operand_names: Container[str] = ()
 ) -> Factor | None:
     """Match by name, or by expression so that adding an option such as `fallback` is possible.

@@ -5,11 +5,15 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
+from fewround.columns.definitions import contradicts_order
 from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError, abbreviate_names
-from fewround.model.design.design import Factor
+from fewround.expressions.period_formats import find_automatic_formats
+from fewround.model.design.design import Design, Factor
+from fewround.model.design.periods import is_period, order_periods
 from fewround.model.formula.parser import Component
 from fewround.programs.binding.column_statistics import LabelSummary
+from fewround.programs.binding.levels import find_frozen_factor
 from fewround.protocol.aggregate import Label
 
 _NUMBER = re.compile(r"(?:(?<!\w)-)?(?:\d+(?:\.\d+)?|\binf\b)", re.IGNORECASE)
@@ -20,18 +24,29 @@ _RANGE_SYNTAX = re.compile(r"[-\u2013+<>=\u2264\u2265()\[\]\s]|\bto\b")
 
 
 def order_monotonic_levels(
-    factor: Factor, component: Component, summary: LabelSummary, is_frozen: bool
+    factor: Factor, component: Component, summary: LabelSummary, frozen: Design | None
 ) -> Factor:
     """Return `factor` with its `monotonic_levels`, and with its `levels` in that order.
 
-    A `missing` label that only null rows have is not constrained.
+    A `missing` label that only null rows have is not constrained, nor is a label of `period()`
+    that is no period.
     """
     if not component.direction:
         return factor
     labels = [x for x in factor.levels if x != factor.missing_label or x in summary.labels]
     bands = factor.expression.constants[3::2] if factor.expression.operator == "cut" else None
     orders = (component.levels, bands, None if summary.is_unordered else summary.category_order)
-    ordered = _sort_labels(factor.name, labels, orders, summary.has_unstored_order)
+    if component.period:
+        labels = [label for label in labels if is_period(factor, label)]
+    periods = _order_periods(factor, component, labels, find_frozen_factor(factor, frozen))
+    if component.period and labels and not component.levels:
+        if not (ordered := list(periods)):
+            raise _refuse_labels(factor.name, labels)
+    else:
+        ordered = _sort_labels(factor.name, labels, (*orders, periods), summary.has_unstored_order)
+        is_ordered = not (component.levels or summary.is_unordered)
+        if is_ordered and contradicts_order(summary.category_order, ordered):
+            raise _refuse_labels(factor.name, labels)
     remaining = iter(ordered)
     levels = tuple(next(remaining) if level in labels else level for level in factor.levels)
     indices = [levels.index(level) for level in factor.levels]
@@ -40,9 +55,21 @@ def order_monotonic_levels(
         factor,
         levels=levels,
         monotonic_levels=tuple(ordered),
-        reference_index=indices[factor.reference_index] if has_reference or is_frozen else 0,
+        reference_index=indices[factor.reference_index] if has_reference or frozen else 0,
         fallback_index=None if factor.fallback_index is None else indices[factor.fallback_index],
     )
+
+
+def _order_periods(
+    factor: Factor, component: Component, labels: list[Label], saved: Factor | None
+) -> Sequence[Label]:
+    """Return `labels` in the order of their declared or automatic format, or () without one."""
+    formats = factor.period_formats if component.period else find_automatic_formats(labels)
+    if not formats:
+        return ()
+    if component.period and set(labels) <= set(periods := factor.periods or ()):
+        return [label for label in periods if label in labels]
+    return order_periods(factor, formats[0], labels, (saved and saved.monotonic_levels) or ())
 
 
 def _sort_labels(
@@ -60,11 +87,15 @@ def _sort_labels(
         return sorted(labels, key=lambda label: label or 0)
     if len(texts) == len(labels) and not has_unstored_order and (ordered := _sort_texts(texts)):
         return list(ordered)
+    raise _refuse_labels(name, labels)
+
+
+def _refuse_labels(name: str, labels: list[Label]) -> RefusalError:
     message = (
         f"The labels of {name} have no evident order: {abbreviate_names(map(repr, labels))}."
         " List them in order with C(..., levels=[...]), or use an ordered categorical."
     )
-    raise RefusalError("invalid_model", message, [name])
+    return RefusalError("invalid_model", message, [name])
 
 
 def _sort_texts(texts: list[str]) -> list[str] | None:

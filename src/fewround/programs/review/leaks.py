@@ -1,11 +1,16 @@
-"""The check that a severity model saw no evaluated claim that the frequency model left out."""
+"""The check of whether the two models of a pure premium were fitted to the evaluated rows."""
 
 from collections.abc import Iterable
 
 from fewround.errors import RefusalError
+from fewround.expressions.conditions import are_disjoint, split_conjunction
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.design.design import Input, Roles
-from fewround.model.design.type_conflicts import find_hash_conflicts
+from fewround.model.design.type_conflicts import (
+    find_conflicting_columns,
+    find_declaration_conflicts,
+    find_hash_conflicts,
+)
 from fewround.programs.review.row_queries import (
     create_claim_test,
     create_indicator,
@@ -13,69 +18,86 @@ from fewround.programs.review.row_queries import (
     sum_expressions,
 )
 from fewround.protocol.exchange import Steps
-from fewround.protocol.saved_fits import SavedFit
+from fewround.protocol.saved_fits import DataIdentity
 
 _FRAME_KINDS = ("numeric", "positive")  # of the `frame_digests` that also cover unread columns
 
 
-def check_same_data(
-    frequency: SavedFit, severity: SavedFit, amount: Input, allows_different: bool
-) -> bool:
-    """Return whether the fits have one snapshot or frame. If not, refuse unless that is allowed.
+def is_same_data(first: DataIdentity, second: DataIdentity, amount: Input) -> bool:
+    """Return whether both are one snapshot or one frame.
 
     Two frames count as one if both have the columns of `amount`, and no common column differs.
     """
-    own, other = frequency.frame_digests, severity.frame_digests
+    own, other = first.frame_digests, second.frame_digests
     amount_keys = {
         f"{kind}:{name}" for kind in _FRAME_KINDS for name in list_columns(amount.expression)
     }
-    is_same = (
-        (frequency.dataset, frequency.snapshot) == (severity.dataset, severity.snapshot)
+    return (
+        (first.dataset, first.snapshot) == (second.dataset, second.snapshot)
         and bool(own) == bool(other)
         and amount_keys & own.keys() == amount_keys & other.keys()
         and all(own[key] == other[key] for key in own.keys() & other.keys())
     )
-    if not (is_same or allows_different):
-        message = (
-            "The two models were fitted to different data, so fewround cannot check that the"
-            " severity model saw none of the evaluated claims. Fit both to one"
-            f" {'frame' if own else 'snapshot'} and select the claims with `where`, or accept an"
-            " unverified result with --allow-different-data (allow_different_data=True)."
-        )
-        raise RefusalError("invalid_model", message, ["severity"])
-    return is_same
 
 
-def check_rows_are_unseen(
-    frequency: Roles, severity: Roles, selection: Roles, count: Input
-) -> Steps[None]:
-    """Refuse a `selection` that `frequency` was not fitted to, if `severity` may have its claims.
+def refuse_different_data(frequency: DataIdentity) -> RefusalError:
+    message = (
+        "The two models were fitted to different data, so fewround cannot check that the"
+        " severity model saw none of the evaluated claims. Fit both to one"
+        f" {'frame' if frequency.frame_digests else 'snapshot'} and select the claims with `where`,"
+        " or accept an unverified result with --allow-different-data (allow_different_data=True)."
+    )
+    return RefusalError("invalid_model", message, ["severity"])
 
-    Both are roles of fits to the same data. A conjunct that the rows cannot decide is taken to hold
-    for `severity`, and not for `frequency`, unless both have it.
+
+def check_holdout(frequency: Roles, severity: Roles, selection: Roles, count: Input) -> Steps[bool]:
+    """Return whether `frequency` excludes each row of `selection`, and `severity` each claim.
+
+    Both are roles of fits to the same data. It is refused if only `frequency` excludes them. A
+    conjunct that the rows cannot decide is taken to hold for `severity`, and not for `frequency`,
+    unless both have it.
     """
-    if frequency.where is None:
-        return
-    conjuncts = _list_conjuncts(severity.where.expression) if severity.where else []
-    check_hashed_types(frequency, severity, conjuncts)
-    own = [item for item in _list_conjuncts(frequency.where.expression) if item not in conjuncts]
-    if not own:
-        return
-    indicators = create_indicator(*own), *map(create_indicator, conjuncts)
-    is_fitted, *ranges = yield from find_ranges(selection, *indicators)
-    if is_fitted and is_fitted.maximum:
-        return
-    decided = (item for item, extremes in zip(conjuncts, ranges, strict=True) if extremes)
-    is_seen_claim = create_indicator(create_claim_test(count), *decided)
-    if any((yield from sum_expressions(selection, is_seen_claim))):
-        names = ", ".join(list_columns(*own))
+    fitted, seen, selected = (
+        split_conjunction(roles.where.expression) if roles.where else []
+        for roles in (frequency, severity, selection)
+    )
+    if frequency.where is None or set(selected).issuperset(fitted):
+        return False
+    _check_condition_types(frequency, severity, seen)
+    if are_disjoint(fitted, selected) and are_disjoint(seen, selected):
+        return True
+    conjuncts = list(dict.fromkeys([*fitted, *seen]))
+    ranges = yield from find_ranges(selection, *map(create_indicator, conjuncts))
+    decided = {item for item, extremes in zip(conjuncts, ranges, strict=True) if extremes}
+    fitted_row_count, seen_row_count = yield from sum_expressions(
+        selection,
+        create_indicator(*(item for item in fitted if item in decided)),
+        create_indicator(create_claim_test(count), *(item for item in seen if item in decided)),
+    )
+    undecided = [item for item in fitted if item not in decided and item not in seen]
+    if seen_row_count and (undecided or not fitted_row_count):
+        remedy = f", or evaluate rows with {', '.join(list_columns(*undecided))}"
         message = (
-            f"The frequency model {'was not' if is_fitted else 'may not have been'} fitted to the"
+            f"The frequency model {'may not have been' if undecided else 'was not'} fitted to the"
             " evaluated rows, but the severity model's `where` and `holdout` do not exclude their"
             " claims, so the figures would be too good. Fit the severity model only to rows with"
-            f" {frequency.where.name}{'' if is_fitted else f', or evaluate rows with {names}'}."
+            f" {frequency.where.name}{remedy if undecided else ''}."
         )
         raise RefusalError("invalid_model", message, ["severity"])
+    return not (fitted_row_count or seen_row_count)
+
+
+def _check_condition_types(frequency: Roles, severity: Roles, conjuncts: list[Expression]) -> None:
+    """Refuse `conjuncts` of `severity` that select other rows with the types of `frequency`."""
+    check_hashed_types(frequency, severity, conjuncts)
+    conflicts = find_conflicting_columns(frequency, severity)
+    conflicts |= find_declaration_conflicts(frequency, severity)
+    if names := sorted(conflicts.intersection(list_columns(*conjuncts))):
+        message = (
+            f"The two models read column {names[0]!r} with different types, so one `where` or"
+            " `holdout` can select different rows for them. Fit both with one type of it."
+        )
+        raise RefusalError("invalid_model", message, names)
 
 
 def check_hashed_types(
@@ -88,9 +110,3 @@ def check_hashed_types(
             " them different values. Fit both with one type of it."
         )
         raise RefusalError("invalid_model", message, names)
-
-
-def _list_conjuncts(condition: Expression) -> list[Expression]:
-    if condition.operator != "and":
-        return [condition]
-    return [item for argument in condition.arguments for item in _list_conjuncts(argument)]

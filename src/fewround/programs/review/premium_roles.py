@@ -134,6 +134,35 @@ def remove_claim_count(
     return offset
 
 
+def check_single_claims(
+    severity: Roles, amount: Input, count: Input, selection: Roles
+) -> Steps[None]:
+    """Refuse a model of `amount` without exposure or offset, if a positive `count` is not 1.
+
+    The rows are those that `severity` selects in the evaluated data, or else those of `selection`.
+    """
+    if severity.exposure or severity.offset or not _is_same(severity.response, amount):
+        return
+    has_claim = create_claim_test(count)
+    has_other_count = create_call("not_equal", count.expression, 1)
+    for roles in (severity, selection):
+        conditions = [has_claim, roles.where.expression] if roles.where else [has_claim]
+        indicators = create_indicator(*conditions), create_indicator(*conditions, has_other_count)
+        claim_row_count, other_row_count = yield from sum_expressions(
+            replace(selection, where=None), *indicators
+        )
+        if other_row_count:
+            message = (
+                f"The severity model's response {amount.name} is the total of a row's claims, and"
+                f" {count.name} is not always 1, so it does not predict the cost of one claim."
+                " Divide it by the number of claims in that model's rows, as in I(amount / claims),"
+                " or I(amount / 1) for a table with one row for each claim."
+            )
+            raise RefusalError("invalid_model", message, ["severity"])
+        if claim_row_count:
+            return
+
+
 def _match_count(
     logarithms: list[Expression], count: Input, selection: Roles
 ) -> Steps[list[Expression]]:

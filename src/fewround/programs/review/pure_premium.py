@@ -1,7 +1,7 @@
 """A frequency model times a severity model, as one model of the claim amount."""
 
 from dataclasses import dataclass
-from typing import Any, Literal
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -15,10 +15,12 @@ from fewround.model.formula.parser import parse_where
 from fewround.programs.binding.column_types import bind_raw_times
 from fewround.programs.review.leaks import (
     check_hashed_types,
-    check_rows_are_unseen,
-    check_same_data,
+    check_holdout,
+    is_same_data,
+    refuse_different_data,
 )
 from fewround.programs.review.premium_roles import (
+    check_single_claims,
     complete_roles,
     convert_frequency_roles,
     parse_declared_role,
@@ -26,7 +28,8 @@ from fewround.programs.review.premium_roles import (
 )
 from fewround.programs.review.row_queries import create_call
 from fewround.protocol.exchange import Steps
-from fewround.protocol.saved_fits import SavedFit
+from fewround.protocol.results import LeakCheck
+from fewround.protocol.saved_fits import DataIdentity, SavedFit
 from fewround.protocol.specification import ModelSpecification
 
 
@@ -38,6 +41,7 @@ class PremiumOptions:
     amount: str | None = None
     claim_count: str | None = None
     allows_different_data: bool = False
+    evaluated_data: DataIdentity | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,7 +49,7 @@ class PurePremium:
     design: Design  # with the frequency model's parameters first; its terms may be aliased
     amount: str
     claim_count: str
-    leak_check: Literal["verified", "unverified"]
+    leak_check: LeakCheck
 
 
 def multiply_models(
@@ -58,16 +62,23 @@ def multiply_models(
     amount = yield from parse_declared_role("amount", options.amount, selection)
     count = yield from parse_declared_role("claim_count", options.claim_count, selection)
     amount, count = complete_roles(frequency, severity, amount, count)
-    has_same_data = check_same_data(fit, options.severity, amount, options.allows_different_data)
+    own_data, evaluated_data = fit.data_identity, options.evaluated_data
+    has_same_data = is_same_data(own_data, options.severity.data_identity, amount)
+    if not (has_same_data or options.allows_different_data):
+        raise refuse_different_data(own_data)
     roles = yield from convert_frequency_roles(roles, frequency, count, selection)
-    if has_same_data:
-        yield from check_rows_are_unseen(frequency.roles, severity.roles, selection, count)
+    leak_check: LeakCheck = "other_data"
+    if not has_same_data:
+        leak_check = "unverified"
+    elif (yield from check_holdout(frequency.roles, severity.roles, selection, count)):
+        leak_check = "verified"
+    elif evaluated_data and is_same_data(own_data, evaluated_data, amount):
+        leak_check = "in_sample"
     offset = yield from remove_claim_count(severity, amount, count, selection)
     design = _merge_terms(frequency, severity, _add_severity_roles(roles, offset, amount, count))
     _check_outcomes_are_not_predictors(design, frequency.roles, severity.roles, amount, count)
-    return PurePremium(
-        design, amount.name, count.name, "verified" if has_same_data else "unverified"
-    )
+    yield from check_single_claims(severity.roles, amount, count, selection)
+    return PurePremium(design, amount.name, count.name, leak_check)
 
 
 def _check_links(frequency: Design, severity: Design) -> None:
@@ -124,7 +135,8 @@ def _merge_column_types(frequency: Design, severity: Design) -> Steps[Roles]:
     names = set(plan.value_names)
     if conflicts := sorted(names & find_conflicting_columns(frequency.roles, severity.roles)):
         message = (
-            f"The two models read column {conflicts[0]!r} in different time zones or orders."
+            f"The two models read column {conflicts[0]!r} in different time zones, scales or"
+            " orders."
             " Fit both with one type of it."
         )
         raise RefusalError("invalid_model", message, conflicts)
