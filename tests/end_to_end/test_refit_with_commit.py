@@ -81,6 +81,18 @@ def test_refused_commit_refits_nothing_and_can_be_retried(cluster):
     assert cluster.run_json(*words, "--idempotency-key", "tuesday")["row_count"] == row_count
 
 
+def test_delayed_removal_drops_no_file_of_a_later_commit(cluster):
+    first = fit_and_write_delivery(cluster, "delayed")
+    parent = cluster.client.commit_dataset("delayed")["snapshot"]
+    write_block(cluster, "delayed", "c", create_policies(len(NEW), seed=5))
+    later = cluster.client.commit_dataset("delayed", remove="c.parquet", expect_rows=len(POOLED))
+    with pytest.raises(CommitRefusedError) as raised:
+        options = {"remove": "c.parquet", "expect_rows": len(OLD), "parent": parent}
+        cluster.client.refit(first, commit=True, **options)
+    assert raised.value.outcome["obstacles"][0]["code"] == "stale_parent"
+    assert cluster.client.get_dataset("delayed")["snapshot"] == later["snapshot"]
+
+
 def test_night_has_one_round_which_starts_before_the_commit_is_saved(cluster):
     first = cluster.client.refit(fit_and_write_delivery(cluster, "overlap"), snapshot="latest")
     refit = cluster.client.refit(first, commit=True)

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from fewround import CommitRefusedError
 from fewround.errors import RefusalError
 from tests.support.cluster import is_listening, run_cluster, wait_until
 from tests.support.repeated_files import ROW_COUNT, Site, create_cells, create_policies
@@ -173,3 +174,13 @@ def test_small_file_is_searched_in_a_silent_holder_before_the_next_result(site):
         count_fitted_rows(site)
     site.cluster.client.create_dataset(site.name, 2, row_identity="none")
     assert count_fitted_rows(site) == 4_000_001
+
+
+def test_small_months_with_equal_rows_count_once_their_repeats_are_allowed(site):
+    generator = np.random.default_rng(1)
+    ages = generator.normal(size=24)
+    months = [pa.table({"age": ages, "claims": generator.poisson(0.01, 24)}) for _ in range(24)]
+    months = [rows.replace_schema_metadata({"month": str(n)}) for n, rows in enumerate(months)]
+    with pytest.raises(CommitRefusedError, match="--allow-repeats"):
+        site.commit_tables(months)
+    assert site.commit(allow_repeats="*") == count_fitted_rows(site) == 24 * 24

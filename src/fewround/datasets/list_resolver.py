@@ -132,13 +132,7 @@ class _ListResolver:
         names = {location for _, block in others for location in block.get_locations()}
         selected = list(others)
         for old in committed:
-            is_moved = old.id in self._changes.get_keys("moved") or (
-                old.id in replicas.active.pieces and name not in replicas.list_names(old.id)
-            )
-            is_rotated = is_moved and not (
-                replicas.list_names(old.id).isdisjoint(self._request.files or ())
-            )
-            if old.id in self._removed or (is_rotated and others):
+            if old.id in self._removed or (others and self._is_rotated(old.id)):
                 continue
             if others and not (replicas.has_local_paths and names.isdisjoint(old.locations)):
                 self._contested[old.id] = old
@@ -168,6 +162,12 @@ class _ListResolver:
             if key not in self._parent:
                 self._copy_counts[key] += 1 if name != path else len(block.holders)
                 self._findings.add_block(block)
+
+    def _is_rotated(self, key: str) -> bool:
+        """Return whether the block has left its path, and the list has its file or its pieces."""
+        active, files = self._replicas.active, self._request.files or ()
+        is_moved = key not in active.whole or key in self._changes.get_keys("moved")
+        return is_moved and not self._replicas.list_names(key).isdisjoint(files)
 
     def _add_entry(self, key: str, block_id: str, path: str) -> None:
         """A block may have several entries, for its pieces or for its worker-local replicas."""
@@ -248,10 +248,7 @@ class _ListResolver:
         }
 
     def _may_undo_append(self) -> bool:
-        """Return whether the list adds no block, and has the size of an earlier snapshot.
-
-        It may then be that snapshot's list, and the later files may have left with an old disk.
-        """
+        """Return whether the list may be an earlier snapshot's: it has its size, and adds none."""
         summaries = (record.summary for record in self._replicas.dataset.snapshots.values())
         row_counts = {item.row_count for item in summaries if item.block_count == len(self._listed)}
         if not row_counts or any(key not in self._parent for key in self._listed):
