@@ -224,7 +224,7 @@ def test_bytes_are_compared_whatever_their_type_or_encoding(site, arrow_type, us
 
 def test_inferred_type_does_not_merge_the_distinct_keys_of_a_file(site):
     tables = [pa.table({"policy_id": ["42", "042"]}), pa.table({"policy_id": [7]})]
-    with pytest.raises(CommitRefusedError, match="--column-type NAME=text"):
+    with pytest.raises(CommitRefusedError, match="--column-type policy_id="):
         site.commit_tables(tables, key="policy_id")
     assert site.commit(column_types={"policy_id": "text"}) == 3
 

@@ -142,8 +142,6 @@ def report_repeats(
     compared = f"the key ({', '.join(key_columns)})" if key_columns else "all columns"
     if key_columns:
         remedy = "correct the key with `fewround dataset create --key`"
-        if all(others == {key} for key, others in partners.items()):  # a type can merge two texts
-            remedy += "; keys such as '42' and '042' differ only with --column-type NAME=text"
     elif all(map(change.is_allowed, find_repeats(comparison, "none"))):
         remedy = "run `fewround dataset create` once with --row-identity none"
     else:  # every row identity refuses an exact copy

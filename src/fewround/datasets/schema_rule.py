@@ -130,6 +130,20 @@ class SchemaChange:
                     keys_by_column[name].append(key)
         return [self._create_obstacle(name, keys) for name, keys in sorted(keys_by_column.items())]
 
+    def check_merged_keys(self, keys: Sequence[str]) -> list[Obstacle]:
+        """Return the key columns that an inferred type converts from text, as 042 and 42 to 42.
+
+        `keys` are the new blocks whose own rows repeat.
+        """
+        blocks = list(self._difference.replicas.blocks.select_items(keys))
+        definitions = self._list_definitions(blocks)
+        return [
+            self._create_obstacle(name, list(keys))
+            for name in sorted(self.schema.keys() & self._difference.dataset.key_columns)
+            if not (self.schema[name].type.is_declared or self.schema[name].type.kind == "text")
+            and any(item.type.kind == "text" for item in definitions.get(name, ()))
+        ]
+
     @cached_property
     def _earlier(self) -> _FileDefinitions:
         """The definitions in the committed files that stay. It takes time for each of them."""

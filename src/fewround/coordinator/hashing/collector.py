@@ -80,6 +80,7 @@ class _ComparisonOptions:
     """What a commit adds to a comparison of rows."""
 
     check_conversions: Callable[[Mapping[str, Sequence[str]]], list[Obstacle]] = lambda _: []
+    check_merged_keys: Callable[[Sequence[str]], list[Obstacle]] = lambda _: []
     on_read: Callable[[], None] = lambda: None
     delay_timeout: float = 0.0  # for a holder of each block that must be read
     needs_kept_blocks: bool = True  # if not, those without a holder are omitted
@@ -120,7 +121,11 @@ class HashSampleCollector:
             stored is None or any(schema.get(name, x).type != x.type for name, x in stored.items())
         )
         options = _ComparisonOptions(
-            change.check_conversions, on_read, DELAY_TIMEOUT_SECONDS, checks_kept_types
+            change.check_conversions,
+            change.check_merged_keys,
+            on_read,
+            DELAY_TIMEOUT_SECONDS,
+            checks_kept_types,
         )
         settings = create_hash_settings(store_id, dataset, schema)
         try:
@@ -208,6 +213,8 @@ class HashSampleCollector:
                 checked = None if chosen.repeated_share else chosen.identity
             partners = find_repeats(comparison, checked, pairs)
             obstacles = list(report_repeats(change, comparison, partners))
+            if obstacles and all(others == {key} for key, others in partners.items()):
+                obstacles = options.check_merged_keys(list(partners)) or obstacles
             is_complete = not (reachable.error and new.index.runs)
             if obstacles or reachable.error or not chosen:
                 return RowComparison(obstacles, record_commit, is_complete=is_complete)
