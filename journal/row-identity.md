@@ -43,8 +43,22 @@ by path or by size, through prefix sums of their digests. The orders of all bloc
 
 - Under `none`: a part of a file among new rows, and a compaction whose inputs are adjacent in neither order.
 - In the commit that chooses the identity: repeats that make up no whole file. It prints their share.
+- Without a key, rows that are exported again after a column was dropped. Release 0.5.0 left the dropped columns of a
+  Delta table out of the hashes, with up to three comparisons for one commit.
 - A partition that is copied under another value, with a key that has the partition column or without a key.
   A delivery does not list it.
+
+## Time
+
+Commits on one worker, with four cores of a shared machine: the range of three alternating runs, each the median of five
+nights. The differences are within the noise.
+
+| Rows | Files, and those of a night | 0.5.0, seconds | Now |
+|---|---|---|---|
+| Distinct | 10 of 5,000 rows, and 1 | 0.041 to 0.053 | 0.044 to 0.055 |
+| Distinct | 1,000 of 20,000 rows, and 20 | 0.084 to 0.133 | 0.086 to 0.139 |
+| Common values | 10 of 5,000 rows, and 1 | 0.050 to 0.053 | 0.038 to 0.046 |
+| Common values | 1,000 of 20,000 rows, and 20 | 0.105 to 0.126 | 0.067 to 0.132 |
 
 ## A kept block without a holder
 

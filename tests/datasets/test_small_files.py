@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fewround.datasets.small_files import (
+from fewround.hash_index.small_files import (
     list_search_hashes,
     list_unindexed_hashes,
     needs_second_search,

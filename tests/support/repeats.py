@@ -3,14 +3,14 @@
 import numpy as np
 
 from fewround.datasets.repeats import find_repeats
-from fewround.datasets.small_files import (
+from fewround.hash_index.index import Comparison, HashIndex, compute_maximum_hash
+from fewround.hash_index.runs import HashRun
+from fewround.hash_index.small_files import (
     compute_small_row_limit,
     list_search_hashes,
     list_unindexed_hashes,
     plan_hash_search,
 )
-from fewround.hash_index.index import Comparison, HashIndex, compute_maximum_hash
-from fewround.hash_index.runs import HashRun
 from fewround.passes.row_hashes import sample_row_hashes
 from fewround.protocol.block_table import Block
 from fewround.protocol.hash_samples import HashSettings

@@ -16,7 +16,6 @@ from fewround.datasets.equal_files import (
     find_reloaded_files,
 )
 from fewround.datasets.globs import match_globs
-from fewround.datasets.small_files import find_contained_small_files
 from fewround.errors import abbreviate_names
 from fewround.hash_index.index import MAXIMUM_COPIES, BlockPairs, Comparison, HashIndex
 from fewround.hash_index.runs import (
@@ -25,6 +24,7 @@ from fewround.hash_index.runs import (
     locate_values,
     merge_entries,
 )
+from fewround.hash_index.small_files import find_contained_small_files
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import RowIdentity

@@ -42,11 +42,11 @@ from fewround.datasets.repeats import (
     report_repeats,
 )
 from fewround.datasets.schema_rule import SchemaChange
-from fewround.datasets.small_files import (
-    compute_small_row_limit,
-)
 from fewround.hash_index.index import Comparison, compute_maximum_hash
 from fewround.hash_index.runs import merge_entries
+from fewround.hash_index.small_files import (
+    compute_small_row_limit,
+)
 from fewround.mapped_arrays import MappingCorruptionError, verify_on_exit
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.block_table import PackedBlocks

@@ -17,7 +17,9 @@ from fewround.datasets.partition_spellings import create_partition_filter
 from fewround.datasets.repeats import (
     ComparedChange,
 )
-from fewround.datasets.small_files import (
+from fewround.hash_index.index import HashIndex
+from fewround.hash_index.runs import Entries, HashRun, mark_members
+from fewround.hash_index.small_files import (
     compute_small_row_limit,
     list_search_hashes,
     list_undecided_hashes,
@@ -25,8 +27,6 @@ from fewround.datasets.small_files import (
     needs_second_search,
     plan_hash_search,
 )
-from fewround.hash_index.index import HashIndex
-from fewround.hash_index.runs import Entries, HashRun, mark_members
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.hash_samples import (
     HASH_LIMIT,
