@@ -3,7 +3,6 @@
 import asyncio
 import secrets
 from contextlib import asynccontextmanager
-from functools import partialmethod
 from unittest.mock import Mock
 
 import msgspec
@@ -77,7 +76,9 @@ async def test_delayed_suspect_blocks_no_job_and_is_not_charged(tmp_path, monkey
 @run_in_event_loop
 async def test_job_counts_as_running_until_its_result_is_saved(tmp_path, monkeypatch):
     manifest = msgspec.defstruct("Manifest", ["submitter"])(None)
-    result = msgspec.defstruct("Result", ["manifest", "commit"])(manifest, None)
+    result = msgspec.defstruct("Result", ["manifest", "commit", "held_deliveries"])(
+        manifest, None, None
+    )
     unsaved_ids, may_save = [], asyncio.Event()
 
     async def run_program(execution, *_):
@@ -119,8 +120,12 @@ async def test_leaders_that_lead_again_fail_no_job(tmp_path, monkeypatch, proces
 @run_in_event_loop
 async def test_commit_that_awaits_a_member_is_not_charged(tmp_path, monkeypatch):
     await create_suspects(tmp_path, monkeypatch)
-    scan_dataset = partialmethod(Driver.scan_dataset, awaited_workers=frozenset({"absent"}))
-    monkeypatch.setattr(Driver, "scan_dataset", scan_dataset)
+    scan_dataset = Driver.scan_dataset
+
+    def await_absent_member(driver, dataset, _awaited_workers=None, *arguments, **options):
+        return scan_dataset(driver, dataset, frozenset({"absent"}), *arguments, **options)
+
+    monkeypatch.setattr(Driver, "scan_dataset", await_absent_member)
     monkeypatch.setattr(jobs, "_get_commit", lambda _: CommitRequest())
     monkeypatch.setattr(InventoryScan, "request_all_scans", lambda _: [])  # no reply is pending
     monkeypatch.setattr(WorkerRegistry, "is_recently_heard", lambda *_: True)

@@ -214,21 +214,23 @@ async def test_new_leader_reports_the_changes_of_a_retransmitted_commit(tmp_path
         )
 
 
-@pytest.mark.xfail(strict=True, raises=StoreFullError, reason="The reserve saves only 32 requests.")
 @pytest.mark.parametrize("is_job", [False, True])
 @run_in_event_loop
-async def test_full_store_reports_every_refusal(tmp_path, is_job):
+async def test_full_store_reports_32_refusals_and_then_that_it_is_full(tmp_path, is_job):
+    async def get_status(index):
+        if is_job:
+            return (await run_job(leader, replace(REFIT, request_id=f"{index:032}"))).status
+        request = CommitRequest(expect_rows=200, request_id=f"{index:032}")
+        return (await run_commit(leader, "claims", request, None)).status
+
     async with run_leader(store := SqliteStore(tmp_path)) as (leader, _):
         set_files(leader, worker="a")
         await run_job(leader)
         with patch_full_store(store):
-            for request_id in (f"{index:032}" for index in range(40)):
-                if is_job:
-                    outcome = await run_job(leader, replace(REFIT, request_id=request_id))
-                else:
-                    request = CommitRequest(expect_rows=200, request_id=request_id)
-                    outcome = await run_commit(leader, "claims", request, None)
-                assert outcome.status == "refused"
+            assert [await get_status(index) for index in range(32)] == ["refused"] * 32
+            with pytest.raises(StoreFullError):
+                await get_status(32)
+        assert await get_status(32) == "refused"
 
 
 @run_in_event_loop

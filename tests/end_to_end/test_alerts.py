@@ -148,7 +148,8 @@ def test_a_worker_that_missed_a_night(cluster):
     assert "3 ready" in status and f"Under-replicated blocks of {DATASET}: 1\n" in status
     returned = scrape_cluster(cluster)
     for _ in range(2):  # the second is a repeated request
-        commit = cluster.run_command("dataset", "commit", DATASET, "--idempotency-key", "key")
+        options = ("--idempotency-key", "key", *night[-2:])
+        commit = cluster.run_command("dataset", "commit", DATASET, *options)
         assert "Under-replicated blocks: 1;" in commit.stdout.splitlines()[-2]
 
     cluster.restart("coordinator-1")

@@ -27,6 +27,6 @@ def test_claim_free_month_in_a_middle_directory_breaks_the_limit(tmp_path, suffi
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         fit = cluster.client.fit("motor", "claims ~ age")
         write_months(4, seed=2)
-        cluster.client.commit_dataset("motor")
+        cluster.client.commit_dataset("motor", remove=["*/part-*"], expect_rows=720_000)
         options = ["--max-rate-change", "5%"]
         assert cluster.run_command("refit", fit.job_id, *options, exit_code=None).returncode == 3

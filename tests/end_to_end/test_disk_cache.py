@@ -78,7 +78,7 @@ def test_the_columns_of_a_rewritten_file_are_deleted(cluster, table):
     for index in range(2):
         path = cluster.data_root / f"w0/claims/{index}.parquet"
         write_table(rows.slice(index * ROW_COUNT, ROW_COUNT), path)
-    cluster.client.commit_dataset("claims")
+    cluster.client.commit_dataset("claims", remove=["*"], expect_rows=len(rows))
     assert_matches_pooled_fit(fit_model(cluster).document, rows, FORMULA)
     wait_until(lambda: old_entries.isdisjoint(list_entries(cluster)))
 
@@ -92,7 +92,7 @@ def test_merged_columns_are_deleted_with_any_of_their_files(cluster):
     wait_until(lambda: len(list_entries(cluster)) >= len(old_entries) + COLUMN_COUNT)
     merged_entries = set(list_entries(cluster)) - old_entries
     (directory / "small-4.parquet").unlink()
-    cluster.client.commit_dataset("claims", remove=["small-4.parquet"])
+    cluster.client.commit_dataset("claims", remove=["small-4.parquet"], expect_rows=150_000)
     fit_model(cluster)
     wait_until(lambda: merged_entries.isdisjoint(list_entries(cluster)))
     assert old_entries.issubset(list_entries(cluster))
@@ -101,7 +101,7 @@ def test_merged_columns_are_deleted_with_any_of_their_files(cluster):
 def test_a_removed_file_loses_its_columns_without_idle_time(cluster):
     entry_count = len(list_entries(cluster))
     (cluster.data_root / "w0/claims/1.parquet").unlink()
-    cluster.client.commit_dataset("claims", remove=["1.parquet"])
+    cluster.client.commit_dataset("claims", remove=["1.parquet"], expect_rows=ROW_COUNT)
     wait_until(lambda: fit_model(cluster) and len(list_entries(cluster)) <= entry_count / 2)
 
 

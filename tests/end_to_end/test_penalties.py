@@ -67,7 +67,7 @@ def test_commands_read_a_penalized_fit(deployment, name, tmp_path):
     cluster.run_command("report", paths[name], "--output", tmp_path / "report.html")
     page = (tmp_path / "report.html").read_text()
     assert "Complete and verified" in page and "Effective degrees of freedom" in page
-    assert ("confidence intervals" in page) == has_errors
+    assert ("posterior intervals" in page) == has_errors
     comparison = cluster.run_json("compare", paths[name], paths["lasso"])
     assert comparison["deviance_test"] is None
     assert any(entry["shift"] is not None for entry in comparison["coefficients"]) == has_errors

@@ -132,7 +132,7 @@ def test_month_without_claims_is_saved_and_exits_with_3(cluster, tmp_path):
     assert held.verify() == []
     cluster.client.refit(held, max_rate_change=0.05)  # each remedy of the message works
     write_block(cluster, "claim-free", "c", NEW)
-    cluster.client.commit_dataset("claim-free")
+    cluster.client.commit_dataset("claim-free", remove=["c.parquet"], expect_rows=len(frame))
     cluster.run_command(*words, "5%")
 
 

@@ -57,12 +57,14 @@ class Site:
         return list(self.get_store(worker).glob(f"{prefix}-*/{pattern}"))
 
     def deliver(self, frames):
+        replaced = [f"{name}.parquet" for name in frames if name in self.frames]
         self.frames |= frames
         for worker in WORKERS:
             for name, frame in frames.items():
                 self.get_path(worker, name).parent.mkdir(exist_ok=True)
                 frame.to_parquet(self.get_path(worker, name), index=False)
-        self.cluster.client.commit_dataset(self.dataset)
+        row_count = sum(map(len, self.frames.values()))
+        self.cluster.client.commit_dataset(self.dataset, remove=replaced, expect_rows=row_count)
 
     def refit(self, **options):
         """Check the next refit, and return the names of the files that its rounds read."""

@@ -50,7 +50,8 @@ def test_every_feature_and_model_option_is_drawn():
     assert set(FEATURE_OPTIONS) == set(~COMMAND_FEATURES)
     drawn = {name for options in FEATURE_OPTIONS.values() for name in options}
     options = {field.name for field in structs.fields(ModelSpecification)}
-    assert options - drawn == {"formula", "link", "power"}  # each model draws these
+    # Each model draws the first three, and `mean_bounds` changes no fit.
+    assert options - drawn == {"formula", "link", "power", "mean_bounds"}
 
 
 @pytest.mark.parametrize("features", PAIRS, ids=lambda features: features.name)

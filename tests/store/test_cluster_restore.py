@@ -110,9 +110,11 @@ def test_restart_on_sqlite_waits_for_a_majority_of_the_workers(cluster):
     assert read_status_error(cluster) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An old image has the same workers.")
 @pytest.mark.parametrize("was_paused", [False, True])
-def test_restart_on_sqlite_needs_only_one_worker_that_kept_running(cluster, was_paused):
+def test_restart_on_sqlite_with_one_worker_that_kept_running_needs_a_confirmation(
+    cluster, was_paused
+):
+    """An old image of the store would see the same workers."""
     if was_paused:
         cluster.pause("w0")
         time.sleep(3)
@@ -121,7 +123,11 @@ def test_restart_on_sqlite_needs_only_one_worker_that_kept_running(cluster, was_
     cluster.kill("w1")
     time.sleep(3 * was_paused)
     cluster.restart("coordinator-1")
-    wait_until(lambda: read_status_error(cluster) is None, timeout=20)
+    wait_until(lambda: read_status_error(cluster) != "unreachable")
+    wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
+    assert read_status_error(cluster) == "starting"
+    cluster.run_command("store", "confirm")
+    assert read_status_error(cluster) is None
 
 
 def restart_coordinators(cluster):
@@ -197,21 +203,28 @@ def test_failover_needs_only_one_worker(cluster):
         wait_until(lambda: cluster.client.get_status()["is_store_confirmed"])
 
 
-@pytest.mark.xfail(strict=True, reason="No connected node has a trace of the later write.")
-def test_old_image_is_detected_after_a_write_that_most_workers_missed(cluster, tmp_path):
+def test_next_delivery_reveals_an_old_image_that_no_node_can_detect(cluster, tmp_path):
+    """No connected node has a trace of the later commit, but the producer's next delivery has."""
+    cluster.run_command(*FIT[:-1])
     for name in ("w0", "w1", "coordinator-1"):
         cluster.kill(name)
     directory = cluster.get_node("coordinator-1").state_directory
     shutil.copytree(directory, tmp_path / "image")
     cluster.restart("coordinator-1")
     cluster.client.confirm_store()
-    cluster.client.create_dataset("later", 1)
+    header = {"format": 1, "dataset": "claims"}
+    for name, previous in (("monday", {}), ("tuesday", {"previous": "monday"})):
+        (tmp_path / name).write_text(json.dumps(header | {"name": name} | previous))
+    cluster.client.commit_dataset("claims", delivery=tmp_path / "monday")
     cluster.kill("coordinator-1")
     shutil.rmtree(directory)
     (tmp_path / "image").rename(directory)
     cluster.restart("w0", "w1", "coordinator-1")
-    wait_until(lambda: read_status_error(cluster) in (None, "store_behind"))
-    assert read_status_error(cluster) == "store_behind"
+    wait_until(lambda: read_status_error(cluster) is None)
+    words = ("dataset", "commit", "claims", "--delivery", tmp_path / "tuesday")
+    refusal = cluster.run_json(*words, exit_code=3)
+    assert [obstacle["code"] for obstacle in refusal["obstacles"]] == ["out_of_order"]
+    cluster.run_command(*words, tmp_path / "monday")
 
 
 def test_old_image_is_not_confirmed_by_a_running_worker_that_missed_a_write(cluster, tmp_path):
@@ -268,18 +281,10 @@ def test_old_image_is_not_confirmed_by_a_worker_that_was_cut_off(cluster, tmp_pa
     assert read_status_error(cluster) == "starting"
 
 
-@pytest.mark.parametrize(
-    "has_standbys",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, reason="On etcd, half of the workers suffice."),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_standbys", [False, True])
 @run_in_event_loop
-async def test_half_of_the_workers_do_not_confirm_an_old_image(tmp_path, has_standbys):
+async def test_half_of_the_workers_confirm_a_store_only_on_etcd(tmp_path, has_standbys):
+    """There, a rolling restart with one of two workers down leaves the same evidence."""
     async with open_repository(SqliteStore(tmp_path / "store")) as repository:
         await repository.create_dataset(DatasetCreation(name="claims", worker_count=2))
         blocks = {X.block_id: HeldBlock(X.block_id, X.path, X.row_count, ("other", "worker"))}
@@ -304,4 +309,4 @@ async def test_half_of_the_workers_do_not_confirm_an_old_image(tmp_path, has_sta
             has_standbys=has_standbys,
         )
         leader.handle_message(connections["worker"], registration, 0)
-        assert not leader._has_quorum()
+        assert leader._has_quorum() == has_standbys

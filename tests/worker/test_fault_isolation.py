@@ -156,18 +156,18 @@ async def test_kill_between_exchanges_keeps_the_record_of_progress(tmp_path):
         assert reply is REPLY
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only a later exchange clears an end."
-)
 @run_in_event_loop
-async def test_kills_do_not_fail_a_job_that_progresses_within_one_exchange(tmp_path):
+async def test_third_kill_within_one_exchange_fails_the_task_even_after_progress(tmp_path):
+    """The cause of a kill is unknown, and only a completed exchange clears it."""
+    replies = []
     for index in range(3):
         task = replace(TASK, index=index)
         await interrupt_tasks(tmp_path / "file", "run_job_task", [task])
         attempts = TaskAttempts(tmp_path / "file")
-        reply = await attempts.run_job_task(task, AsyncMock(return_value=REPLY))
+        replies.append(await attempts.run_job_task(task, AsyncMock(return_value=REPLY)))
         attempts._writer.shutdown()
-        assert reply is REPLY
+    assert replies[:2] == [REPLY, REPLY]
+    assert "3 times" in replies[2].message
 
 
 @run_in_event_loop

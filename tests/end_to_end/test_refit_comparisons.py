@@ -1,4 +1,4 @@
-"""Units, response conversions and periods of refits."""
+"""A refit's comparison with its previous fit: units, converted responses and new periods."""
 
 import numpy as np
 import pandas as pd
@@ -106,6 +106,6 @@ def test_replaced_rate_column_is_converted_to_a_count(tmp_path, dropped_columns)
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
         first = cluster.client.fit("motor", "rate ~ age", weights="months")
         write_rows(tmp_path, "old", rows.drop(columns=dropped_columns))
-        cluster.client.commit_dataset("motor")
+        cluster.client.commit_dataset("motor", remove=["old.parquet"], expect_rows=len(rows))
         second = cluster.client.fit("motor", "claims ~ age", exposure="months", previous=first)
     assert second.result.changes.rate_change == pytest.approx(0, abs=1e-3)
