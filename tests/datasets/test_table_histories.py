@@ -65,7 +65,8 @@ class HistoryChecker:
         history.events.append(("commit", silent_workers, options, messages or sorted(paths)))
         for table in history.tables:
             own_paths = {path for path in paths if path[0] == table.name}
-            first_index = 0 if table.has_rollback else table.committed_index
+            is_rolled_back = table.has_rollback and (request.tables or request.table_versions)
+            first_index = 0 if is_rolled_back else table.committed_index
             versions = [state.live_paths for state in table.states[first_index:]]
             self.require(own_paths in versions)
             table.committed_index = first_index + versions.index(own_paths)
@@ -131,25 +132,57 @@ class HistoryChecker:
             self.commit_after_copy()
 
 
-@pytest.mark.parametrize("operations", [ORDINARY_OPERATIONS, OPERATIONS], ids=["ordinary", "all"])
-@pytest.mark.parametrize("seed", range(scale_count(100)))
-def test_snapshot_has_one_version_of_each_table(dataset, seed, operations):
+@pytest.mark.parametrize(
+    ("seed", "has_conflicts"),
+    [
+        *((seed, False) for seed in range(scale_count(100))),
+        *((seed, True) for seed in {*range(scale_count(300)), 2038, 4570, 4837, 5201, 5455}),
+    ],
+)
+def test_snapshot_has_one_version_of_each_table(dataset, seed, has_conflicts):
     checker = HistoryChecker(dataset, seed)
     for _ in range(10):
-        checker.run_step(operations)
+        checker.run_step(OPERATIONS if has_conflicts else ORDINARY_OPERATIONS)
     checker.commit_after_copy()
 
 
-@pytest.mark.parametrize("seed", range(scale_count(40)))
+@pytest.mark.parametrize("seed", sorted({*range(scale_count(100)), 194, 659}))
+def test_lagging_copy_on_a_new_worker_is_no_shard(dataset, seed):
+    checker = HistoryChecker(dataset, seed)
+    history, generator = checker.history, checker.history.generator
+    table, operations = history.tables[0], sorted(set(OPERATIONS) - {"rebuild", "rollback"})
+    for _ in range(generator.randrange(3)):
+        history.apply_operation(table, generator.choice(operations))
+    history.copy_table(table, "a9")
+    directory = history.directories.pop("a9")
+    for _ in range(generator.randrange(3)):
+        history.apply_operation(table, generator.choice(operations))
+        checker.commit_after_copy()
+    history.apply_operation(table, generator.choice(["rebuild", generator.choice(operations)]))
+    history.update_replicas()
+    history.directories["a9"] = directory
+    table.workers.append("a9")
+    for _ in range(3):
+        checker.commit_during_copy()
+    checker.commit_after_copy()
+
+
+@pytest.mark.parametrize("seed", sorted({*range(scale_count(60)), 275}))
 def test_copy_without_a_log_is_only_a_holder(dataset, seed):
     checker = HistoryChecker(dataset, seed)
+    history, generator = checker.history, checker.history.generator
     for _ in range(10):
         checker.run_step(ORDINARY_OPERATIONS, ("all", "plain", "data"))
+        if generator.random() < 0.3:  # a failover
+            table = generator.choice(history.tables)
+            history.copy_table(table, table.workers[-1])
+            table.workers.reverse()
+            history.copy_table(table, table.workers[-1], "plain")
     checker.commit_after_copy()
 
 
 @pytest.mark.parametrize("operation", ["vacuum", "convert"])
-@pytest.mark.parametrize("seed", range(scale_count(40)))
+@pytest.mark.parametrize("seed", range(scale_count(60)))
 def test_replicas_may_write_logs_of_their_own(dataset, seed, operation):
     checker = HistoryChecker(dataset, seed)
     history = checker.history
@@ -161,7 +194,7 @@ def test_replicas_may_write_logs_of_their_own(dataset, seed, operation):
     checker.commit_after_copy()
 
 
-@pytest.mark.parametrize("seed", [*range(scale_count(40)), 920])
+@pytest.mark.parametrize("seed", sorted({*range(scale_count(60)), 124, 171, 685, 920}))
 def test_shards_may_join_and_exchange_replicas(dataset, seed):
     checker = HistoryChecker(dataset, seed)
     history, generator = checker.history, checker.history.generator
