@@ -37,6 +37,15 @@ A hold names the deliveries that broke a limit. Its blocks are derived from the 
 | The nightly script corrects some files of a held night | Hold while any of its blocks remains; judge the night again | The latter. The call states that it corrects this night, and the remaining blocks are scored alone |
 | Another model | Holds of the dataset; of the model; of the model and of those that have not passed the delivery | The last. A model that passed it has its own evidence, and a new model has none |
 
+The first version held only added blocks, for each commit, and ended a hold at the model's next published result. An independent
+tester (a model) published held rows in four ways: a removal had no blocks to hold; a rewrite of a compacted file counted as a
+correction; a hold that a backfill found was already ended; and the history's bound deleted the hold. Four more cases held correct
+deliveries. One rule replaced the cases: a hold is on one delivery's change, and ends only when that is accepted or undone. Removals
+count only if no limit finds the cause in the added files, since a corrected restatement never brings the old files back.
+
+After a restore, a backlog gives a delivery another snapshot id. An imported result is matched by its name and the digest of its rows.
+If the rows differ, as after a lost revert, it stays the previous result without a snapshot, which holds the next one.
+
 What remains: a producer removes exactly the held files, and writes their rows again in the same files as many correct rows. Its
 statement equals that of a correction with a new night, and the limits have their usual power against that one delivery.
 Likewise for a compaction of a bad delivery that no model has run. Running every delivery, and reverting a held one, avoids both.

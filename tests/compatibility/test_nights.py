@@ -54,7 +54,7 @@ def test_night_under_review_is_accepted_or_repeated_and_then_refitted(recorded):
 
 def test_night_under_review_holds_the_next_one(recorded):
     variables = {"MAX_RATE_CHANGE": "0.9", "MODEL_NAME": "frequency"}
-    assert "rows of delivery" in recorded.run_night("fits", 3, exit_code=3, **variables)
+    assert "changes of delivery" in recorded.run_night("fits", 3, exit_code=3, **variables)
     client = recorded.cluster.client
     documents = [client.download_model_result("frequency", name) for name in "12"]
     assert documents == [recorded.first, recorded.held]

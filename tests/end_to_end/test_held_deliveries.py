@@ -2,9 +2,10 @@
 
 import pandas as pd
 import pytest
+from deltalake import DeltaTable, write_deltalake
 
 from fewround import DeliveryWriter
-from tests.support.cluster import run_cluster
+from tests.support.cluster import run_cluster, wait_until
 from tests.support.runs import FORMULA, Portfolio, assert_is_pooled_fit, create_rows
 
 # Beside the history and one later night, the bad rows move no limit beyond its bound.
@@ -208,12 +209,112 @@ def test_declared_bounds_hold_a_delivery(portfolio):
     portfolio.run_delivery("4", create_rows(4), remove=["3"])
 
 
+@pytest.mark.parametrize("remedy", ["revert", "accept"])
+def test_held_removal_lasts_until_it_is_undone_or_accepted(portfolio, remedy):
+    portfolio.client.update_model(portfolio.get_name("a"), max_delivery_ratio=1e6)
+    portfolio.run_delivery("2", create_rows(2, 6000, rate=1.2))
+    portfolio.client.update_model(portfolio.get_name("a"), max_rate_change=0.06)
+    held = portfolio.run_delivery("3", remove=["2"], exit_code=3)["a"]
+    result = portfolio.run_delivery("4", create_rows(4, 60_000, rate=0.68), exit_code=3)["a"]
+    assert not portfolio.read_result("4")["changes"]["exceeds_max_rate_change"]
+    assert (list_held_names(result), result["hold"]) == (["3"], None)
+    if remedy == "revert":
+        portfolio.client.revert_delivery(portfolio.dataset, "3")
+    else:
+        portfolio.client.accept_job(result["job_id"])
+        assert portfolio.run("--snapshot", "3", exit_code=3)["a"]["job_id"] == held["job_id"]
+    portfolio.run_delivery("5", create_rows(5))
+
+
+def test_hold_outlives_the_history(portfolio, held_job_id):
+    portfolio.client.update_model(portfolio.get_name("a"), keep_count=1)
+    portfolio.run_delivery("3", create_later_rows(3), exit_code=3)
+    portfolio.client.revert_delivery(portfolio.dataset, "2")
+    for night in (4, 5):
+        portfolio.run_delivery(str(night), create_rows(night))
+    wait_until(lambda: portfolio.get_history() == {"2": "refused", "5": "published"})
+    wait_until(lambda: held_job_id not in {job["job_id"] for job in portfolio.client.list_jobs()})
+    for night in "232":
+        assert list_held_names(portfolio.run("--snapshot", night, exit_code=3)["a"]) == ["2"]
+
+
+def test_acceptance_outlives_the_history(portfolio, held_job_id):
+    portfolio.client.update_model(portfolio.get_name("a"), keep_count=1)
+    result = portfolio.run_delivery("3", create_later_rows(3), exit_code=3)["a"]
+    portfolio.client.accept_job(result["job_id"])
+    for night in (4, 5, 6):
+        portfolio.run_delivery(str(night), create_rows(night))
+        wait_until(lambda: len(portfolio.get_history()) == 1)
+
+
+def test_hold_that_a_backfill_finds_stops_later_nights(portfolio):
+    portfolio.commit_delivery("2", BAD_ROWS)
+    portfolio.create_model("late")
+    portfolio.run_delivery("3", create_later_rows(3), models=["late"])
+    portfolio.run("--snapshot", "1", models=["late"])
+    portfolio.run("--snapshot", "2", models=["late"], exit_code=3)
+    result = portfolio.run_delivery("4", create_rows(4), models=["late"], exit_code=3)["late"]
+    assert list_held_names(result) == list_held_names(portfolio.read_result("4", "late")) == ["2"]
+
+
+@pytest.mark.parametrize("cause", ["backlog", "bounds"])
+def test_only_the_cause_among_several_deliveries_is_held(portfolio, cause):
+    rows = BAD_ROWS
+    if cause == "bounds":
+        portfolio.client.update_model(portfolio.get_name("a"), mean_bounds={"age": [50, 57]})
+        rows = create_rows(2, 1500).eval("age = age + 10")
+    paths = [portfolio.deliver("2", rows), portfolio.deliver("3", create_later_rows(3))]
+    result = portfolio.run("--delivery", *paths, exit_code=3)["a"]
+    assert list(result["hold"]["deliveries"]) == ["2"]
+    portfolio.run_delivery("4", create_rows(4, 1500), remove=["2"])
+
+
+def test_only_a_restore_of_a_delta_table_undoes_its_held_rows(cluster, tmp_path):
+    def run_night(name, exit_code=3):
+        version = DeltaTable(portfolio.root).version()
+        portfolio.run("--name", name, "--table-version", version, exit_code=exit_code)
+
+    portfolio = Portfolio(cluster, tmp_path)
+    portfolio.create_model()
+    for name, rows, exit_code in (("1", HISTORY_ROWS, 0), ("2", BAD_ROWS, 3)):
+        write_deltalake(portfolio.root, rows, mode="append")
+        run_night(name, exit_code)
+    DeltaTable(portfolio.root).optimize.compact()
+    run_night("3")
+    DeltaTable(portfolio.root).update({"age": "age + 1"}, predicate="record = 10000017")
+    run_night("4")
+    DeltaTable(portfolio.root).restore(0)
+    run_night("5", exit_code=0)
+
+
+def test_import_does_not_publish_a_held_result(portfolio, held_job_id):
+    name, path = portfolio.get_name("a"), portfolio.directory / "2.json"
+    words = "run", portfolio.dataset, "--snapshot", "2", "--models", name, "--output", path
+    portfolio.cluster.run_command(*words, exit_code=3)
+    assert portfolio.client.import_nights(name, path.parent)[0]["status"] == "held"
+    portfolio.run_delivery("3", create_later_rows(3), exit_code=3)
+
+
+def test_removal_by_id_follows_a_revert_once_that_is_undone(portfolio):
+    portfolio.run_delivery("2", create_rows(2))
+    portfolio.run_delivery("3", create_rows(2, rate=0), remove=["2"], exit_code=3)
+    portfolio.client.revert_delivery(portfolio.dataset, "3")
+    with DeliveryWriter(portfolio.root, portfolio.dataset, "4", previous="3") as writer:
+        writer.remove_files("3/*", by_id=True)
+        writer.write_table(create_rows(2), "4")
+    words = portfolio.list_words("--delivery", writer.path)
+    assert "revert-NAME" in portfolio.cluster.run_command(*words, exit_code=3).stderr
+    portfolio.client.revert_delivery(portfolio.dataset, "revert-3")
+    portfolio.run("--delivery", writer.path)
+    assert portfolio.load_fit("4").nobs == len(HISTORY_ROWS) + len(create_rows(2))
+
+
 def test_other_fits_of_the_snapshot_say_so(portfolio, held_job_id):
     run_command, path = portfolio.cluster.run_command, portfolio.directory / "fit.json"
     text = run_command("fit", portfolio.dataset, "--formula", FORMULA, "--output", path).stdout
     run_command("report", path, "--output", path.with_suffix(".html"))
     for output in (text, path.with_suffix(".html").read_text()):
-        assert "rows of the held delivery" in output
+        assert "changes of the held delivery" in output
         assert held_job_id in output
     run_command("verify", path)
     earlier = portfolio.client.fit(portfolio.dataset, FORMULA, snapshot="1")

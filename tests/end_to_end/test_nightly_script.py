@@ -133,7 +133,7 @@ def test_reviewed_result_stays_until_it_is_accepted(nights, held):
         nights.cluster.client.delete_job(held["job_id"])
     nights.run_night(2, ACCEPT_JOB="other", exit_code=3, **STRICT_LIMIT)
     nights.write_file(3)
-    assert "rows of delivery '2'" in nights.run_night(3, exit_code=3)
+    assert "changes of delivery '2'" in nights.run_night(3, exit_code=3)
     assert nights.run_night(2, ACCEPT_JOB=held["job_id"], **STRICT_LIMIT) == held
     assert nights.run_night(3)["manifest"]["refit"]["job_id"] == held["job_id"]
 

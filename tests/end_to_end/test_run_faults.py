@@ -125,26 +125,31 @@ def test_nights_continue_after_the_restore_of_an_earlier_backup(tmp_path):
         assert (result["row_count"], result["changes"]["new_blocks"]) == (4 * ROW_COUNT, None)
 
 
-@pytest.mark.parametrize("is_same_delivery", [True, False])
-def test_import_recovers_the_results_that_a_restore_has_lost(tmp_path, is_same_delivery):
+@pytest.mark.parametrize("is_imported_first", [False, True])
+@pytest.mark.parametrize("recovery", ["singly", "backlog", "without its revert"])
+def test_import_recovers_the_results_that_a_restore_has_lost(tmp_path, recovery, is_imported_first):
     (tmp_path / "data/w0").mkdir(parents=True)
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        portfolio = Portfolio(cluster, tmp_path)
+        portfolio, paths = Portfolio(cluster, tmp_path), []
         portfolio.create_model("a")
         portfolio.run_delivery("1", create_rows(1))
         cluster.back_up_store(tmp_path / "1.zip")
-        expected = portfolio.run("--delivery", path := portfolio.deliver("2", create_rows(2)))["a"]
-        content = portfolio.get_path("2").read_bytes()
+        for night in (2, 3):
+            paths.append(portfolio.deliver(str(night), create_rows(night)))
+            expected = portfolio.run("--delivery", paths[-1])["a"]["job_id"]
+            if (night, recovery) == (2, "without its revert"):
+                cluster.client.revert_delivery(portfolio.dataset, "2")
         cluster.restore_store(tmp_path / "1.zip")
         words = "model", "import", portfolio.get_name("a"), portfolio.get_path("2").parent
-        assert [len(cluster.run_json(*words)["results"]) for _ in range(2)] == [1, 0]
-        if is_same_delivery:
-            assert portfolio.run("--delivery", path)["a"]["job_id"] == expected["job_id"]
-        else:
-            shutil.rmtree(portfolio.root / "2")
-            words = portfolio.list_words("--name", "2")
-            assert "No published file" in cluster.run_command(*words, exit_code=1).stderr
-        assert portfolio.get_path("2").read_bytes() == content
-        latest = cluster.client.get_model(portfolio.get_name("a"))["published"]
-        snapshot = cluster.client.get_dataset(portfolio.dataset)["snapshot"]
-        assert (latest["delivery"], latest["snapshot"]) == ("2", snapshot)
+        if is_imported_first:
+            assert len(cluster.run_json(*words)["results"]) == 2
+        for delivery in paths if recovery == "singly" else [paths]:
+            cluster.client.commit_dataset(portfolio.dataset, delivery=delivery)
+        cluster.run_command(*words)
+        exit_code = 3 * (recovery == "without its revert")
+        portfolio.run("--delivery", paths[-1], exit_code=exit_code)
+        assert portfolio.read_result("3")["job_id"] == portfolio.load_fit("3").job_id == expected
+        result = portfolio.run_delivery("4", create_rows(4), exit_code=exit_code)["a"]
+        assert ("lost delivery or revert" in (result["message"] or "")) == bool(exit_code)
+        assert portfolio.read_result("4")["manifest"]["refit"]["job_id"] == expected
+        assert list(portfolio.get_history()) == ["1", "2", "3", "4"]

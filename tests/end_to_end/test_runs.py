@@ -162,6 +162,25 @@ def test_only_a_new_specification_causes_a_new_fit(portfolio):
     assert portfolio.load_fit("4").result.manifest.refit.job_id == portfolio.load_fit("3").job_id
 
 
+def test_update_changes_only_the_options_that_it_has(portfolio):
+    name, path = portfolio.get_name("a"), portfolio.directory / "model.toml"
+    for options in (
+        ("--where", "age < 60", "--tolerance", 0.001),
+        ("--formula", "claims ~ age", "--order", 1),
+    ):
+        model = portfolio.cluster.run_json("model", "update", name, *options)
+    specification = [model["model"][key] for key in ("formula", "exposure", "where")]
+    assert specification == ["claims ~ age", "exposure", "age < 60"]
+    assert model["options"] == {"tolerance": 0.001, "order": 1}
+    assert portfolio.client.update_model(name, where=None)["model"]["where"] is None
+    with pytest.raises(ClientError, match="were"):
+        portfolio.client.update_model(name, were="age < 60")
+    path.write_text('formula = "claims ~ 1"')
+    assert not portfolio.cluster.run_json("model", "update", name, "--model", path)["model"][
+        "exposure"
+    ]
+
+
 def test_files_that_are_still_arriving_exit_with_75(portfolio):
     path = portfolio.deliver("2", create_rows(2))
     moved = (portfolio.root / "2").rename(portfolio.directory / "in-transit")
@@ -271,6 +290,8 @@ def test_invalid_requests_change_nothing(portfolio):
         (("run", dataset, "--delivery", path, "--dry-run"), 2, "publishes nothing"),
         (("run", dataset, "--delivery", path, "--output", path.with_name("o")), 2, "one model"),
         (("run", dataset, "--delivery", path, "--output-dir", path), 1, "exists"),
+        (("run", dataset, "--models", name, "--output", "a", "--output-dir", "."), 2, "pass one"),
+        (("run", dataset, "--name", "latest"), 2, "latest snapshot"),
         (("run", dataset, "--snapshot", "9"), 1, "no snapshot"),
         (("run", f"{dataset}-empty"), 2, "model create"),
         (("run", f"{dataset}-empty", "--models", name), 2, "has the dataset"),

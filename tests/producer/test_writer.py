@@ -177,3 +177,33 @@ def test_bad_arguments_are_refused_before_any_change(directory):
     with pytest.raises(ValueError, match="would count as a data file"):
         DeliveryWriter(directory, "claims", "n2", output=directory / "n2.jsonl")
     assert list_blocks(directory) == blocks
+
+
+@pytest.mark.parametrize("by_id", [False, True])
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_parts_in_one_directory_remove_only_the_earlier_files(directory, by_id, is_concurrent):
+    for _ in range(2):  # the second time is a repetition
+        writers = []
+        for index in range(2):
+            options = {"previous": "n1", "part_index": index, "part_count": 2}
+            writers.append(writer := DeliveryWriter(directory, "claims", "n2", **options))
+            assert writer.remove_files("month=1/*", by_id=by_id) == ["month=1/old.parquet"]
+            writer.write_table(TABLE, "month=1")
+            if not is_concurrent:
+                writer.close()
+        parts = [read_delivery(writer.close()) for writer in writers]
+        assert list_blocks(directory).keys() == {part.additions[0].path for part in parts}
+        assert [len(part.removals) for part in parts] == [by_id, 0]
+
+
+def test_full_list_retains_the_files_that_it_replaces(directory):
+    with DeliveryWriter(directory, "claims", "n2", previous="n1", full=True) as writer:
+        path = writer.write_table(TABLE, "month=2")
+    assert list(list_blocks(directory)) == [path]
+    assert (directory / "_retained/n2/month=1/old.parquet").exists()
+
+
+@pytest.mark.parametrize("name", ["latest", "ü" * 200], ids=["latest", "long"])
+def test_name_that_no_command_could_use_is_refused(directory, name):
+    with pytest.raises(ValueError, match="name"):
+        DeliveryWriter(directory, "claims", name)

@@ -124,8 +124,11 @@ def run_model_create(arguments: Namespace) -> int:
 
 def run_model_update(arguments: Namespace) -> int:
     settings = _collect_settings(arguments)
-    if any(getattr(arguments, key) is not None for key in ("model", *MODEL_OPTIONS)):
-        settings |= collect_model(arguments)
+    if arguments.model is not None:  # a model file states the whole model
+        settings |= collect_model(arguments) | {"replace": True}
+    else:
+        options = {key: getattr(arguments, key) for key in MODEL_OPTIONS}
+        settings |= {key: value for key, value in options.items() if value is not None}
     if not settings:
         raise UsageError("nothing would change: pass --model FILE.toml, a limit or --keep")
     model = create_client(arguments).update_model(arguments.name, **settings)

@@ -35,12 +35,24 @@ class ModelMethods(Connection):
         `settings` are the other keys of a model file, and `tolerance`, `order`, `design_from`,
         `max_rate_change` (0.05; None for no limit), `max_delivery_ratio` and `keep_count`.
         """
-        body = {"name": name, "dataset": dataset, "replace": replace}
-        return self._send_request("POST", "/v1/models", body | _encode_settings(formula, settings))
+        body, model = _encode_settings(settings)
+        body["model"] = omit_null_values({"formula": formula, **model})
+        body |= {"name": name, "dataset": dataset, "replace": replace}
+        return self._send_request("POST", "/v1/models", body)
 
-    def update_model(self, name: str, formula: str | None = None, **settings: Any) -> Document:
-        """Change the given `settings` of `create_model`. A `formula` replaces all model keys."""
-        body = _encode_settings(formula, settings)
+    def update_model(
+        self, name: str, formula: str | None = None, *, replace: bool = False, **settings: Any
+    ) -> Document:
+        """Change only the given `settings` of `create_model`. None removes a model option.
+
+        With `replace`, the model options that are not given return to their defaults.
+        """
+        body, model = _encode_settings(settings)
+        model |= {} if formula is None else {"formula": formula}
+        if replace:
+            body["model"] = omit_null_values(model)
+        elif model:
+            body["model_options"] = model
         return self._send_request("PATCH", _format_model_path(name), body)
 
     def get_model(self, name: str) -> Document:
@@ -201,15 +213,12 @@ def _format_model_path(name: str) -> str:
     return f"/v1/models/{quote_segment(name)}"
 
 
-def _encode_settings(formula: str | None, settings: Document) -> Document:
+def _encode_settings(settings: Document) -> tuple[Document, Document]:
+    """Return the request's fields, and the remaining `settings`, which are the model's options."""
     model = dict(settings)
     body = {key: model.pop(key) for key in _MODEL_SETTINGS if key in model}
     if "design_from" in model:
         body["design_from"] = encode_fit_reference(model.pop("design_from"))
     if options := omit_null_values({key: model.pop(key, None) for key in _FIT_OPTIONS}):
         body["options"] = options
-    if formula is not None:
-        body["model"] = omit_null_values({"formula": formula, **model})
-    elif model:
-        raise TypeError(f"{', '.join(model)} is no setting, or needs the model's formula too")
-    return body
+    return body, model

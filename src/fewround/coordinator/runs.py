@@ -332,12 +332,21 @@ class RunService:
     async def _run_job(self, run: _ActiveRun, name: str) -> ModelResult | _VerifiedFit:
         repository, request, target = self._repository, run.record.request, run.record.target
         await self._wait_for_earlier_runs(run, name)
+        await _retry_while_full(run, partial(self.models.locate_imports, name))
         existing = records.find_result(repository, name, target.delivery)
         if existing and existing.status == "held" and existing.job_id == request.accept_job:
             accept = partial(self.models.accept_job, existing.job_id or "", run.record.submitter)
             existing = (await _retry_while_full(run, partial(accept, [name])))[0]
         if existing and decisions.is_final(existing, target):
-            return replace(existing, position=target.position)
+            return existing
+        if existing and existing.status == "published":
+            message = (
+                f"Job {existing.job_id} is published under this name, and has other rows than the "
+                "delivery that was committed again after a restore. Run a later delivery."
+            )
+            return replace(
+                existing, status="refused", job_id=None, snapshot=target.snapshot, message=message
+            )
         history = records.list_results(repository, name)
         previous = decisions.find_previous_result(history, target)
         plan = decisions.plan_fit(records.get_model(repository, name), previous, request.new_fit)
@@ -433,7 +442,11 @@ class RunService:
             ]
             results = decisions.merge_results(stored, results, time.time())
             pairs = zip(results, stored, strict=True)
-            changed = [new for new, existing in pairs if new is not existing]
+            changed = [
+                new
+                for new, existing in pairs
+                if new is not existing and not (existing and existing.status == "published")
+            ]
             saved, finished = run.results | {result.model: result for result in results}, None
             if len(saved) == len(names := run.record.request.models):
                 finished = replace(run.record, results=tuple(saved[name] for name in names))

@@ -2,7 +2,8 @@
 
 import fcntl
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
@@ -16,6 +17,7 @@ from fewround.storage.path_encoding import join_path
 
 JOURNAL_DIRECTORY = "_deliveries"
 _PENDING_NAME = "pending.json"
+_FINISHED_NAME = "finished.json"
 
 
 class Plan(Struct, frozen=True):
@@ -40,7 +42,7 @@ class Journal:
         self.retained_directory = join_path(root / RETAINED_DIRECTORY, name)
         self.directory = join_path(root / JOURNAL_DIRECTORY, name) / str(part_index)
         self._pending_path = self.directory / _PENDING_NAME
-        self._finished_path = self.directory / "finished.json"
+        self._finished_path = self.directory / _FINISHED_NAME
         self.staging_directory = self.directory / "staging"
         self.delivery_path = self.directory / "delivery.jsonl"
 
@@ -54,6 +56,22 @@ class Journal:
         if not self._finished_path.exists():
             return None
         return msgspec.json.decode(self._finished_path.read_bytes(), type=Plan)
+
+    def list_other_plans(self) -> list[Plan]:
+        """Return the saved plans of the delivery's other parts that share this directory."""
+        plans = []
+        for directory in set(self.directory.parent.glob("*/")) - {self.directory}:
+            for name in (_PENDING_NAME, _FINISHED_NAME):  # in the order of their rename
+                with suppress(FileNotFoundError):
+                    plans.append(msgspec.json.decode((directory / name).read_bytes(), type=Plan))
+        return plans
+
+    @contextmanager
+    def exclude_other_parts(self) -> Iterator[None]:
+        """Wait until no other part of the delivery is making or executing its plan."""
+        with (self.directory.parent / "lock").open("ab") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            yield
 
     def execute_plan(self, plan: Plan) -> None:
         """Save `plan`, whose staged files are synced already, and make its renames."""

@@ -179,8 +179,9 @@ class DeliveryWriter:
             return self._output or self.path
         try:
             if self._finished_plan is None:
-                plan = self._create_plan()
-                self._journal.execute_plan(plan)
+                with self._journal.exclude_other_parts():
+                    plan = self._create_plan()
+                    self._journal.execute_plan(plan)
                 self._finished_plan = plan
             elif self._added_files or self._globs:
                 self._check_repetition(self._finished_plan)
@@ -194,9 +195,12 @@ class DeliveryWriter:
 
     @cached_property
     def _earlier_paths(self) -> list[str]:
-        if self._finished_plan:
-            return list(self._finished_plan.removed_files)
-        return find_files(self._directory)
+        """The files that preceded the delivery, whatever its other parts have done since."""
+        plan = self._finished_plan
+        paths = set(plan.removed_files if plan else find_files(self._directory))
+        others = self._journal.list_other_plans()
+        paths -= {addition.path for other in others for addition in other.delivery.additions}
+        return sorted(paths.union(*(other.removed_files for other in others)))
 
     def _is_kept(self, path: str) -> bool:
         """Return whether the file that is now at `path` is one of the additions."""
@@ -218,7 +222,14 @@ class DeliveryWriter:
         self._staged_files[path] = staged.name
 
     def _create_plan(self) -> Plan:
-        removed_paths = {path for path in self._matched_paths if not self._is_kept(path)}
+        is_whole = self._header.is_full_list and self._header.part_count == 1
+        matched_paths = self._earlier_paths if is_whole else self._matched_paths
+        removed_paths = {path for path in matched_paths if not self._is_kept(path)}
+        for other in self._journal.list_other_plans():
+            removed_paths -= {
+                *other.removed_files,
+                *(item.path for item in other.delivery.additions),
+            }
         for path in self._staged_files.keys() - removed_paths:
             if os.path.lexists(join_path(self._directory, path)):
                 raise FileExistsError(

@@ -5,7 +5,13 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 
 from fewround.errors import Reason
-from fewround.protocol.deliveries import Delivery, DeliveryName, RowIdentity, UploadedFile
+from fewround.protocol.deliveries import (
+    Delivery,
+    DeliveryName,
+    RowIdentity,
+    UploadedFile,
+    check_delivery_name,
+)
 from fewround.protocol.saved_fits import Identifier, SavedFit
 from fewround.protocol.schema import DatasetName, RowCount, parse_definition
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -15,6 +21,7 @@ IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=200)]
 RequestId = Annotated[str, Meta(min_length=32, max_length=200)]
 FitReference = Identifier | SavedFit  # a job id, or the content of a result file
 ColumnName = Annotated[str, Meta(min_length=1, max_length=1000)]
+KeyVersion = Annotated[int, Meta(ge=0, le=2**53)]
 WorkerCount = Annotated[int, Meta(ge=1, le=10**6)]
 JobState = Literal["queued", "running", "delayed", "complete", "refused", "cancelled", "failed"]
 FINAL_STATES = frozenset({"complete", "refused", "cancelled", "failed"})
@@ -51,6 +58,7 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     request_id: RequestId | None = None  # a job's commit has the job's id
 
     def __post_init__(self) -> None:
+        check_delivery_name(self.name)
         if (self.deliveries or self.delivery_files) and (
             names := [name for name in _RESOLVER_FIELDS if getattr(self, name)]
         ):
@@ -202,7 +210,7 @@ class DatasetCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     worker_local_paths: bool = False
     # The columns that identify a row. None keeps the present key; without one, all columns do.
     key_columns: Annotated[tuple[ColumnName, ...], Meta(max_length=100)] | None = None
-    key_version: int | None = None  # if set, the key changes only from this version
+    key_version: KeyVersion | None = None  # if set, the key changes only from this version
     row_identity: RowIdentity | None = None  # instead of `key_columns`; None keeps the present one
     require_deliveries: bool | None = None  # it disables the scan resolver; None keeps the setting
 

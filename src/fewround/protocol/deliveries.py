@@ -10,9 +10,18 @@ BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 # One path component, because a name is also part of `_retained/NAME/` and of `NAME.json`.
 DeliveryName = Annotated[str, Meta(pattern=r"\A[^./\x00-\x1f][^/\x00-\x1f]{0,199}\Z")]
 _SnapshotId = Annotated[str, Meta(min_length=1, max_length=200)]
+_MAXIMUM_NAME_BYTES = 250  # of the 255 that a file's name can have, ".json" takes the rest
 RETAINED_DIRECTORY = "_retained"
 # What identifies a row of a dataset without key columns. With "none", rows may repeat.
 RowIdentity = Literal["all_columns", "none"]
+
+
+def check_delivery_name(name: str | None) -> None:
+    """Raise `ValueError` for a `DeliveryName` that `--snapshot` or a file system could not take."""
+    if name == "latest":
+        raise ValueError("`name` must not be 'latest', which stands for the latest snapshot")
+    if name and len(name.encode(errors="replace")) > _MAXIMUM_NAME_BYTES:
+        raise ValueError(f"`name` has more than {_MAXIMUM_NAME_BYTES} bytes in UTF-8")
 
 
 class Addition(Struct, frozen=True, array_like=True, gc=False):

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from fewround.errors import suggest_match
 from fewround.limits import MAXIMUM_DELIVERY_CHANGE_COUNT
-from fewround.protocol.deliveries import Addition, Delivery
+from fewround.protocol.deliveries import Addition, Delivery, check_delivery_name
 from fewround.protocol.schema import parse_definition
 
 FORMAT_VERSION = 1
@@ -119,6 +119,7 @@ def create_header(fields: Mapping[str, Any]) -> Delivery:
     """Return a delivery with `fields`, or raise `DeliveryFormatError` with the field."""
     try:
         delivery = msgspec.convert(fields, Delivery)
+        check_delivery_name(delivery.name)
         for text in delivery.column_types.values():
             parse_definition(text)
     except ValueError as error:

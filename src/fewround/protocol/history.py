@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from fewround.protocol.api import ColumnName, RequestId, WorkerCount
+from fewround.protocol.api import ColumnName, KeyVersion, RequestId, WorkerCount
 from fewround.protocol.commit import Change
 from fewround.protocol.datasets import BlockId
 from fewround.protocol.deliveries import DeliveryName, RowIdentity
@@ -102,4 +102,4 @@ class DatasetAlteration(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     require_deliveries: bool | None = None
     key_columns: Annotated[tuple[ColumnName, ...], Meta(max_length=100)] | None = None
     row_identity: RowIdentity | None = None
-    key_version: int | None = None  # if set, the settings change only from this version
+    key_version: KeyVersion | None = None  # if set, the settings change only from this version

@@ -59,8 +59,8 @@ def list_broken_deliveries(changes: RefitChanges) -> list[str]:
 def describe_held_deliveries(deliveries: Iterable[HeldDelivery] | None) -> list[str]:
     """Return a sentence for each held delivery in a result's snapshot. Names are users' text."""
     return [
-        f"The snapshot has rows of the held delivery {held.delivery!r}, which broke a limit of"
-        f" model {held.model!r} in job {held.job_id} and was not accepted when this job ended."
+        f"The snapshot has the changes of the held delivery {held.delivery!r}, which broke a limit"
+        f" of model {held.model!r} in job {held.job_id} and was not accepted when this job ended."
         for held in deliveries or ()
     ]
 

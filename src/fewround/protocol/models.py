@@ -1,6 +1,6 @@
 """Registered models, their results and their runs, as the HTTP API and the store have them."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
@@ -42,7 +42,9 @@ class ModelUpdate(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """Each field that is set replaces the model's."""
 
     model: ModelSpecification | UnsetType = UNSET
-    options: FitOptions | UnsetType = UNSET
+    # These two change only the keys that they have. A null restores a key's default.
+    model_options: dict[str, Any] | UnsetType = UNSET
+    options: dict[str, Any] | UnsetType = UNSET
     design_from: FitReference | UnsetType | None = UNSET
     max_rate_change: _RateChange | UnsetType | None = UNSET
     max_delivery_ratio: _DeliveryRatio | UnsetType | None = UNSET
@@ -77,10 +79,11 @@ class RunTarget(Struct, frozen=True, kw_only=True):
 
 
 class Hold(Struct, frozen=True):
-    """The deliveries whose blocks made a result break a limit."""
+    """The deliveries whose changes made a result break a limit."""
 
     job_id: str  # of that result
     deliveries: dict[str, str]  # the snapshot of each
+    includes_removals: bool = False  # no limit has found the cause in their added files
 
 
 class ModelResult(RunTarget, frozen=True, kw_only=True):
@@ -94,9 +97,11 @@ class ModelResult(RunTarget, frozen=True, kw_only=True):
     is_transient: bool = False  # the cause may pass without a person
     hold: Hold | None = None  # that this delivery has opened
     held_deliveries: tuple[HeldDelivery, ...] = ()  # earlier holds that apply to this result
+    accepted_deliveries: tuple[str, ...] = ()  # the model's holds that its publication ends
     is_accepted: bool = False
     accepted_by: str | None = None  # the name of the acceptance's token, if it has one
     is_imported: bool = False  # the store has its document, but not its job
+    row_digest: str | None = None  # of the snapshot of an imported document
     byte_count: int = 0  # of its document
     recorded_at: float = 0.0  # Unix seconds
 

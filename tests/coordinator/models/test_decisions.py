@@ -6,7 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.coordinator.models import decisions
-from fewround.coordinator.models.holds import HoldTrace, Step, select_largest_blocks
+from fewround.coordinator.models.holds import (
+    ChangeTrace,
+    Step,
+    list_open_holds,
+    select_largest_blocks,
+)
 from fewround.protocol.models import Hold, ModelRecord, RunTarget
 from fewround.protocol.night_names import split_night_name
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -50,13 +55,14 @@ def create_step(added="", removed=""):
         ([("c", "az"), ("", "b"), ("", "c")], [True, True, False]),
         ([("c", "abz"), ("abz", "c"), ("", "ab")], [True, True, False]),  # reverts of both
         ([("c", "z"), ("", "ab")], [True, False]),  # a restatement of other files
+        ([("c", "abz"), ("d", "c")], [True, True]),  # a rewrite of the compacted file
+        ([("c", "abz"), ("rz", "c")], [True, False]),  # a restore of the earlier files
     ],
 )
 def test_trace_follows_the_held_blocks(steps, expected):
-    trace = HoldTrace({"s1"})
-    trace.apply_step("s1", 1, create_step("ab"))
+    trace = ChangeTrace(1, frozenset("ab"), set(), {"r"})
     for sequence, step in enumerate(steps, 2):
-        trace.apply_step(f"s{sequence}", sequence, create_step(*step))
+        trace.apply_step(sequence, create_step(*step))
     covered = [trace.covers_snapshot(sequence) for sequence in range(1, len(steps) + 2)]
     assert covered == [True, *expected]
 
@@ -67,15 +73,22 @@ def test_largest_blocks_have_the_replaced_rows():
     assert select_largest_blocks(blocks, 0) == set()
 
 
-def test_hold_ends_at_a_later_publication_and_everywhere_by_acceptance():
-    held = create_result(2, "held")
-    assert decisions.list_open_holds([held], 1) == []
-    results = [held, create_result(4), replace(create_result(3), model="b")]
-    assert [decisions.list_open_holds(results, item) for item in (3, 4)] == [[held], []]
-    later = create_result(4, "held", hold=None)
-    later = replace(later, held_deliveries=tuple(decisions.list_held_deliveries([held])))
-    assert decisions.list_open_holds([held, later], 5) == [held]
-    assert decisions.list_open_holds([held, decisions.accept_result(later, None)], 3) == []
+def test_held_removal_ends_when_its_blocks_are_back():
+    trace = ChangeTrace(1, frozenset(), set("rs"), set("rs"))
+    for sequence, added in enumerate("crs", 2):
+        trace.apply_step(sequence, create_step(added))
+    assert trace.end_sequence == 4
+
+
+def test_only_a_publication_that_covers_the_delivery_ends_its_hold():
+    held, later = (
+        create_result(2, "held"),
+        create_result(4, "held", hold=None, accepted_deliveries=("2",)),
+    )
+    accepted = decisions.accept_result(later, None)
+    for other in (create_result(4), later, replace(accepted, model="b")):
+        assert [hold.delivery for hold in list_open_holds([held, other])] == ["2"]
+    assert list_open_holds([held, accepted]) == []
 
 
 def test_job_key_changes_with_every_input_of_the_fit():
@@ -106,26 +119,33 @@ def test_published_result_is_final_and_an_atomic_group_waits_for_a_passing_cause
     assert all(new is old for new, old in zip(repeated, results, strict=True))
 
 
-def test_expiry_keeps_the_latest_published_result_and_every_later_hold():
+def test_expiry_keeps_the_latest_published_result_and_changes_no_hold():
+    def list_held_names(results):
+        return [hold.delivery for hold in list_open_holds(results)]
+
     generator = random.Random(0)
-    for _ in range(200):
-        statuses = generator.choices(["published", "held", "refused"], k=8)
-        history = [create_result(*item) for item in enumerate(statuses)]
-        expired = decisions.list_expired_results(history, 2, {"0"})
-        kept = [result for result in history if result not in expired]
-        assert kept[-2:] == history[-2:]
-        assert kept[0] == history[0]
+    for _ in range(500):
+        history = [
+            create_result(number, status, accepted_deliveries=(str(generator.randrange(8)),))
+            for number, status in enumerate(
+                generator.choices(["published", "held", "refused"], k=8)
+            )
+        ]
+        expired, rewritten = decisions.expire_results(history, 2, {"0"})
+        kept = {item.delivery: item for item in history if item not in expired}
+        kept = decisions.sort_results((kept | {item.delivery: item for item in rewritten}).values())
+        assert {"job0", "job6", "job7"} <= {result.job_id for result in kept}
         assert decisions.find_previous_result(kept) == decisions.find_previous_result(history)
-        holds = decisions.list_open_holds(history, 9)
-        assert decisions.list_open_holds(kept, 9) == holds
-        assert len(kept) <= 4 + len(holds)
+        assert list_held_names(kept) == list_held_names(history)
+        assert len(kept) <= 4 + len(list_held_names(history))
+        assert decisions.expire_results(kept, 2, {"0"}) == ([], [])
 
 
 @pytest.mark.parametrize(("byte_count", "expected"), [(464_000, 100), (2**22, 12), (10**8, 1)])
 def test_default_history_is_bounded_in_count_and_in_bytes(byte_count, expected):
     history = [create_result(number, byte_count=byte_count) for number in range(120)]
-    assert decisions.list_expired_results(history, None, ()) == history[:-expected]
-    assert decisions.list_expired_results(history, 110, ()) == history[:10]
+    assert decisions.expire_results(history, None, ())[0] == history[:-expected]
+    assert decisions.expire_results(history, 110, ())[0] == history[:10]
 
 
 def test_nights_sort_by_their_numbers():

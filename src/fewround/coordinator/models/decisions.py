@@ -8,6 +8,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from fewround.coordinator.models.holds import OpenHold, list_accepted_deliveries, list_open_holds
 from fewround.errors import abbreviate_names
 from fewround.limits import DEFAULT_KEEP_BYTES, DEFAULT_KEEP_COUNT
 from fewround.protocol.api import FitSubmission, JobStatus, RefitSubmission
@@ -17,12 +18,11 @@ from fewround.protocol.limits import (
     describe_causes,
     format_bound,
     format_value,
-    list_broken_deliveries,
     list_broken_limits,
 )
 from fewround.protocol.models import Hold, ModelRecord, ModelResult, RunRequest, RunTarget
 from fewround.protocol.night_names import split_night_name
-from fewround.protocol.results import HeldDelivery, RefitChanges
+from fewround.protocol.results import RefitChanges
 from fewround.protocol.saved_fits import SavedFit
 from fewround.store.records import DatasetRecord
 
@@ -155,56 +155,39 @@ def describe_unsuccessful_job(model: ModelRecord, target: RunTarget, job: JobSta
     return create_result(model, target, job_id=job.job_id, **fields)
 
 
-def list_open_holds(results: Collection[ModelResult], sequence: int) -> list[ModelResult]:
-    """Return the results whose holds can apply to the snapshot with `sequence`.
-
-    `results` are those of all models of a dataset. A hold ends when its model accepts it, and at
-    the first later snapshot for which that model has published a result.
-    """
-    holders = [item for item in results if item.hold and item.position[0] <= sequence]
-    published = [item for item in results if item.status == "published"] if holders else []
-
-    def ends_hold(later: ModelResult, holder: ModelResult) -> bool:
-        if later.model != holder.model or compute_order(later) < compute_order(holder):
-            return False
-        accepted_ids = {held.job_id for held in later.held_deliveries}
-        is_accepted = holder.hold is not None and holder.hold.job_id in accepted_ids
-        return is_accepted or later.position[0] <= sequence
-
-    return sort_results(
-        holder for holder in holders if not any(ends_hold(later, holder) for later in published)
-    )
-
-
-def list_held_deliveries(holders: Iterable[ModelResult]) -> list[HeldDelivery]:
-    return [
-        HeldDelivery(delivery=delivery, model=holder.model, job_id=holder.hold.job_id)
-        for holder in holders
-        if holder.hold
-        for delivery in holder.hold.deliveries
-    ]
-
-
-def is_same_night(holder: RunTarget, target: RunTarget) -> bool:
-    """Return whether `target` repeats or corrects the delivery of `holder`, and judges it again."""
-    return holder.delivery == target.delivery or bool(target.night and holder.night == target.night)
+def is_judged_again(hold: OpenHold, target: RunTarget) -> bool:
+    """Return whether a run of `target` with a previous result applies the limits to `hold` anew."""
+    holder = hold.holder
+    is_correction = target.night is not None and holder.night == target.night
+    return is_correction or target.delivery in (hold.delivery, holder.delivery)
 
 
 def select_applicable_holds(
-    holders: Iterable[ModelResult], plan: FitPlan, target: RunTarget
-) -> list[ModelResult]:
-    """Return those of `holders` that stop the model of `plan` at `target`.
+    holds: Iterable[OpenHold], plan: FitPlan, target: RunTarget, dataset: DatasetRecord
+) -> list[OpenHold]:
+    """Return those of `holds`, which cover the target's snapshot, that stop the model of `plan`.
 
     Another model's hold applies only if this model has limits, and has not passed that delivery.
     """
 
-    def is_applicable(holder: ModelResult) -> bool:
-        if is_same_night(holder, target) or compute_order(holder) > compute_order(target):
+    def is_applicable(hold: OpenHold) -> bool:
+        if plan.previous is None:
+            return hold.holder.model == plan.model.name or plan.model.has_limits
+        if is_judged_again(hold, target):
             return False
-        is_passed = plan.previous is not None and holder.position[0] <= plan.previous.position[0]
-        return holder.model == plan.model.name or (plan.model.has_limits and not is_passed)
+        is_passed = dataset.snapshots[hold.snapshot].sequence <= plan.previous.position[0]
+        return hold.holder.model == plan.model.name or (plan.model.has_limits and not is_passed)
 
-    return list(filter(is_applicable, holders))
+    return list(filter(is_applicable, holds))
+
+
+def list_blamed_paths(changes: RefitChanges) -> set[str]:
+    """Return the files that break a declared bound."""
+    return {mean.path for limit in list_broken_limits(changes) for mean in limit.means or ()}
+
+
+def is_cause_in_additions(changes: RefitChanges) -> bool:
+    return any(limit.files or limit.means for limit in list_broken_limits(changes))
 
 
 def judge_result(
@@ -212,44 +195,55 @@ def judge_result(
     target: RunTarget,
     job_id: str,
     changes: RefitChanges | None,
-    holders: Sequence[ModelResult],
-    new_deliveries: dict[str, str],
+    holds: Sequence[OpenHold],
+    dataset: DatasetRecord,
+    causes: dict[str, str],
 ) -> ModelResult:
     """Return the result of a verified fit.
 
-    `holders` have the applicable holds whose blocks are in the target's snapshot. `new_deliveries`
-    has the snapshot of each delivery since the previous result.
+    `holds` cover the target's snapshot. `causes` has the snapshot of each delivery that may have
+    broken a limit.
     """
-    held = tuple(list_held_deliveries(holders))
+    applicable = select_applicable_holds(holds, plan, target, dataset)
+    held = tuple(hold.describe() for hold in applicable)
     broken = list_broken_limits(changes) if changes else []
+    own = tuple(hold.delivery for hold in holds if hold.holder.model == plan.model.name)
     if not (held or broken):
-        return create_result(plan.model, target, status="published", job_id=job_id)
+        fields = {"status": "published", "job_id": job_id, "accepted_deliveries": own}
+        return create_result(plan.model, target, **fields)
     sentences = [
         f"{LIMIT_TITLES[limit.name]}: {format_value(limit)}, and the limit is"
         f" {format_bound(limit)}."
-        + (f" Largest in {causes}." if (causes := describe_causes(limit)) else "")
+        + (f" Largest in {files}." if (files := describe_causes(limit)) else "")
         for limit in broken
     ]
-    hold = None
+    if plan.previous and plan.previous.snapshot not in dataset.snapshots:
+        sentences.append(
+            f"The store has no snapshot with the rows of the previous result "
+            f"{plan.previous.delivery!r}. After a restore, look for a lost delivery or revert."
+        )
+    new_hold = None
     if held:  # a broken limit then says nothing about the later deliveries
         names = abbreviate_names(dict.fromkeys(repr(item.delivery) for item in held))
         models = abbreviate_names(dict.fromkeys(repr(item.model) for item in held))
-        sentences.insert(0, f"The snapshot has rows of delivery {names}, which {models} holds.")
-    elif changes and new_deliveries:
-        deviating = new_deliveries.keys() & list_broken_deliveries(changes) or new_deliveries
-        hold = Hold(
-            job_id, {key: new_deliveries[key] for key in new_deliveries if key in deviating}
+        sentences.insert(
+            0, f"The snapshot may have the changes of delivery {names}, which {models} holds."
         )
-        if list(hold.deliveries) != [target.delivery]:
-            sentences.append(f"The cause is in {abbreviate_names(map(repr, hold.deliveries))}.")
+    elif changes and causes:
+        new_hold = Hold(job_id, causes, includes_removals=not is_cause_in_additions(changes))
+        if list(causes) != [target.delivery]:
+            sentences.append(f"The cause is in {abbreviate_names(map(repr, causes))}.")
     return create_result(
         plan.model,
         target,
         status="held",
         job_id=job_id,
         message="\n".join(sentences),
-        hold=hold,
+        hold=new_hold,
         held_deliveries=held,
+        accepted_deliveries=tuple(
+            dict.fromkeys([*own, *(new_hold.deliveries if new_hold else ())])
+        ),
     )
 
 
@@ -272,9 +266,7 @@ def merge_results(
     `stored` has the present result of each of `verdicts`, for the same model and delivery.
     """
     pairs = [
-        (existing, replace(existing, position=verdict.position))
-        if existing and is_final(existing, verdict)
-        else (existing, verdict)
+        (existing, existing if existing and is_final(existing, verdict) else verdict)
         for existing, verdict in zip(stored, verdicts, strict=True)
     ]
     causes = [verdict for _, verdict in pairs if verdict.status != "published"]
@@ -289,13 +281,19 @@ def merge_results(
                 message=f"The run is atomic, and {names} has no published result.",
                 is_transient=all(cause.is_transient for cause in causes),
             )
-        if existing and verdict.status in ("refused", "failed"):  # it has not passed the delivery
-            result = replace(result, hold=existing.hold)
+        if existing and result.status != "published":  # only a publication ends a hold
+            result = replace(result, hold=_merge_holds(existing.hold, result.hold))
         if existing and replace(result, recorded_at=existing.recorded_at) == existing:
             results.append(existing)
         else:
             results.append(replace(result, recorded_at=now))
     return results
+
+
+def _merge_holds(earlier: Hold | None, later: Hold | None) -> Hold | None:
+    if not (earlier and later):
+        return earlier or later
+    return replace(later, deliveries=earlier.deliveries | later.deliveries)
 
 
 def accept_result(result: ModelResult, submitter: str | None) -> ModelResult:
@@ -311,25 +309,44 @@ def accept_result(result: ModelResult, submitter: str | None) -> ModelResult:
     )
 
 
-def list_expired_results(
+def expire_results(
     history: Sequence[ModelResult], keep_count: int | None, needed_deliveries: Collection[str]
-) -> list[ModelResult]:
-    """Return the results beyond the latest `keep_count` of the sorted `history`.
+) -> tuple[list[ModelResult], list[ModelResult]]:
+    """Return the results beyond the latest `keep_count` of the sorted `history`, and the rewritten.
 
-    The latest published result, each later hold and `needed_deliveries` never expire.
+    The latest published result, later holds and `needed_deliveries` never expire. An earlier
+    hold loses only its document, because a delayed run may still ask for its delivery.
     """
     if keep_count is None:
         totals = accumulate(result.byte_count for result in history[::-1][:DEFAULT_KEEP_COUNT])
         keep_count = max(sum(total <= DEFAULT_KEEP_BYTES for total in totals), 1)
     published = find_previous_result(history)
     first_later_index = history.index(published) + 1 if published else 0
-    return [
-        result
+    holders = {hold.holder.delivery for hold in list_open_holds(history)}
+    expired = {
+        result.delivery: result
         for index, result in enumerate(history[:-keep_count])
         if result is not published
-        and not (result.hold and index >= first_later_index)
+        and not (result.delivery in holders and (index >= first_later_index or not result.job_id))
         and result.delivery not in needed_deliveries
-    ]
+    }
+    accepted = {name for _, name in list_accepted_deliveries(expired.values())}
+    rewritten = []
+    for result in history:
+        if not result.hold or result.delivery in expired.keys() - holders:
+            continue
+        remaining = {
+            key: item for key, item in result.hold.deliveries.items() if key not in accepted
+        }
+        kept = replace(
+            result, hold=replace(result.hold, deliveries=remaining) if remaining else None
+        )
+        if result.delivery in expired:
+            message = "The result was held, and has expired. Its delivery is still held."
+            kept = replace(kept, status="refused", job_id=None, message=message, byte_count=0)
+        if kept != result:
+            rewritten.append(kept)
+    return list(expired.values()), rewritten
 
 
 def find_night_conflict(

@@ -1,8 +1,11 @@
-"""Which later snapshots have the rows of a held delivery. No I/O."""
+"""The rule of a hold: it lasts until its delivery's change is undone or accepted. No I/O."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
+
+from fewround.protocol.models import ModelResult
+from fewround.protocol.results import HeldDelivery
 
 
 class Step(NamedTuple):
@@ -10,6 +13,37 @@ class Step(NamedTuple):
 
     added: Mapping[str, int]
     removed: Mapping[str, int]
+
+
+class OpenHold(NamedTuple):
+    """One delivery that the hold of `holder` names, and that its model has not accepted."""
+
+    holder: ModelResult
+    delivery: str
+    snapshot: str  # that the delivery made
+    includes_removals: bool
+
+    def describe(self) -> HeldDelivery:
+        job_id = self.holder.hold.job_id if self.holder.hold else ""
+        return HeldDelivery(delivery=self.delivery, model=self.holder.model, job_id=job_id)
+
+
+def list_accepted_deliveries(results: Iterable[ModelResult]) -> set[tuple[str, str]]:
+    """Return each model with each delivery that one of its published `results` has settled."""
+    published = (result for result in results if result.status == "published")
+    return {(result.model, name) for result in published for name in result.accepted_deliveries}
+
+
+def list_open_holds(results: Sequence[ModelResult]) -> list[OpenHold]:
+    holders = [result for result in results if result.hold]
+    accepted = list_accepted_deliveries(results) if holders else set()
+    return [
+        OpenHold(holder, delivery, snapshot, hold.includes_removals)
+        for holder in holders
+        if (hold := holder.hold)
+        for delivery, snapshot in hold.deliveries.items()
+        if (holder.model, delivery) not in accepted
+    ]
 
 
 def select_largest_blocks(row_counts: Mapping[str, int], row_count: int) -> set[str]:
@@ -24,33 +58,47 @@ def select_largest_blocks(row_counts: Mapping[str, int], row_count: int) -> set[
 
 
 @dataclass(slots=True)
-class HoldTrace:
-    """The held blocks, followed through each snapshot from the first held delivery on."""
+class ChangeTrace:
+    """One delivery's change, followed through the later commits until it is undone.
 
-    pending_snapshots: set[str]  # of the held deliveries that it has not reached
-    sequence: int = 0  # of the last snapshot that it has followed
-    end_sequence: int | None = None  # of the first snapshot without a held block
-    _held_ids: set[str] = field(default_factory=set)
+    It is undone once no block can have its rows, and every block of `missing_ids` is back.
+    """
+
+    sequence: int  # of the last snapshot that it has followed
+    added_ids: frozenset[str]
+    missing_ids: set[str]  # the removals that are held too
+    former_ids: set[str]  # of removed blocks that never had the delivery's rows
+    end_sequence: int | None = None  # of the first snapshot in which it is undone
+    _suspect_ids: set[str] = field(default_factory=set)  # of all blocks that may have its rows
     _present_ids: set[str] = field(default_factory=set)
 
-    def apply_step(self, snapshot: str, sequence: int, step: Step) -> None:
-        """Follow the commit that made `snapshot`.
+    def __post_init__(self) -> None:
+        self._suspect_ids.update(self.added_ids)
+        self._present_ids.update(self.added_ids)
+        self._record_end()
 
-        A commit that removes held blocks together with others may have merged their rows, as a
-        compaction does, so its additions are held too. The replacements of held blocks alone are a
-        delivery like any other, which the limits judge again.
+    def apply_step(self, sequence: int, step: Step) -> None:
+        """Follow a commit. Its new blocks may have the rows of any block that it removes.
+
+        Only the replacements of nothing but the delivery's own blocks are no suspects: they cannot
+        have mixed its rows with earlier ones, so the limits judge them as they judged those.
         """
         removed_ids = self._present_ids.intersection(step.removed)
-        if snapshot in self.pending_snapshots or 0 < len(removed_ids) < len(step.removed):
-            self._held_ids.update(step.added)
-        self.pending_snapshots.discard(snapshot)
+        if removed_ids and not self.added_ids.issuperset(step.removed):
+            self._suspect_ids.update(step.added.keys() - self.former_ids)
+        self.former_ids.update(step.removed.keys() - self._suspect_ids)
         self._present_ids -= removed_ids
-        self._present_ids |= self._held_ids.intersection(step.added)
+        self._present_ids |= self._suspect_ids.intersection(step.added)
+        self.missing_ids.difference_update(step.added)
         self.sequence = sequence
-        if not (self._present_ids or self.pending_snapshots):
-            self.end_sequence = sequence
-            self._held_ids.clear()
+        self._record_end()
 
     def covers_snapshot(self, sequence: int) -> bool:
         """Return whether a snapshot that it has followed, or that is past its end, is held."""
         return self.end_sequence is None or sequence < self.end_sequence
+
+    def _record_end(self) -> None:
+        if not (self._present_ids or self.missing_ids):
+            self.end_sequence = self.sequence
+            self._suspect_ids.clear()
+            self.former_ids.clear()

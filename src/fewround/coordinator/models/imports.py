@@ -12,6 +12,7 @@ from fewround.programs.inference.sandwich import resolve_covariance
 from fewround.protocol.models import ModelRecord, ModelResult, ResultImport
 from fewround.protocol.results import FitResult, RefitChanges
 from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
+from fewround.results.manifests import compute_row_digest
 from fewround.results.verification import verify_result
 from fewround.store.records import DatasetRecord
 
@@ -42,6 +43,7 @@ def create_imported_result(
         status="published" if night.is_published else "held",
         job_id=fit.job_id,
         message=None if night.is_published else "The store lacks the snapshot of this result.",
+        row_digest=compute_row_digest(fit.manifest),
         is_imported=True,
     )
     return result, fit.changes

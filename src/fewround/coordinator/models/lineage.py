@@ -1,25 +1,29 @@
 """Reads a dataset's history to tell which delivery added a block, and which blocks are held."""
 
 import asyncio
+from collections.abc import Iterable, Set
 
-from fewround.coordinator.models.decisions import (
-    is_same_night,
-    list_held_deliveries,
+from fewround.coordinator.models import decisions
+from fewround.coordinator.models.holds import (
+    ChangeTrace,
+    OpenHold,
+    Step,
     list_open_holds,
+    select_largest_blocks,
 )
-from fewround.coordinator.models.holds import HoldTrace, Step, select_largest_blocks
 from fewround.coordinator.models.records import find_run, list_dataset_results
 from fewround.lru import LruCache
 from fewround.protocol.api import JobStatus
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.models import Hold, ModelResult
-from fewround.protocol.results import HeldDelivery
+from fewround.protocol.limits import list_broken_deliveries
+from fewround.protocol.results import HeldDelivery, RefitChanges
 from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
 _CACHED_BLOCK_COUNT = 2**20
 _CACHED_TRACE_COUNT = 1024
 _BLOCK_ID_BYTES = 16
+_LARGEST_SUFFIX = "/largest files"  # no delivery's name has a slash
 
 
 def list_new_deliveries(dataset: DatasetRecord, previous: str, snapshot: str) -> dict[str, str]:
@@ -49,7 +53,7 @@ class Lineage:
         self._repository = repository
         self._lock = asyncio.Lock()
         self._steps = LruCache[tuple[str, str], Step](_CACHED_BLOCK_COUNT, _count_blocks)
-        self._traces = LruCache[tuple[object, ...], HoldTrace](_CACHED_TRACE_COUNT)
+        self._traces = LruCache[tuple[object, ...], ChangeTrace](_CACHED_TRACE_COUNT)
 
     async def group_new_blocks(
         self, name: str, previous: str, snapshot: str
@@ -66,74 +70,93 @@ class Lineage:
         if len(deliveries) < 2:
             return {}
         groups: dict[str, frozenset[str]] = {}
-        backlog_ids: set[str] = set()
         earlier_ids: set[str] = set()
         for delivery, key in deliveries.items():
-            record = dataset.deliveries.get(delivery)
-            if record and record.is_superseded:
-                digests = record.added_ids.hex(" ", _BLOCK_ID_BYTES).split()
-                groups[delivery] = frozenset(digests)
-                backlog_ids.update(digests)
-            else:
-                async with self._lock:
-                    step = await self._load_step(dataset, key)
-                groups[delivery], backlog_ids = frozenset(step.added.keys() - backlog_ids), set()
-                row_count = sum(step.removed[key] for key in earlier_ids & step.removed.keys())
-                if row_count and row_count < sum(step.added.values()):
-                    largest = select_largest_blocks(step.added, row_count)
-                    groups[f"{delivery}/largest files"] = frozenset(largest)
-                earlier_ids.update(step.added)
+            async with self._lock:
+                step = await self._load_step(dataset, key)
+            groups[delivery] = _select_additions(dataset, delivery, key, step)
+            row_count = sum(step.removed[item] for item in earlier_ids & step.removed.keys())
+            if row_count and row_count < sum(step.added.values()):
+                largest = select_largest_blocks(step.added, row_count)
+                groups[f"{delivery}{_LARGEST_SUFFIX}"] = frozenset(largest)
+            earlier_ids.update(groups[delivery])
         return groups
 
-    async def list_present_deliveries(
-        self, name: str, previous: str, snapshot_id: str
+    async def find_causes(
+        self, name: str, previous: str, snapshot_id: str, changes: RefitChanges
     ) -> dict[str, str]:
-        """Return `list_new_deliveries` without those of several that have no block left."""
-        deliveries = list_new_deliveries(self._repository.datasets[name], previous, snapshot_id)
-        if not (groups := await self.group_new_blocks(name, previous, snapshot_id)):
-            return deliveries
-        snapshot = await self._repository.load_snapshot(name, snapshot_id)
-        return await asyncio.to_thread(
-            lambda: {
-                delivery: key
-                for delivery, key in deliveries.items()
-                if any(map(snapshot.has_block, groups[delivery]))
-            }
-        )
+        """Return the snapshot of each delivery since `previous` that may have broken a limit."""
+        dataset = self._repository.datasets[name]
+        deliveries = list_new_deliveries(dataset, previous, snapshot_id)
+        blamed = {item.removesuffix(_LARGEST_SUFFIX) for item in list_broken_deliveries(changes)}
+        if paths := decisions.list_blamed_paths(changes):
+            snapshot = await self._repository.load_snapshot(name, snapshot_id)
+            for delivery, ids in (await self.group_new_blocks(name, previous, snapshot_id)).items():
+                if await asyncio.to_thread(_has_any_path, snapshot, ids, paths):
+                    blamed.add(delivery)
+        includes_removals = not decisions.is_cause_in_additions(changes)
+        sequence = dataset.snapshots[snapshot_id].sequence
+        return {
+            delivery: key
+            for delivery, key in deliveries.items()
+            if (delivery in blamed or blamed.isdisjoint(deliveries))
+            and await self._has_change(dataset, delivery, key, includes_removals, sequence)
+        }
 
-    async def list_holders(self, name: str, snapshot: str) -> list[ModelResult]:
-        """Return the results, of any model, whose held blocks are in `snapshot`."""
+    async def list_holds(self, name: str, snapshot: str) -> list[OpenHold]:
+        """Return the holds, of any model, whose changes `snapshot` may have."""
         dataset = self._repository.datasets[name]
         sequence = dataset.snapshots[snapshot].sequence
-        holders = list_open_holds(list_dataset_results(self._repository, name), sequence)
+        results = decisions.sort_results(
+            item
+            for item in list_dataset_results(self._repository, name)
+            if item.hold or item.accepted_deliveries
+        )
         return [
-            holder
-            for holder in holders
-            if holder.hold and await self._is_held(dataset, holder.hold, sequence)
+            hold
+            for hold in list_open_holds(results)
+            if await self._has_change(
+                dataset, hold.delivery, hold.snapshot, hold.includes_removals, sequence
+            )
         ]
 
     async def list_held_deliveries(self, job: JobStatus) -> list[HeldDelivery] | None:
-        """Return the holds in the job's snapshot, except one that this job judges again."""
-        holders = await self.list_holders(job.dataset, job.snapshot)
+        """Return the holds on the job's snapshot, except those that this job judges again."""
+        holds = await self.list_holds(job.dataset, job.snapshot)
         run = find_run(self._repository, job.request_id) if job.model else None
-        others = (
-            holder
-            for holder in holders
-            if not (run and holder.model == job.model and is_same_night(holder, run.target))
-        )
-        return list_held_deliveries(others) or None
+        return [
+            hold.describe()
+            for hold in holds
+            if not (
+                run
+                and hold.holder.model == job.model
+                and decisions.is_judged_again(hold, run.target)
+            )
+        ] or None
 
-    async def _is_held(self, dataset: DatasetRecord, hold: Hold, sequence: int) -> bool:
-        snapshots = set(hold.deliveries.values())
-        first = min(dataset.snapshots[snapshot].sequence for snapshot in snapshots)
-        key = dataset.name, first, *sorted(snapshots)
+    async def _has_change(
+        self,
+        dataset: DatasetRecord,
+        delivery: str,
+        snapshot: str,
+        includes_removals: bool,
+        sequence: int,
+    ) -> bool:
+        """Return whether the change that `delivery` made in `snapshot` lasts until `sequence`."""
+        first = dataset.snapshots[snapshot].sequence
+        if sequence < first:
+            return False
+        key = dataset.name, first, snapshot, delivery, includes_removals
         async with self._lock:
             if (trace := self._traces.get_value(key)) is None:
-                self._traces.put_value(key, trace := HoldTrace(snapshots, first - 1))
-            for snapshot, record in list(dataset.snapshots.items()):
+                step = await self._load_step(dataset, snapshot)
+                added_ids = _select_additions(dataset, delivery, snapshot, step)
+                missing_ids = set(step.removed if includes_removals else ())
+                trace = ChangeTrace(first, added_ids, missing_ids, set(step.removed))
+                self._traces.put_value(key, trace)
+            for later, record in list(dataset.snapshots.items()):
                 if trace.end_sequence is None and trace.sequence < record.sequence <= sequence:
-                    step = await self._load_step(dataset, snapshot)
-                    trace.apply_step(snapshot, record.sequence, step)
+                    trace.apply_step(record.sequence, await self._load_step(dataset, later))
         return trace.covers_snapshot(sequence)
 
     async def _load_step(self, dataset: DatasetRecord, snapshot_id: str) -> Step:
@@ -147,6 +170,24 @@ class Lineage:
         step = await asyncio.to_thread(_compare_snapshots, parent, snapshot)
         self._steps.put_value((dataset.name, snapshot_id), step)
         return step
+
+
+def _select_additions(
+    dataset: DatasetRecord, delivery: str, snapshot: str, step: Step
+) -> frozenset[str]:
+    """Return the additions of `step`, which made `snapshot`, that are those of `delivery`."""
+    backlog = {
+        record.name: record.added_ids.hex(" ", _BLOCK_ID_BYTES).split()
+        for record in dataset.deliveries.values()
+        if record.is_superseded and record.snapshot == snapshot
+    }
+    if delivery in backlog:
+        return frozenset(step.added.keys() & backlog[delivery])
+    return frozenset(step.added).difference(*backlog.values())
+
+
+def _has_any_path(snapshot: Snapshot, block_ids: Iterable[str], paths: Set[str]) -> bool:
+    return any(block and block.path in paths for block in map(snapshot.get_block, block_ids))
 
 
 def _compare_snapshots(parent: Snapshot, snapshot: Snapshot) -> Step:

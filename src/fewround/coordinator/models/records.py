@@ -121,8 +121,9 @@ async def load_document(repository: Repository, result: ModelResult) -> bytes:
 
 
 async def load_saved_fit(repository: Repository, result: ModelResult) -> SavedFit:
-    content = await load_document(repository, result)
-    return extract_saved_fit(msgspec.json.decode(content, type=FitResult))
+    """Return the result's fit. An imported one may know its snapshot under another id."""
+    fit = msgspec.json.decode(await load_document(repository, result), type=FitResult)
+    return msgspec.structs.replace(extract_saved_fit(fit), snapshot=result.snapshot)
 
 
 @serialize_write
@@ -145,6 +146,7 @@ async def save_results(
     results: Sequence[ModelResult],
     imports: Mapping[str, bytes] = {},
     finished_run: RunRecord | None = None,
+    use_reserve: bool = False,
 ) -> None:
     """Write all in one transaction. `imports` has the documents of new imported `results`."""
     replaced = (find_result(repository, result.model, result.delivery) for result in results)
@@ -154,7 +156,7 @@ async def save_results(
     }
     if finished_run:
         written[_format_run_key(finished_run)] = finished_run
-    await repository.write_records(written, sorted(unused), blobs=imports)
+    await repository.write_records(written, sorted(unused), blobs=imports, use_reserve=use_reserve)
 
 
 @serialize_write

@@ -6,7 +6,8 @@ import time
 from collections.abc import Sequence
 from typing import Any
 
-from msgspec import UNSET
+import msgspec
+from msgspec import UNSET, Struct
 from msgspec.structs import asdict, replace
 
 from fewround.coordinator import catalog
@@ -35,6 +36,8 @@ from fewround.store.audit_lines import audit_write
 from fewround.store.records import format_import_key
 from fewround.store.repository import Repository
 
+_SETTING_NAMES = [name for name in ModelUpdate.__struct_fields__ if name != "model_options"]
+
 
 class ModelRegistry:
     """`lock` spans each decision about a model and the write that follows it."""
@@ -55,7 +58,7 @@ class ModelRegistry:
     async def create_model(self, creation: ModelCreation, submitter: Submitter) -> None:
         """Register a model. A repetition changes nothing."""
         catalog.get_dataset(self._repository, creation.dataset)
-        settings = {key: getattr(creation, key) for key in ModelUpdate.__struct_fields__}
+        settings = {key: getattr(creation, key) for key in _SETTING_NAMES}
         async with self.lock:
             if existing := records.find_model(self._repository, creation.name):
                 await self._replace_model(existing, creation, settings, submitter)
@@ -76,6 +79,10 @@ class ModelRegistry:
         settings = {key: value for key, value in asdict(update).items() if value is not UNSET}
         async with self.lock:
             existing = records.get_model(self._repository, name)
+            if options := settings.pop("model_options", None):
+                settings["model"] = _merge_options(settings.get("model", existing.model), options)
+            if "options" in settings:
+                settings["options"] = _merge_options(existing.options, settings["options"])
             await self._save_update(
                 existing, await self._apply_settings(existing, settings), submitter
             )
@@ -127,13 +134,18 @@ class ModelRegistry:
                 return existing
             dataset = self._repository.datasets[model.dataset]
             result, changes = await asyncio.to_thread(create_imported_result, model, dataset, night)
+            for other in records.list_results(self._repository, name):
+                if (other.job_id, other.status) == (result.job_id, "held"):
+                    return other  # `run --output` may have written it; only an acceptance publishes
             if result.status == "held" and result.snapshot in dataset.snapshots:
                 previous = decisions.find_previous_result(
                     records.list_results(self._repository, name), result
                 )
                 plan = decisions.plan_fit(model, previous, is_new_fit=False)
                 judged = await self.judge_result(plan, result, result.job_id or "", changes)
-                result = replace(judged, version=result.version, is_imported=True)
+                result = replace(
+                    judged, version=result.version, is_imported=True, row_digest=result.row_digest
+                )
             result = replace(result, byte_count=len(night.content or ""), recorded_at=time.time())
             key, imports = format_import_key(result), {}
             if night.content and await self._repository.read_blob(key) is None:
@@ -141,21 +153,49 @@ class ModelRegistry:
             fields = {"model": name, "delivery": result.delivery, "status": result.status}
             with audit_write("result_imported", submitter=submitter.name, **fields):
                 await records.save_results(self._repository, [result], imports)
-            return result
+            await self._locate_imports(name)
+            return records.find_result(self._repository, name, night.delivery) or result
 
     async def judge_result(
         self, plan: decisions.FitPlan, target: RunTarget, job_id: str, changes: RefitChanges | None
     ) -> ModelResult:
         """Return a verified fit as published or held. The caller has `lock`."""
         dataset = self._repository.datasets[plan.model.dataset]
-        holders = await self._lineage.list_holders(dataset.name, target.snapshot)
-        holders = decisions.select_applicable_holds(holders, plan, target)
-        deliveries = {}
+        holds = await self._lineage.list_holds(dataset.name, target.snapshot)
+        causes = {}
         if plan.previous and changes and changes.exceeds_max_rate_change:
-            deliveries = await self._lineage.list_present_deliveries(
-                dataset.name, plan.previous.snapshot, target.snapshot
+            causes = await self._lineage.find_causes(
+                dataset.name, plan.previous.snapshot, target.snapshot, changes
             )
-        return decisions.judge_result(plan, target, job_id, changes, holders, deliveries)
+        return decisions.judge_result(plan, target, job_id, changes, holds, dataset, causes)
+
+    async def locate_imports(self, name: str) -> None:
+        async with self.lock:
+            await self._locate_imports(name)
+
+    async def _locate_imports(self, name: str) -> None:
+        """Place each imported result whose delivery was committed again after a restore.
+
+        It gets that delivery's snapshot only if the rows are the same. The caller has `lock`.
+        """
+        model = records.get_model(self._repository, name)
+        dataset = self._repository.datasets[model.dataset]
+        for result in records.list_results(self._repository, name):
+            if not (result.row_digest and result.position[0] < 0):
+                continue
+            snapshot_id = result.snapshot
+            if delivery := dataset.deliveries.get(result.delivery):
+                snapshot = await self._repository.load_snapshot(dataset.name, delivery.snapshot)
+                if f"{snapshot.table.row_digest:016x}" == result.row_digest:
+                    snapshot_id = snapshot.id
+                position = dataset.snapshots[snapshot.id].sequence, delivery.sequence
+            elif snapshot_id in dataset.snapshots:
+                target = decisions.create_imported_target(dataset, snapshot_id, result.delivery)
+                position = target.position
+            else:
+                continue
+            located = replace(result, snapshot=snapshot_id, position=position)
+            await records.save_results(self._repository, [located])
 
     async def delete_expired_results(self, name: str) -> list[str]:
         """Delete the results beyond the model's `keep_count`, and return the ids of their jobs."""
@@ -167,8 +207,12 @@ class ModelRegistry:
             # The client of the last run may not have exported its results yet.
             needed = {run.target.delivery for run in runs if run.results is None or run is runs[-1]}
             history = records.list_results(self._repository, name)
-            expired = decisions.list_expired_results(history, model.keep_count, needed)
-            await records.delete_results(self._repository, expired)
+            expired, rewritten = decisions.expire_results(history, model.keep_count, needed)
+            for result in rewritten:
+                await records.save_results(self._repository, [result], use_reserve=True)
+            kept = {result.delivery for result in rewritten}
+            deleted = [result for result in expired if result.delivery not in kept]
+            await records.delete_results(self._repository, deleted)
             return [result.job_id for result in expired if result.job_id and not result.is_imported]
 
     async def _replace_model(
@@ -224,3 +268,12 @@ class ModelRegistry:
         if present and compute_fits_digest({"": present}) == compute_fits_digest({"": reference}):
             return present
         return reference
+
+
+def _merge_options(present: Struct, options: dict[str, Any]) -> Struct:
+    """Return `present` with `options`, in which None stands for a field's default."""
+    fields = {key: item for key, item in (asdict(present) | options).items() if item is not None}
+    try:
+        return msgspec.convert(fields, type(present))
+    except msgspec.ValidationError as error:
+        raise ApiError("invalid_request", f"Invalid request body: {error}") from None
