@@ -12,8 +12,9 @@ from fewround.columns.construction import convert_column, slice_column
 from fewround.columns.definitions import extend_definition
 from fewround.columns.hashing import hash_rows
 from fewround.errors import RefusalError
-from fewround.model.design.column_types import ConversionError, convert_to_type
+from fewround.model.design.column_types import convert_to_type
 from fewround.model.design.saved import load_model
+from fewround.model.design.stored_types import ConversionError
 from fewround.protocol.schema import ColumnDefinition, ColumnType, format_type, parse_definition
 from tests.support.blocks import expand_column
 from tests.support.fits import create_policies, fit_locally

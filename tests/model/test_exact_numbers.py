@@ -13,7 +13,8 @@ from fewround.columns.construction import concatenate_columns, convert_column
 from fewround.columns.row_loops import restore_decimals
 from fewround.errors import RefusalError
 from fewround.expressions.operands import EvaluationError
-from fewround.model.design.column_types import ConversionError, convert_to_type
+from fewround.model.design.column_types import convert_to_type
+from fewround.model.design.stored_types import ConversionError
 from fewround.protocol.schema import ColumnType
 from tests.support.blocks import expand_column
 from tests.support.designs import bind_tables

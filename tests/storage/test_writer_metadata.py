@@ -14,10 +14,11 @@ from msgspec.structs import replace
 from fewround.cli.main import main
 from fewround.columns.construction import convert_column
 from fewround.errors import RefusalError
-from fewround.model.design.column_types import ConversionError, interpret_column
+from fewround.model.design.column_types import interpret_column
 from fewround.model.design.design import Roles
 from fewround.model.design.saved import load_model
 from fewround.model.design.selection import ColumnPlan
+from fewround.model.design.stored_types import ConversionError
 from fewround.notebook.functions import fit
 from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema, parse_definition
 from fewround.storage.reader import BlockUnavailableError

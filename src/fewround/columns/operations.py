@@ -59,7 +59,12 @@ def mark_nan_as_null(column: Column) -> Column:
     entries = get_entries(column)
     if entries.dtype.kind != "f" or column.bounds is not None or not np.isnan(entries.min()):
         return column
-    rows = expand_entries(column, np.isnan(entries))
+    return mark_nulls(column, np.isnan(entries))
+
+
+def mark_nulls(column: Column, is_null: NDArray[np.bool_]) -> Column:
+    """Return `column` with a null in each row whose entry in `get_entries(column)` `is_null`."""
+    rows = expand_entries(column, is_null)
     nulls = rows if column.nulls is None else rows | column.nulls
     return replace(column, nulls=nulls if nulls.any() else None, is_dictionary_exact=False)
 

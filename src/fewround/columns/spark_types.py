@@ -8,7 +8,6 @@ import msgspec
 import pyarrow as pa
 
 from fewround.columns.logical_types import CHAR, get_column_kind, mark_stored_type
-from fewround.protocol.schema import decode_schema, encode_schema
 
 SPARK_KEY_PREFIX = b"org.apache.spark."
 _SCHEMA_KEY = SPARK_KEY_PREFIX + b"sql.parquet.row.metadata"
@@ -68,15 +67,3 @@ def mark_spark_types(schema: pa.Schema, metadata: dict[bytes, bytes] | None) -> 
             if get_column_kind(schema.field(index).type) == kind:
                 schema = schema.set(index, mark_stored_type(schema.field(index), type_name))
     return schema
-
-
-@lru_cache(1024)
-def apply_table_types(file_schema: bytes, table_schema: str) -> bytes:
-    """Return the encoded `file_schema` with the `table_type` of each column of a Delta table."""
-    types = {name.lower(): item for name, item in parse_spark_types(table_schema).items()}
-    return encode_schema(
-        {
-            name: msgspec.structs.replace(definition, table_type=types.get(name.lower(), ""))
-            for name, definition in decode_schema(file_schema).items()
-        }
-    )

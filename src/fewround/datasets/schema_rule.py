@@ -53,13 +53,13 @@ class SchemaChange:
 
     def __init__(self, difference: Difference) -> None:
         self._difference = difference
-        # By worker, the schema of all its files, or None if they have several.
-        self._single_schemas = {
-            worker: None if len(schemas) > 1 else b"".join(schemas)
-            for worker, inventory in difference.replicas.inventories.items()
-            for schemas in [set(inventory.schemas) - {b""}]
-        }
-        self._has_schemas = any(x != b"" for x in self._single_schemas.values())
+        # By worker, the distinct encoded schemas of its files.
+        inventories = difference.replicas.inventories
+        self._schemas = {worker: set(item.schemas) - {b""} for worker, item in inventories.items()}
+        self._table_schemas = set[bytes]().union(
+            *(self._schemas[worker] for worker, item in inventories.items() if item.is_table)
+        )
+        self._has_schemas = any(self._schemas.values())
         self._declared = {
             name: parse_definition(text) for name, text in difference.request.column_types.items()
         }
@@ -67,10 +67,6 @@ class SchemaChange:
         self._delivered = self._list_definitions(
             difference.replicas.blocks.select_items(difference.added)
         )
-        inventories = difference.replicas.inventories.values()
-        self._table_schemas = {
-            x for item in inventories if item.is_table for x in item.schemas if x
-        }
         self._kept = {
             name: item
             for name, item in self._find_kept_definitions().items()
@@ -252,8 +248,8 @@ class SchemaChange:
         replicas = self._difference.replicas
         if not block.row_count:
             return b""
-        if schema := self._single_schemas[block.holders[0]]:
-            return schema
+        if len(own_schemas := self._schemas[block.holders[0]]) == 1:
+            return next(iter(own_schemas))
         for worker, file in replicas.iterate_files(key) if self._has_schemas else ():
             if schemas := replicas.inventories[worker].schemas:
                 return schemas[file.schema_index]

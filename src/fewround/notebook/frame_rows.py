@@ -19,7 +19,7 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FRAME_BLOCK_ID
 from fewround.protocol.rows import Batch, Categories, Column
 from fewround.resources import count_usable_cores
-from fewround.storage.categoricals import is_marked_categorical
+from fewround.storage.categoricals import list_categoricals
 
 _BATCH_ROW_COUNT = 2**20
 _MAXIMUM_THREAD_COUNT = 8  # more would contend for the interpreter lock
@@ -50,9 +50,8 @@ class Frame:
         for name in column_names:
             table = self._get_table(name)
             is_dictionary = pa.types.is_dictionary(table[name].type)
-            if (is_dictionary and self._is_pandas_column(name)) or is_marked_categorical(
-                table.schema, name
-            ):
+            is_categorical = is_dictionary and self._is_pandas_column(name)
+            if is_categorical or name in list_categoricals(table.select([name]).schema):
                 orders[name] = (
                     _merge_categories(name, table[name]) if is_dictionary else Categories((), False)
                 )

@@ -14,7 +14,8 @@ from fewround.columns.hashing import examine_rows, is_model_input, mix_row_sums,
 from fewround.columns.logical_types import is_honoured
 from fewround.columns.operations import get_values
 from fewround.errors import RefusalError, suggest_match
-from fewround.model.design.column_types import ConversionError, convert_to_type
+from fewround.model.design.column_types import convert_to_type
+from fewround.model.design.stored_types import ConversionError
 from fewround.passes.binding.stored_levels import save_committed_batch
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import DataError, RangeHashSamples

@@ -1,7 +1,7 @@
 """The analysis of deviance of two nested fits, as in R's `anova(..., test = "Chisq")`."""
 
 from fewround.model.design.design import Design, Roles
-from fewround.model.design.type_conflicts import find_conflicting_columns
+from fewround.model.design.type_conflicts import has_conflict, pair_column_types
 from fewround.model.formula.combinations import Feature, find_conflict
 from fewround.model.formula.parser import parse_model
 from fewround.protocol.comparison import DevianceTest
@@ -62,9 +62,8 @@ def _have_same_rows(first: Manifest, second: Manifest) -> bool:
 
 def _have_same_readings(first: Roles, second: Roles) -> bool:
     """Return whether an expression of the columns that both fits read has the same values."""
-    types = dict(first.column_types)
-    has_same_kinds = all(_have_same_kind(types.get(name, x), x) for name, x in second.column_types)
-    return has_same_kinds and not find_conflicting_columns(first, second)
+    pairs = pair_column_types(first, second)
+    return all(_have_same_kind(old, new) and not has_conflict(old, new) for _, old, new in pairs)
 
 
 def _have_same_kind(first: ColumnType, second: ColumnType) -> bool:

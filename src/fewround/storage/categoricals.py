@@ -8,32 +8,23 @@ from collections.abc import Iterable, Mapping
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fewround.storage.writer_metadata import PandasColumn, read_pandas_columns, read_written_fields
+from fewround.storage.writer_metadata import read_pandas_columns, read_written_fields
 
 # Keys in the metadata of a field that is not a dictionary.
 CATEGORICAL_KEY = b"fewround.categorical"
 UNSTORED_ORDER_KEY = b"fewround.unstored_order"
 
 
-def list_categoricals(metadata: pq.FileMetaData) -> dict[str, bool]:
+def list_categoricals(source: pq.FileMetaData | pa.Schema) -> dict[str, bool]:
     """Return whether each pandas categorical and each ordered Arrow dictionary is ordered."""
-    return _collect_marks(read_pandas_columns(metadata), read_written_fields(metadata) or {})
-
-
-def is_marked_categorical(schema: pa.Schema, name: str) -> bool:
-    """Return whether `list_categoricals` would find the column in a file with `schema`."""
-    return name in _collect_marks(read_pandas_columns(schema), {name: schema.field(name)})
-
-
-def _collect_marks(
-    pandas_columns: Mapping[str, PandasColumn], fields: Mapping[str, pa.Field]
-) -> dict[str, bool]:
+    is_schema = isinstance(source, pa.Schema)
+    fields = {field.name: field for field in source} if is_schema else read_written_fields(source)
     is_ordered = {
         name: (item.metadata or {}).get("ordered") is True
-        for name, item in pandas_columns.items()
+        for name, item in read_pandas_columns(source).items()
         if item.pandas_type == "categorical"
     }
-    for name, field in fields.items():
+    for name, field in (fields or {}).items():
         if getattr(field.type, "ordered", False):
             is_ordered[name] = True
         elif field.type in (pa.string(), pa.large_string(), pa.string_view()):

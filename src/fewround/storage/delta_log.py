@@ -18,7 +18,6 @@ from urllib.parse import unquote
 import msgspec
 import pyarrow as pa
 
-from fewround.columns.spark_types import apply_table_types
 from fewround.protocol.tables import TableLog, compute_paths_digest
 from fewround.storage.checksums import Signature, get_signature
 from fewround.storage.delta_history import (
@@ -30,7 +29,7 @@ from fewround.storage.delta_history import (
 )
 from fewround.storage.delta_schema import (
     UnsupportedFeatureError,
-    apply_partition_types,
+    apply_table_types,
     check_reader_features,
     create_simple_actions,
     parse_partition_schema,
@@ -100,8 +99,8 @@ class DeltaLog:
         """Return the encoded `schema` of a file with the table's types, less `hidden_names`."""
         removed = self.removed_files.get(path)
         metadata = self.metadata if path in self.live_files else removed and removed.metadata
-        schema = apply_partition_types(schema, metadata or None, hidden_names)
-        return apply_table_types(schema, self.metadata.schema_string)
+        table_schema = self.metadata.schema_string
+        return apply_table_types(schema, table_schema, metadata or None, hidden_names)
 
 
 def read_delta_log(

@@ -9,6 +9,7 @@ import msgspec
 import pyarrow as pa
 
 from fewround.columns.definitions import describe_field
+from fewround.columns.spark_types import parse_spark_types
 from fewround.protocol.schema import ColumnDefinition, decode_schema, encode_schema
 from fewround.storage.delta_history import TableMetadata
 
@@ -86,10 +87,13 @@ def parse_partition_schema(metadata: TableMetadata) -> pa.Schema:
 
 
 @lru_cache(1024)
-def apply_partition_types(
-    content: bytes, metadata: TableMetadata | None, hidden_names: tuple[str, ...]
+def apply_table_types(
+    content: bytes, table_schema: str, metadata: TableMetadata | None, hidden_names: tuple[str, ...]
 ) -> bytes:
-    """Return the encoded schema `content` with the table's partition types, less `hidden_names`."""
+    """Return the encoded schema `content` of a file, less `hidden_names`, with its table's types.
+
+    `table_schema` gives each column's `table_type`, and `metadata` the types of the partitions.
+    """
     schema = {
         name: item for name, item in decode_schema(content).items() if name not in hidden_names
     }
@@ -97,6 +101,9 @@ def apply_partition_types(
         known, definition = schema.get(field.name), describe_field(field)
         if known and known.is_partition and definition:
             schema[field.name] = ColumnDefinition(definition.type, is_partition=True)
+    types = {name.lower(): item for name, item in parse_spark_types(table_schema).items()}
+    for name, item in schema.items():
+        schema[name] = msgspec.structs.replace(item, table_type=types.get(name.lower(), ""))
     return encode_schema(schema)
 
 

@@ -30,10 +30,8 @@ _OPAQUE_TYPES = ("BSON", "GEOMETRY", "GEOGRAPHY")  # of Parquet, which Arrow rea
 
 def restore_writer_types(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Schema:
     """Return the reader's `schema` with the writer's zones, and with each field's stored type."""
-    written_fields, julian_zones = (
-        read_written_fields(metadata) or {},
-        list_julian_columns(metadata),
-    )
+    written_fields = read_written_fields(metadata) or {}
+    julian_zones = list_julian_columns(metadata)
     columns = {column.path: column for column in pq.ParquetSchema(metadata)}
     is_spark = SPARK_KEY_PREFIX + b"version" in (metadata.metadata or {})
     label = decode_piece_label(metadata)
@@ -76,24 +74,18 @@ def list_julian_columns(metadata: pq.FileMetaData) -> dict[str, tzinfo]:
 
     A file that records no known zone counts as written in UTC.
     """
-    entries = metadata.metadata or {}
+    entries, columns = metadata.metadata or {}, pq.ParquetSchema(metadata)
     if entries.get(HIVE_KEY_PREFIX + b"date.proleptic") == b"false":
-        columns = pq.ParquetSchema(metadata)
         return {item.path: _ASSUMED_ZONE for item in columns if item.converted_type == "DATE"}
-    if not (
-        match := re.match(rb"(\d{1,3})\.(\d)", entries.get(SPARK_KEY_PREFIX + b"version", b""))
-    ):
+    match = re.match(rb"(\d{1,3})\.(\d)", entries.get(SPARK_KEY_PREFIX + b"version", b""))
+    if not match:
         return {}
-    version, names = tuple(map(int, match.groups())), set()
-    for column in pq.ParquetSchema(metadata):
-        if column.physical_type == "INT96":
-            is_julian = version < (3, 1) or SPARK_KEY_PREFIX + b"legacyINT96" in entries
-        elif column.converted_type in ("DATE", "TIMESTAMP_MILLIS", "TIMESTAMP_MICROS"):
-            is_julian = version < (3, 0) or SPARK_KEY_PREFIX + b"legacyDateTime" in entries
-        else:
-            is_julian = False
-        if is_julian:
-            names.add(column.path)
+    version, types = tuple(map(int, match.groups())), set()
+    if version < (3, 1) or SPARK_KEY_PREFIX + b"legacyINT96" in entries:
+        types.add("INT96")
+    if version < (3, 0) or SPARK_KEY_PREFIX + b"legacyDateTime" in entries:
+        types.update(("DATE", "TIMESTAMP_MILLIS", "TIMESTAMP_MICROS"))
+    names = [item.path for item in columns if types & {item.physical_type, item.converted_type}]
     zone_name = _read_zone_name(metadata, SPARK_KEY_PREFIX + b"timeZone")
     zone = load_time_zone(zone_name) if zone_name else None
     return dict.fromkeys(names, zone or _ASSUMED_ZONE)
@@ -103,14 +95,11 @@ def restore_times(
     array: pa.ChunkedArray, field: pa.Field, julian_zone: tzinfo | None
 ) -> pa.ChunkedArray:
     """Return `array` in the Gregorian calendar, with the zone of the restored `field`."""
-    if pa.types.is_timestamp(field.type):
+    is_timestamp, day_ticks = pa.types.is_timestamp(field.type), 1
+    if is_timestamp:
         array = array.cast(field.type)
         day_ticks = int(np.timedelta64(1, "D") // np.timedelta64(1, field.type.unit))
-    elif pa.types.is_date32(field.type):
-        day_ticks = 1
-    else:
-        return array
-    if julian_zone is None:
+    if julian_zone is None or not (is_timestamp or pa.types.is_date32(field.type)):
         return array
     return pa.chunked_array(
         [_rebase_array(x, day_ticks, julian_zone) for x in array.chunks if x], field.type

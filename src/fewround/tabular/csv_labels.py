@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
@@ -21,9 +21,8 @@ from fewround.tabular.csv_types import BOOLEAN, MISSING, mark_null_labels, repla
 
 def has_reformatted_dates(cells: Cells, known: InputLabels, csv_format: CsvFormat) -> bool:
     """Return whether the labels are ISO 8601 dates, and all cells dates in another notation."""
-    if known.is_hashed or cells.name in csv_format.text_columns:
-        return False
-    if not (known.labels and all(map(_is_iso_date, known.labels))):
+    is_text = known.is_hashed or cells.name in csv_format.text_columns
+    if is_text or not (known.labels and all(map(_is_iso_date, known.labels))):
         return False
     if any(map(_is_iso_date, texts := _list_texts(cells))):
         return False
@@ -92,21 +91,17 @@ def _trim_label(label: str) -> str:
     return compose_accents(re.sub(r"\r\n?", "\n", label).strip())
 
 
+@dataclass
 class _LabelMatcher:
-    def __init__(
-        self,
-        known: InputLabels,
-        is_declared: bool,
-        has_quoted_labels: bool,
-        reformatted: dict[str, str],
-    ) -> None:
-        self._reformatted = reformatted
-        self._known = known
-        self._is_declared = is_declared
-        self._has_quoted_labels = has_quoted_labels
+    known: InputLabels
+    is_declared: bool
+    has_quoted_labels: bool
+    reformatted: dict[str, str]
+
+    def __post_init__(self) -> None:
         self._by_trimmed: dict[str, list[str]] = defaultdict(list)
         self._booleans: dict[str, list[str]] = defaultdict(list)
-        for label in sorted(known.labels):
+        for label in sorted(self.known.labels):
             if re.fullmatch(BOOLEAN, label):
                 self._booleans[label.lower()].append(label)
             self._by_trimmed[_trim_label(label)].append(label)
@@ -116,23 +111,23 @@ class _LabelMatcher:
     ) -> list[str | None]:
         """`is_null` is the reading of the cell without a fit."""
         trimmed = text.strip()
-        if not trimmed and text in self._known.labels:
-            if self._has_quoted_labels:
+        if not trimmed and text in self.known.labels:
+            if self.has_quoted_labels:
                 return [text if is_quoted else None]
             return [text] if text else [None, text]
-        if is_null and (self._has_quoted_labels or text not in self._known.labels):
+        if is_null and (self.has_quoted_labels or text not in self.known.labels):
             return [None]
         if labels := {*self._find_labels(text), *self._find_labels(unescaped)}:
             return [*sorted(labels)]
-        if not self._is_declared and (booleans := self._booleans.get(trimmed.lower())):
+        if not self.is_declared and (booleans := self._booleans.get(trimmed.lower())):
             # Writers spell booleans in different cases. The fitted rows may have this one too.
-            return [*booleans, *([] if self._known.is_complete else [trimmed])]
-        if trimmed in self._reformatted:
-            return [self._reformatted[trimmed], trimmed]
-        is_label = self._is_declared or (is_quoted and self._has_quoted_labels)
+            return [*booleans, *([] if self.known.is_complete else [trimmed])]
+        if trimmed in self.reformatted:
+            return [self.reformatted[trimmed], trimmed]
+        is_label = self.is_declared or (is_quoted and self.has_quoted_labels)
         if is_label or not re.fullmatch(MISSING, trimmed):
             return [trimmed]
-        return [None] if self._known.is_complete else [None, trimmed]
+        return [None] if self.known.is_complete else [None, trimmed]
 
     def _find_labels(self, text: str) -> list[str]:
-        return [text] if text in self._known.labels else self._by_trimmed.get(_trim_label(text), [])
+        return [text] if text in self.known.labels else self._by_trimmed.get(_trim_label(text), [])

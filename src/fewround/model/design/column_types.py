@@ -28,11 +28,11 @@ from fewround.columns.operations import (
     TIME_KINDS,
     convert_to_labels,
     count_rows,
-    expand_entries,
     get_entries,
     index_column,
     is_entirely_null,
     mark_nan_as_null,
+    mark_nulls,
 )
 from fewround.columns.text import compose_column
 from fewround.expressions.nodes import Expression, create_column, list_columns
@@ -43,8 +43,8 @@ from fewround.expressions.times import (
     has_text_without_offset,
 )
 from fewround.model.design.design import Roles
-from fewround.model.design.stored_types import ConversionError as ConversionError
 from fewround.model.design.stored_types import (
+    ConversionError,
     apply_scale,
     apply_stored_type,
     trim_padding,
@@ -88,13 +88,8 @@ def _mark_partition_nulls(column: Column) -> Column:
     if not (column.is_partition and column.kind == "string"):
         return column
     is_null = np.array([text in PARTITION_NULLS for text in get_entries(column)])
-    if not count_rows(column, is_null):
-        return column
-    nulls = expand_entries(column, is_null)
-    nulls = nulls if column.nulls is None else nulls | column.nulls
-    if nulls.all():
-        return create_null_column(len(nulls))
-    return dataclasses.replace(column, nulls=nulls, is_dictionary_exact=False)
+    column = mark_nulls(column, is_null) if count_rows(column, is_null) else column
+    return create_null_column(len(column.values)) if is_entirely_null(column) else column
 
 
 def interpret_column(name: str, column: Column, roles: Roles, is_legacy: bool = False) -> Column:
@@ -121,8 +116,7 @@ def interpret_column(name: str, column: Column, roles: Roles, is_legacy: bool = 
         )
         error.problem = error.problem or problem
         raise ConversionError(error.describe(name)) from None
-    if column.stored_type:
-        column = dataclasses.replace(column, stored_type="")
+    column = dataclasses.replace(column, stored_type="") if column.stored_type else column
     if is_legacy:
         return column
     column = compose_column(trim_padding(column) if column_type.is_padded else column)
@@ -156,7 +150,7 @@ def adapt_type(saved: ColumnType, source: ColumnType | None) -> ColumnType:
 
     The model keeps what its values mean. How the data stores them is declared with the data.
     """
-    source = source or ColumnType("stored")
+    source = source or _STORED
     is_declared = source.is_declared and source.has_same_values(saved)
     has_local_source = saved.source_zone == (saved.time_zone or UTC_ZONE)
     has_local_source &= saved.is_raw or not source.time_zone

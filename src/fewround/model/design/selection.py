@@ -35,9 +35,9 @@ from fewround.expressions.nodes import (
 from fewround.expressions.operands import KIND_NAMES, EvaluationError
 from fewround.expressions.orders import find_ordered_columns
 from fewround.expressions.times import convert_to_local_times
-from fewround.model.design.column_types import ConversionError, copy_column_types, interpret_column
+from fewround.model.design.column_types import copy_column_types, interpret_column
 from fewround.model.design.design import Input, Roles
-from fewround.model.design.stored_types import assume_session_zones
+from fewround.model.design.stored_types import ConversionError, assume_session_zones
 from fewround.model.design.text_labels import find_labels
 from fewround.model.families.families import Family
 from fewround.protocol.aggregate import DataError

@@ -5,7 +5,7 @@ So a stored type that no model can use, or too few digits, refuse nothing in an 
 
 import math
 from collections.abc import Iterable, Mapping
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -26,15 +26,15 @@ from fewround.protocol.schema import ColumnType, Scale, describe_declaration, fo
 _FLOAT32_BIT_COUNT = 24
 
 
+@dataclass(eq=False)
 class ConversionError(Exception):
     """A conversion would lose information, or is ambiguous.
 
     A `problem` follows the column's name, and precedes the advice to declare `declaration`.
     """
 
-    def __init__(self, problem: str = "", declaration: str = "") -> None:
-        super().__init__(problem)
-        self.problem, self.declaration = problem, declaration
+    problem: str = ""
+    declaration: str = ""
 
     def describe(self, name: str) -> str:
         remedy = self.declaration and f" declare {describe_declaration(name, self.declaration)}."
@@ -85,11 +85,8 @@ def _mark_early_times(column: Column) -> NDArray[np.bool_]:
 
 def _apply_session_zone(column: Column, column_type: ColumnType) -> Column:
     is_early = _mark_early_times(column)
-    if (
-        column_type.source_zone == UTC_ZONE
-        or column_type.is_raw
-        or not count_rows(column, is_early)
-    ):
+    is_final = column_type.source_zone == UTC_ZONE or column_type.is_raw
+    if is_final or not count_rows(column, is_early):
         return column
     if not (zone := column_type.source_zone and load_time_zone(column_type.source_zone)):
         kind = "timestamp" if column_type.kind == "stored" else column_type.kind
@@ -127,13 +124,11 @@ def apply_scale(column: Column, scale: Scale | None) -> Column:
     if scale is None or scale == "stored" or column.kind not in ("integer", "float"):
         return column
     is_float, is_float32 = entries.dtype.kind == "f", entries.dtype == np.float32
+    if not is_float and (scale == "shortest" or scale >= 0):
+        return column
     if scale == "shortest":
         digit_count = 9 if is_float32 else 6  # a longer float64 may be a value of its own
-        return (
-            _replace_entries(column, restore_decimals(entries, digit_count)) if is_float else column
-        )
-    if not is_float and scale >= 0:
-        return column
+        return _replace_entries(column, restore_decimals(entries, digit_count))
     numbers = entries.astype(np.float64)
     limit = 2.0 ** (_FLOAT32_BIT_COUNT + math.floor(math.log2(10.0**-scale)))
     if is_float32 and count_rows(column, np.isfinite(numbers) & (np.abs(numbers) > limit)):

@@ -1,12 +1,11 @@
 """The labels that an expression expects in its columns."""
 
+import re
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from datetime import datetime
 
 import numpy as np
 
-from fewround.columns.logical_types import ISO_TIME
 from fewround.columns.operations import convert_to_labels
 from fewround.expressions.nodes import Expression
 from fewround.protocol.aggregate import Label
@@ -15,11 +14,7 @@ from fewround.protocol.aggregate import Label
 def is_time_label(label: Label) -> bool:
     """Return whether `label` is spelled as the level of a date or a timestamp is."""
     with suppress(ValueError):
-        if (
-            isinstance(label, str)
-            and ISO_TIME.fullmatch(label)
-            and not datetime.fromisoformat(label).tzinfo
-        ):
+        if isinstance(label, str) and re.fullmatch(r"\d{4}-\d\d-\d\d(T\d\d:[\d:.]+)?", label):
             return convert_to_labels("timestamp", np.array([label], "M8[us]")) == [label]
     return False
 

@@ -9,8 +9,9 @@ from fewround.columns.logical_types import is_honoured
 from fewround.columns.operations import find_finite_range, is_entirely_null, mark_nan_as_null
 from fewround.expressions.nodes import create_column
 from fewround.expressions.times import convert_to_local_times
-from fewround.model.design.column_types import ConversionError, interpret_column
+from fewround.model.design.column_types import interpret_column
 from fewround.model.design.design import Roles
+from fewround.model.design.stored_types import ConversionError
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import Label, Range
 from fewround.protocol.rows import Batch

@@ -11,15 +11,11 @@ from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.period_formats import find_automatic_formats
-from fewround.model.design.column_types import (
-    adapt_type,
-    add_column_types,
-    find_declared_scale,
-)
+from fewround.model.design.column_types import adapt_type, add_column_types, find_declared_scale
 from fewround.model.design.decimal_columns import find_decimal_columns
 from fewround.model.design.design import Design, Factor, Roles
 from fewround.model.design.selection import ColumnPlan
-from fewround.model.design.stored_types import refuse_stored_type
+from fewround.model.design.stored_types import ConversionError, refuse_stored_type
 from fewround.model.design.type_conflicts import find_hashed_columns
 from fewround.model.formula.parser import Component, parse_model
 from fewround.passes.binding.column_types import (
@@ -109,12 +105,11 @@ def _adapt_saved_type(name: str, saved: ColumnType, definition: ColumnDefinition
                 source.kind, source.time_zone, scale=saved.scale, is_raw=saved.is_raw
             )
     elif saved.kind == "text" != source.kind and definition.is_partition and not saved.is_raw:
-        message = (
-            f"Column {name!r} has the type text in the saved model, but its directories now have"
-            f" the type {source.kind}. If they spell the model's labels, declare"
-            f" {describe_declaration(name, 'text')}."
+        problem = (
+            "has the type text in the saved model, but its directories now have the type"
+            f" {source.kind}. If they spell the model's labels,"
         )
-        raise RefusalError("invalid_value", message, [name])
+        raise RefusalError("invalid_value", ConversionError(problem, "text").describe(name), [name])
     return adapt_type(saved, source)
 
 

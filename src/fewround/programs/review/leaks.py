@@ -1,15 +1,15 @@
 """The check of whether the two models of a pure premium were fitted to the evaluated rows."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from fewround.errors import RefusalError
 from fewround.expressions.conditions import are_disjoint, split_conjunction
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.design.design import Input, Roles
 from fewround.model.design.type_conflicts import (
-    find_conflicting_columns,
-    find_declaration_conflicts,
-    find_hash_conflicts,
+    find_hashed_columns,
+    has_conflict,
+    pair_column_types,
 )
 from fewround.programs.review.row_queries import (
     create_claim_test,
@@ -19,6 +19,7 @@ from fewround.programs.review.row_queries import (
 )
 from fewround.protocol.exchange import Steps
 from fewround.protocol.saved_fits import DataIdentity
+from fewround.protocol.schema import format_type
 
 _FRAME_KINDS = ("numeric", "positive")  # of the `frame_digests` that also cover unread columns
 
@@ -63,7 +64,7 @@ def check_holdout(frequency: Roles, severity: Roles, selection: Roles, count: In
     )
     if frequency.where is None or set(selected).issuperset(fitted):
         return False
-    _check_condition_types(frequency, severity, seen)
+    check_common_types(frequency, severity, seen, has_same_data=True)
     if are_disjoint(fitted, selected) and are_disjoint(seen, selected):
         return True
     conjuncts = list(dict.fromkeys([*fitted, *seen]))
@@ -87,26 +88,26 @@ def check_holdout(frequency: Roles, severity: Roles, selection: Roles, count: In
     return not (fitted_row_count or seen_row_count)
 
 
-def _check_condition_types(frequency: Roles, severity: Roles, conjuncts: list[Expression]) -> None:
-    """Refuse `conjuncts` of `severity` that select other rows with the types of `frequency`."""
-    check_hashed_types(frequency, severity, conjuncts)
-    conflicts = find_conflicting_columns(frequency, severity)
-    conflicts |= find_declaration_conflicts(frequency, severity)
-    if names := sorted(conflicts.intersection(list_columns(*conjuncts))):
-        message = (
-            f"The two models read column {names[0]!r} with different types, so one `where` or"
-            " `holdout` can select different rows for them. Fit both with one type of it."
-        )
-        raise RefusalError("invalid_model", message, names)
-
-
-def check_hashed_types(
-    frequency: Roles, severity: Roles, expressions: Iterable[Expression]
+def check_common_types(
+    frequency: Roles,
+    severity: Roles,
+    expressions: Sequence[Expression],
+    has_same_data: bool = False,
 ) -> None:
-    """Refuse a column that one of `expressions` hashes, and that has two types in the models."""
-    if names := sorted(find_hash_conflicts(frequency, severity, expressions)):
-        message = (
-            f"The two models read column {names[0]!r} with different types, so hash() can give"
-            " them different values. Fit both with one type of it."
+    """Refuse `expressions` of `severity` that have other values with the types of `frequency`.
+
+    With `has_same_data`, any difference between declarations counts, such as a source zone.
+    """
+    names, hashed_names = list_columns(*expressions), find_hashed_columns(expressions)
+    for name, own, other in pair_column_types(frequency, severity):
+        is_redeclared = has_same_data and (own.is_declared or other.is_declared)
+        is_retyped = "stored" not in (own.kind, other.kind) and (
+            (name in hashed_names and own.kind != other.kind)
+            or (is_redeclared and format_type(own) != format_type(other))
         )
-        raise RefusalError("invalid_model", message, names)
+        if name in names and (is_retyped or has_conflict(own, other)):
+            message = (
+                f"The two models read column {name!r} with different types, time zones, scales or"
+                " orders, so it can have other values in each. Fit both with one type of it."
+            )
+            raise RefusalError("invalid_model", message, [name])

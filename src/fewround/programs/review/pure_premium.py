@@ -10,11 +10,10 @@ from fewround.expressions.nodes import list_columns
 from fewround.model.design.column_types import add_column_types, copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.selection import ColumnPlan
-from fewround.model.design.type_conflicts import find_conflicting_columns
 from fewround.model.formula.parser import parse_where
 from fewround.programs.binding.column_types import bind_raw_times
 from fewround.programs.review.leaks import (
-    check_hashed_types,
+    check_common_types,
     check_holdout,
     is_same_data,
     refuse_different_data,
@@ -132,15 +131,7 @@ def _merge_column_types(frequency: Design, severity: Design) -> Steps[Roles]:
     expressions = [x.expression for x in severity.factors]
     expressions += [x.expression for x in severity.variables]
     plan = ColumnPlan(severity.roles, expressions)
-    names = set(plan.value_names)
-    if conflicts := sorted(names & find_conflicting_columns(frequency.roles, severity.roles)):
-        message = (
-            f"The two models read column {conflicts[0]!r} in different time zones, scales or"
-            " orders."
-            " Fit both with one type of it."
-        )
-        raise RefusalError("invalid_model", message, conflicts)
-    check_hashed_types(frequency.roles, severity.roles, plan.expressions)
+    check_common_types(frequency.roles, severity.roles, plan.expressions)
     return add_column_types(frequency.roles, dict(severity.roles.column_types))
 
 
