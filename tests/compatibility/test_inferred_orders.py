@@ -45,7 +45,8 @@ def test_nightly_refits_add_each_period(record, column, fitted, later):
 
 
 @pytest.mark.parametrize(
-    ("fitted", "label"), [([22, 23, 24], 999), ([24, 48, 72], 96), ([11, 12, 1], 99)]
+    ("fitted", "label"),
+    [([22, 23, 24], 999), ([22, 23, 24], 37), ([24, 48, 72], 96), ([11, 12, 1], 99)],
 )
 def test_number_beyond_the_periods_stays_refused(fitted, label):
     fit = fewround.Fit(find_record(fitted)["fit"])

@@ -169,6 +169,16 @@ def test_partition_has_the_type_that_pandas_recorded(history, values, expected):
     assert history.commit().list_changed_types()["x"] == expected
 
 
+@pytest.mark.parametrize("file_order", [(), ("low", "high")])
+def test_declared_text_revokes_a_declared_order(history, file_order):
+    sizes = pa.DictionaryArray.from_arrays([0, 1], ["low", "high"], ordered=True)
+    history.data.write_file("a", {"size": sizes if file_order else ["low", "high"]})
+    history.commit(column_types={"size": "high<low"})
+    change = history.commit(column_types={"size": "text"})
+    assert change.has_stated_change and change.schema["size"].categories == file_order
+    assert not history.commit(column_types={"size": "text"}).is_changed
+
+
 def test_declared_order_outlasts_the_replacement_of_every_file(history):
     history.data.write_file("a", {"size": ["low", "high"]})
     history.commit(column_types={"size": "low<medium<high"})

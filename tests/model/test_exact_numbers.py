@@ -354,3 +354,15 @@ def test_scale_rounds_a_tie_alike_in_each_stored_type(scale, start):
     fit = fewround.fit(line, "y ~ x", family="gaussian", **declare_scale(scale))
     for stored in (values, np.float32(values), np.float32(values).astype(float)):
         assert list(fit.predict({"x": stored})) == pytest.approx(values.round(scale), abs=1e-6)
+
+
+def test_coarser_scale_of_the_fit_and_the_input_applies():
+    line = {"x": [0.0, 1.0, 2.0], "y": [0.0, 1.0, 2.0]}
+    fit = fewround.fit(line, "y ~ x", family="gaussian", **declare_scale(2))
+    for scale, expected in ((0, 1), (3, 1.23)):
+        prices = fit.predict({"x": [1.2345]}, **declare_scale(scale))
+        assert list(prices) == pytest.approx([expected])
+    rows = {"x": np.float32([200_000.1])}
+    with pytest.raises(RefusalError, match="With fewer places"):
+        fit.predict(rows)
+    assert list(fit.predict(rows, **declare_scale(1))) == pytest.approx([200_000.1], abs=1e-3)

@@ -116,11 +116,9 @@ def test_period_that_is_delivered_late_is_not_the_latest(option, earlier, label)
     assert list(factor.periods) == sorted([*earlier, label])
 
 
-@pytest.mark.parametrize(
-    ("option", "labels"), [("cycle=12", [1, 7]), ("format='%Y-%m'", ["2031-1", "2031-01"])]
-)
-def test_window_with_two_orders_has_none(option, labels):
-    assert create_factor(option, labels).periods == ()
+def test_window_with_two_orders_has_none():
+    assert create_factor("cycle=12", [1, 7]).periods == ()
+    assert create_factor(None, ["Jan 2031", "January 2031"]).periods == ()
 
 
 @pytest.mark.parametrize("label_type", [str, int])

@@ -346,3 +346,23 @@ def test_placeholder_has_a_level_only_with_fitted_rows():
         Fit(document).predict(frames[2])
     prices = Fit(refit_locally(document, fitted, frames[2])).predict(frames[2])
     assert prices.sum() == pytest.approx(frames[2].claims.sum(), rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("operand", "labels"),
+    [
+        ("period(month, format='%YM%m')", ["2024M8", "2024M9", "2024M09"]),
+        (MONTH, ["12", "01", "1"]),
+        ("month", ["Nov 2030", "Dec 2030", "December 2030"]),
+    ],
+)
+def test_second_spelling_of_a_period_is_refused(operand, labels):
+    frames = create_periods("month", labels)
+    old, rows = pd.concat(frames[:2]), pd.concat(frames)
+    with pytest.raises(RefusalError, match="are one period") as refusal:
+        refit_locally(fit_claims(old, f"C({operand})"), old, frames[2])
+    if operand != "month":
+        with pytest.raises(RefusalError, match="are one period"):
+            fit_claims(rows, operand)
+    remedy = re.search(r"period\(group.*\)", str(refusal.value))[0]
+    assert len(fit_claims(rows, remedy)["design"]["factors"][0]["periods"]) == 2

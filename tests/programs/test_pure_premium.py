@@ -129,6 +129,7 @@ def test_recovery_counts_and_unknown_amount_is_refused():
         ("claims ~ log1p(fillna(amount, 0))", *MEAN_COST, "computed from amount"),
         ("claims ~ log1p(fillna(amount, 0))", "cost ~ 1", {}, "computed from amount"),
         ("claims ~ cover", "amount ~ cover", {"offset": "both"}, "may contain the observed"),
+        ("claims ~ 1", "clip(amount, upper=9000) ~ 1", {"offset": "both"}, "may contain the"),
         ("claims ~ cover", "cost ~ 1", {"exposure": "index", "weights": "claims"}, "differs from"),
     ],
 )
@@ -297,15 +298,24 @@ def test_severity_exposure_may_be_a_copy_of_the_claim_count():
 
 
 @pytest.mark.parametrize("weights", [None, "claims"])
-def test_model_of_the_total_amount_is_not_the_cost_of_one_claim(weights):
+@pytest.mark.parametrize("total", ["amount", "clip(amount, upper=1e5)", "amount / 1.01"])
+def test_model_of_the_total_amount_is_not_the_cost_of_one_claim(total, weights):
     roles = {"amount": "amount", "claim_count": "claims"}
-    severity = fit_severity("amount ~ cover", {"weights": weights})
+    severity = fit_severity(f"I({total}) ~ cover", {"weights": weights})
     only_single_claims = ROWS[ROWS.claims.le(1) | ROWS.year.lt(2024)]
     for rows in (ROWS, TEST_ROWS, only_single_claims):
         with pytest.raises(RefusalError, match=r"total of a row's claims.*I\(amount / claims\)"):
             evaluate_last_year(fit_frequency(), severity, rows, **roles)
-    severity = fit_severity("I(amount / claims) ~ cover", {"weights": weights})
+    severity = fit_severity(f"I({total} / claims) ~ cover", {"weights": weights})
     check_totals(evaluate_last_year(fit_frequency(), severity, **roles), TEST_ROWS.amount, 0.1)
+
+
+@pytest.mark.parametrize(
+    "response", ["clip(amount / claims, upper=1e5)", "I(amount / paid)", "I(amount * claims ** -1)"]
+)
+def test_amount_may_be_divided_in_any_way(response):
+    models = fit_models(WEIGHTED_ROWS, "claims", {}, response)
+    check_totals(evaluate_models(WEIGHTED_ROWS, models, amount="amount"), ROWS.amount)
 
 
 def test_amount_of_single_claims_is_the_cost_of_one_claim():

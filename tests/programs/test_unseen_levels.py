@@ -65,6 +65,43 @@ def test_fold_uses_the_average():
     assert folds[0].deviance == pytest.approx(expected, abs=0.05)
 
 
+@pytest.mark.parametrize(
+    ("terms", "options"),
+    [
+        ("C(month, credibility=1)", {}),
+        ("C(month, credibility=1) + C(month, credibility=50):age", {}),
+        ("C(month, credibility=1) + C(zone, credibility=5, fallback=3)", {}),
+        ("C(month, credibility=1, fallback='2031-02')", {}),
+        ("C(month, credibility=1)", {"family": "negative_binomial", "shape": 2}),
+        ("C(month)", {"alpha": 0.001}),
+        ("C(month) * fuel", {"alpha": 0.001, "l1_ratio": 0.5}),
+        ("C(month, fallback='2031-01')", {"alpha": 0.001}),
+    ],
+)
+def test_fold_uses_the_fallback_or_the_latest_period(terms, options):
+    months = ROWS.policy % 4
+    rows = ROWS.assign(
+        month=[f"2031-0{month + 1}" for month in months],
+        claims=np.random.default_rng(0).poisson(np.take([1, 3, 6, 7], months)),
+        zone=np.where((months == 3) & (ROWS.policy < 2000), 99, ROWS.policy % 7),
+        fold=np.where(months > 1, 2, ROWS.policy // 4 % 2) - (months == 2) * (ROWS.policy < 1000),
+    )
+    formula, options = f"claims ~ {terms}", options | {"tolerance": 0.001}
+    fit = fewround.fit(rows, formula, folds=3, fold_by="fold", **options)
+    for index, fold in enumerate(fit.result.cross_validation.folds):
+        expected = fewround.fit(rows, formula, holdout=f"fold == {index}", **options).result.holdout
+        assert fold.deviance == pytest.approx(expected.deviance, rel=2e-4)
+
+
+def test_path_of_alpha_scores_a_later_period_as_the_latest():
+    rows = ROWS.assign(claims=np.random.default_rng(0).poisson(ROWS.year - 2029))
+    rows["fold"] = np.where(rows.year == 2034, 2, rows.policy % 2)
+    fit = fewround.fit(rows, "claims ~ C(year)", alpha=[0.1, 0.001], folds=3, fold_by="fold")
+    for point in fit.result.cross_validation.path:
+        other = fewround.fit(rows, "claims ~ C(year)", alpha=point.alpha, holdout="fold == 2")
+        assert point.fold_deviances[2] == pytest.approx(other.result.holdout.deviance, rel=1e-3)
+
+
 def test_pure_premium_uses_the_average_of_each_model():
     options = {"holdout": HOLDOUT, "family": "gamma", "exposure": "claims", "where": "claims > 0"}
     frequency = fewround.fit(ROWS, "claims ~ C(region, credibility=10)", holdout=HOLDOUT)

@@ -464,3 +464,12 @@ def test_truncated_commit_leaves_the_changed_blocks_unknown(omitted_counts):
     manifest = replace(first.manifest, snapshot="2", snapshot_digest="0", snapshot_block_count=501)
     blocks = compare_fits(first, replace(first, manifest=manifest, commit=commit)).blocks
     assert (blocks is None) == ("added" in omitted_counts)
+
+
+def test_only_a_summand_of_the_offset_is_a_table_of_its_lookup():
+    relativity = "lookup(fuel, {'diesel': 1.1}, default=1)"
+    for offset, expected in (
+        (f"log(age) + log({relativity})", {"Intercept", "offset(fuel)", "offset"}),
+        (f"log(age * {relativity})", {"Intercept", "offset"}),
+    ):
+        assert set(fit_terms(f"1 + offset({offset})").get_rating_tables().table) == expected

@@ -76,10 +76,12 @@ class SchemaChange:
         }
         self.schema: Schema = dict(self._kept)
         for name, declared in self._declared.items():
-            # Only the default of a zone depends on the committed files.
+            # Only the default of a zone, and an order that is revoked, depend on committed files.
             files = [*self._delivered.get(name, ())]
             files += self._earlier.get(name, ()) if declared.type.has_local_zone else ()
             kept = self._kept.get(name, replace(declared, is_complete=True))
+            if kept.type.is_declared and kept.categories and not declared.categories:
+                kept = extend_definition(replace(kept, categories=()), self._earlier[name])
             self.schema[name] = apply_declaration(kept, declared, files)
         for name, items in self._delivered.items():
             self.schema[name] = (

@@ -125,7 +125,7 @@ def list_formats(labels: Sequence[Label], fields: str | None = None) -> list[Per
     for sequence in (fields or f"{_PADDED_FIELDS} {_NAMED_FIELDS} {_OTHER_FIELDS}").split():
         directives = [f"%{directive}" for directive in sequence]
         directives = ["".join(directives)] if len(literals) == 2 else directives
-        if len(directives) == len(literals) - 1 and (sequence[0] != "y" or len(text) > 2):
+        if len(directives) == len(literals) - 1 and ("y" not in sequence or len(text) > 2):
             formats.append("".join(map(str.__add__, literals, [*directives, ""])))
     other_unit = re.compile("[QH]%[^q]|M%[^mn]|W%[^Vn]")  # 2031W05 is no month
     return select_formats(labels, [item for item in formats if not other_unit.search(item)])

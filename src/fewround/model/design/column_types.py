@@ -154,12 +154,12 @@ def adapt_type(saved: ColumnType, source: ColumnType | None) -> ColumnType:
     is_declared = source.is_declared and source.has_same_values(saved)
     has_local_source = saved.source_zone == (saved.time_zone or UTC_ZONE)
     has_local_source &= saved.is_raw or not source.time_zone
-    takes_scale = saved.kind == "number" and saved.declared_scale is None
+    scales = {saved.declared_scale, source.declared_scale if saved.kind == "number" else None}
     return replace(
         saved,
         is_declared=is_declared or (saved.is_declared and saved.kind != "text"),
         source_zone=source.source_zone or (saved.source_zone if has_local_source else None),
-        scale=source.scale if takes_scale and source.declared_scale is not None else saved.scale,
+        scale=min((scale for scale in scales if scale is not None), default=saved.scale),
         is_padded=saved.is_padded or (is_declared and source.is_padded and not saved.is_raw),
         is_raw=saved.is_raw or source.is_raw,
     )

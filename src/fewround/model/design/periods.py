@@ -39,12 +39,31 @@ def bind_periods(factor: Factor, declaration: Expression | None, previous: Facto
     factor = replace(factor, periods=earlier)  # from which `period_horizon` counts
     periods = select_periods(factor, factor.levels)
     formats = [key for key in factor.period_formats if None not in _locate(factor, key, periods)]
+    if declaration or (earlier and previous and not set(previous.levels).issuperset(periods)):
+        _check_spellings(factor, formats, periods)
     orders = {order_periods(factor, item, periods, earlier) for item in formats}
     if len(orders) != 1:
         is_unchanged = set(earlier).issuperset(periods if factor.period_formats else labels)
         orders = {tuple(label for label in earlier if is_unchanged and label in factor.levels)}
     remaining = tuple(formats) or factor.period_formats
     return replace(factor, periods=orders.pop(), period_formats=remaining)
+
+
+def _check_spellings(
+    factor: Factor, formats: Sequence[PeriodFormat], labels: Sequence[Label]
+) -> None:
+    """Refuse two `labels` that are one period in all of `formats`."""
+    positions = zip(*(_locate(factor, item, labels) for item in formats), strict=True)
+    spellings: dict[object, Label] = {}
+    for label, position in zip(labels, positions, strict=False):
+        if (first := spellings.setdefault(position, label)) != label:
+            merged = f"group({name_operand(factor.expression)}, {{{first!r}: [{label!r}]}})"
+            message = (
+                f"In {factor.name}, {first!r} and {label!r} are one period. Give it one spelling in"
+                f" the data, or fit a model with period({merged},"
+                f" {period_formats.format_option(formats[0])})."
+            )
+            raise RefusalError("invalid_value", message, [factor.name])
 
 
 def order_periods(

@@ -107,7 +107,7 @@ def check_common_types(
         )
         if name in names and (is_retyped or has_conflict(own, other)):
             message = (
-                f"The two models read column {name!r} with different types, time zones, scales or"
-                " orders, so it can have other values in each. Fit both with one type of it."
+                f"The two models read column {name!r} with different types, such as different time"
+                " zones, scales or orders, so its values may differ. Fit both with one type of it."
             )
             raise RefusalError("invalid_model", message, [name])

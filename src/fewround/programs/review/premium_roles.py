@@ -6,7 +6,12 @@ from functools import partial, reduce
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, list_summands, resolve_alternatives
+from fewround.expressions.nodes import (
+    Expression,
+    create_constant,
+    list_summands,
+    resolve_alternatives,
+)
 from fewround.expressions.source_text import find_source_text
 from fewround.model.design.design import Design, Input, Roles
 from fewround.model.formula.parser import parse_role
@@ -124,7 +129,7 @@ def remove_claim_count(
             summands.remove(matches[0])
             add = partial(create_call, "add")
             return Input(offset.name, reduce(add, summands)) if summands else None
-    if _is_same(severity.roles.response, amount):
+    if (yield from _is_total(severity.roles, amount, count, selection)):
         message = (
             f"The severity model's offset {offset.name} may contain the observed claim count, since"
             " its response is the amount. Give it the claim count as its exposure, and keep only"
@@ -134,6 +139,28 @@ def remove_claim_count(
     return offset
 
 
+def _is_total(severity: Roles, amount: Input, count: Input, selection: Roles) -> Steps[bool]:
+    """Return whether the response is computed from `amount`, and not divided by a claim count.
+
+    That is 1, the model's weights, a divisor that equals `count`, or any use of `count`.
+    """
+    assert severity.response is not None
+    has_amount, others, pending = False, [], [severity.response.expression]
+    while pending:
+        if _is_same(Input("", node := pending.pop()), amount):
+            has_amount = True
+        else:
+            others.append(node)
+            pending += node.arguments
+    divisors = [node.arguments[1] for node in others if node.operator == "divide"]
+    counts = [count, Input("", create_constant(1)), *filter(None, [severity.weights])]
+    has_count = any(_is_same(Input("", node), item) for node in divisors for item in counts)
+    if not has_amount or has_count or any(_is_same(Input("", node), count) for node in others):
+        return False
+    logarithms = [create_call("log", divisor) for divisor in divisors]
+    return not (logarithms and (yield from _match_count(logarithms, count, selection)))
+
+
 def check_single_claims(
     severity: Roles, amount: Input, count: Input, selection: Roles
 ) -> Steps[None]:
@@ -141,7 +168,9 @@ def check_single_claims(
 
     The rows are those that `severity` selects in the evaluated data, or else those of `selection`.
     """
-    if severity.exposure or severity.offset or not _is_same(severity.response, amount):
+    if severity.exposure or severity.offset:
+        return
+    if not (yield from _is_total(severity, amount, count, selection)):
         return
     has_claim = create_claim_test(count)
     has_other_count = create_call("not_equal", count.expression, 1)
@@ -153,7 +182,7 @@ def check_single_claims(
         )
         if other_row_count:
             message = (
-                f"The severity model's response {amount.name} is the total of a row's claims, and"
+                f"The severity model's response is {amount.name}, the total of a row's claims, and"
                 f" {count.name} is not always 1, so it does not predict the cost of one claim."
                 " Divide it by the number of claims in that model's rows, as in I(amount / claims),"
                 " or I(amount / 1) for a table with one row for each claim."

@@ -7,7 +7,7 @@ scores if its step is short and it has no penalty, and then full ones.
 
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial, reduce
 
@@ -16,7 +16,7 @@ import numpy as np
 from fewround.errors import RefusalError
 from fewround.model.design.design import Design
 from fewround.passes.newton.shape import ShapeRequest
-from fewround.passes.newton.sums import Query
+from fewround.passes.newton.sums import Query, QueryResult
 from fewround.programs.newton.accuracy import Solution, get_deviance_tolerance
 from fewround.programs.newton.driver import Iteration, State, SumsSource, Verdict, run_newton
 from fewround.programs.newton.newton_step import NewtonStep
@@ -27,6 +27,7 @@ from fewround.programs.newton.shape import (
     create_shape_refusal,
     maximize_shape_likelihood,
 )
+from fewround.programs.selection.fold_levels import Substitution, find_substitutions
 from fewround.programs.selection.folds import add_fold_factor
 from fewround.programs.selection.submodels import (
     ROUND_LIMIT,
@@ -60,10 +61,18 @@ class FoldFit(Iteration):
     dispersion: float
     first_sums: RoundSums | None
     scored: RoundSums | None  # the latest sums of the held-out rows or, without any, of all rows
+    substitution: Substitution | None  # for the held-out rows
     # These are set by each certified step.
     deviance: float = 0.0  # of the rows of `scored`
     deviance_error_bound: float = 0.0
     drift_bound: float = 0.0
+
+    def create_held_out_query(self, point: FloatArray, fold: int) -> Query:
+        return Query(self.substitution.map_estimate(point) if self.substitution else point, (fold,))
+
+    def set_scored_sums(self, point: FloatArray, query: Query, result: QueryResult) -> None:
+        sums = convert_sums(query, result)
+        self.scored = self.substitution.restore_sums(sums, point) if self.substitution else sums
 
 
 @dataclass(frozen=True, slots=True)
@@ -130,14 +139,21 @@ def fit_folds(
     `design` is from `add_fold_factor`. Settings whose estimate is one object share its sums.
     """
     results: list[FoldResult] = []
+    substitutions = yield from find_substitutions(design, folds)
     for setting_batch in split_submodels(design, settings, len(folds)):
         for fold_batch in split_submodels(design, folds):  # several only for a single setting
-            results += yield from _fit_batch(design, setting_batch, tolerance, fold_batch)
+            results += yield from _fit_batch(
+                design, setting_batch, tolerance, fold_batch, substitutions
+            )
     return [results[start : start + len(folds)] for start in range(0, len(results), len(folds))]
 
 
 def _fit_batch(
-    design: Design, settings: Sequence[Setting], tolerance: float, folds: Sequence[int | None]
+    design: Design,
+    settings: Sequence[Setting],
+    tolerance: float,
+    folds: Sequence[int | None],
+    substitutions: Mapping[int | None, Substitution],
 ) -> Steps[list[FoldResult]]:
     fold_count = design.specification.folds or 0
     others = tuple(fold for fold in range(fold_count) if fold not in folds)
@@ -162,6 +178,7 @@ def _fit_batch(
                 dispersion=max(setting.dispersion, 1e-300),
                 first_sums=total,
                 scored=total if fold is None else sums[fold,],
+                substitution=substitutions.get(fold),
             )
             fits.append(fit)
     by_fold = sorted(fits, key=lambda fit: folds.index(fit.fold))
@@ -191,6 +208,7 @@ class _FoldSource(SumsSource[FoldFit]):
     def compute_sums(self, iterations: Sequence[FoldFit]) -> Steps[list[RoundSums | Score | None]]:
         """Return the sums of each fit's training rows, and set its `scored`."""
         if not iterations[0].rounds:
+            yield from self._score_substituted_levels(iterations)
             return [fit.first_sums for fit in iterations]
         queries, groups = [], itertools.groupby(iterations, lambda fit: fit.fold)
         points = [point for _, fits in groups for point in share_estimates(list(fits))]
@@ -199,19 +217,33 @@ class _FoldSource(SumsSource[FoldFit]):
             point = point if needs_hessian or fit.step is None else fit.step.estimate
             rows = _list_training_folds(self._design, fit.fold)
             training = Query(point, rows, needs_hessian, is_precise=fit.needs_precision)
-            queries += [training, training if fit.fold is None else Query(point, (fit.fold,))]
+            held_out = training if fit.fold is None else fit.create_held_out_query(point, fit.fold)
+            queries += [training, held_out]
         fold_count = self._design.specification.folds or 0
         results = (yield from run_queries("folds", self._design, queries, fold_count)).results
         all_sums: list[RoundSums | Score | None] = []
         for fit, query, training_result, scored in zip(
             iterations, queries[::2], results[::2], results[1::2], strict=True
         ):
-            fit.scored = convert_sums(query, scored)
+            fit.set_scored_sums(query.estimate, query, scored)
             if query.has_hessian or training_result.overflow_count:
                 all_sums.append(convert_sums(query, training_result))
             else:
                 all_sums.append(Score(training_result.gradient))
         return all_sums
+
+    def _score_substituted_levels(self, iterations: Sequence[FoldFit]) -> Steps[None]:
+        """Replace the `scored` of the first pass, in which each level had its own coefficients."""
+        pairs = [
+            (fit, fit.create_held_out_query(fit.estimate, fit.fold))
+            for fit in iterations
+            if fit.substitution and fit.fold is not None
+        ]
+        queries, fold_count = [query for _, query in pairs], self._design.specification.folds or 0
+        if queries:
+            shared = yield from run_queries("folds", self._design, queries, fold_count)
+            for (fit, query), result in zip(pairs, shared.results, strict=True):
+                fit.set_scored_sums(fit.estimate, query, result)
 
 
 def _has_short_first_step(fit: FoldFit) -> bool:

@@ -48,7 +48,8 @@ def _list_formats(factor: Factor, labels: list[Label], words: set[str]) -> list[
     if formats := period_formats.find_automatic_formats(labels) or matches:
         return formats
     formats = period_formats.list_formats(labels) or period_formats.select_formats(labels, ["%n"])
-    formats += period_formats.select_formats(labels, ["%W"] if cycles else [])  # a cycle from 0
+    if cycles and any(re.fullmatch(r"\D*0+", text) for text in texts):  # a cycle from 0
+        formats += period_formats.select_formats(labels, ["%W"])
     # Running numbers and weeks fit most labels, so they yield to the other formats.
     may_be_running = len({text[:-2] for text in texts}) == 1 or max(map(len, texts)) < 4
     unlikely = ("%Y.*%n" if may_be_running else "%n") + ("" if "week" in words else "|%V")
