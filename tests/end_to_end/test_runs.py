@@ -290,7 +290,7 @@ def test_invalid_requests_change_nothing(portfolio):
         (("run", dataset, "--delivery", path, "--dry-run"), 2, "publishes nothing"),
         (("run", dataset, "--delivery", path, "--output", path.with_name("o")), 2, "one model"),
         (("run", dataset, "--delivery", path, "--output-dir", path), 1, "exists"),
-        (("run", dataset, "--models", name, "--output", "a", "--output-dir", "."), 2, "pass one"),
+        (("run", dataset, "--models", name, "--output", "a", "--output-dir", "."), 2, "outside"),
         (("run", dataset, "--name", "latest"), 2, "latest snapshot"),
         (("run", dataset, "--snapshot", "9"), 1, "no snapshot"),
         (("run", f"{dataset}-empty"), 2, "model create"),

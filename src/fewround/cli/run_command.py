@@ -63,7 +63,9 @@ def run_run(arguments: Namespace) -> int:
     if arguments.output is not None and len(set(arguments.models or ())) != 1:
         raise UsageError("--output needs exactly one model in --models; else pass --output-dir")
     if arguments.output is not None and arguments.output_dir is not None:
-        raise UsageError("--output could replace a published file of --output-dir, so pass one")
+        directory = os.path.realpath(arguments.output_dir)
+        if os.path.commonpath([directory, os.path.realpath(arguments.output)]) == directory:
+            raise UsageError("--output must be outside --output-dir, which has published files")
     check_output_path(arguments.output)
     if arguments.output_dir is not None:
         os.makedirs(arguments.output_dir, exist_ok=True)  # noqa: PTH103
