@@ -1,17 +1,20 @@
 """Smooth terms agree with mgcv's `gam` by REML, and with a dense fit at their strengths."""
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import fewround
 from fewround.model.design.saved import load_model
 from fewround.results.curves import evaluate_variable
+from tests.support.fremtpl import DATA_PATH, MISSING_MESSAGE
 from tests.support.smooths import (
     FAMILIES,
     POINTS,
     REFERENCES,
     ROWS,
     fit_dense_smooths,
+    load_references,
     predict_link,
 )
 
@@ -98,3 +101,19 @@ def test_bad_start_gives_the_same_fit(family, start_kind):
     dense = fit_dense_smooths(expected, rows, response, DENSE_TERMS)
     differences = (predict_link(fit, rows) - dense.predictors) / dense.errors / np.sqrt(fit.scale)
     assert np.abs(differences).max() < 0.03
+
+
+@pytest.mark.skipif(not DATA_PATH.exists(), reason=MISSING_MESSAGE)
+def test_holdout_of_fremtpl_agrees_with_mgcv():
+    """From its default start, mgcv ends at the lower of two maxima of REML."""
+    default, reference = (load_references(f"fremtpl-{x}.json") for x in ("default", "straight"))
+    assert reference["negative_reml"] < default["negative_reml"]
+    rows = pd.read_parquet(DATA_PATH)
+    smooths = "s(VehAge, k=12) + s(log(Density)) + te(DrivAge, BonusMalus, k=[8, 6])"
+    formula, holdout = f"ClaimNb ~ Area + VehBrand + VehGas + {smooths}", "IDpol % 5 == 0"
+    fit = fewround.fit(rows, formula, exposure="Exposure", holdout=holdout)
+    assert fit.result.holdout.deviance == pytest.approx(default["holdout_deviance"], rel=1e-3)
+    assert fit.result.holdout.deviance == pytest.approx(reference["holdout_deviance"], rel=1e-5)
+    points = rows.query(holdout).iloc[reference["indices"]]
+    differences = (predict_link(fit, points) - reference["predictors"]) / reference["errors"]
+    assert np.abs(differences).max() < 0.02

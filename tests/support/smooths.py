@@ -13,7 +13,13 @@ from scipy.special import expit, logit, ndtr, ndtri
 from scipy.stats import norm
 
 MGCV_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "mgcv"
-REFERENCES = json.loads((MGCV_DIRECTORY / "references.json").read_text())
+
+
+def load_references(file_name):
+    return json.loads((MGCV_DIRECTORY / file_name).read_text())
+
+
+REFERENCES = load_references("references.json")
 _ALL_ROWS = pd.read_csv(MGCV_DIRECTORY / "rows.csv.gz")
 POINTS, ROWS = _ALL_ROWS[:60], _ALL_ROWS[60:]
 
