@@ -45,6 +45,6 @@ It found two defects, and both are fixed:
 Three expectations changed with the contract:
 
 - A scan with `--remove` is refused after another commit has taken its correction, since the glob then matches the new file.
-- The list of hashes that precedes an append is no longer replayed without its parent. If every member has lost the appended file,
-  that request is a valid statement of its removal.
+- For a time, the list of hashes that precedes an append was not replayed without its parent, as a valid removal of a lost file.
+  That hid a loss of rows, so [the rule and the replay are back](changed-tests-0.6.0.md).
 - A removed block on a disk never refuses a job, so the checker no longer excuses that refusal.

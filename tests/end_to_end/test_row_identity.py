@@ -176,7 +176,7 @@ def test_small_file_is_searched_in_a_silent_holder_before_the_next_result(site):
     assert count_fitted_rows(site) == 4_000_001
 
 
-def test_small_months_with_equal_rows_count_once_their_repeats_are_allowed(site):
+def test_small_months_with_equal_rows_count_after_their_repeats_are_allowed(site):
     generator = np.random.default_rng(1)
     ages = generator.normal(size=24)
     months = [pa.table({"age": ages, "claims": generator.poisson(0.01, 24)}) for _ in range(24)]
