@@ -1,11 +1,13 @@
 """A closed connection cancels a request that only waits, and no request that writes."""
 
 import asyncio
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp import web
 
-from fewround.coordinator.middleware import shield_handler
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.middleware import COORDINATOR, require_leader, shield_handler
 from fewround.coordinator.worker_socket import start_runner
 from fewround.node import defer_cancellation
 from tests.support.stores import run_in_event_loop
@@ -46,6 +48,16 @@ async def test_outcome_of_a_handler_whose_client_has_left(method, route, expecte
     writer.close()
     assert await outcome == expected
     await runner.cleanup()
+
+
+@run_in_event_loop
+async def test_connection_that_closes_within_the_body_is_no_internal_error():
+    request = Mock(
+        app={COORDINATOR: Mock()}, query={}, read=AsyncMock(side_effect=ConnectionResetError)
+    )
+    with pytest.raises(ApiError) as raised:
+        await require_leader(AsyncMock())(request)
+    assert raised.value.code == "invalid_request"
 
 
 @run_in_event_loop

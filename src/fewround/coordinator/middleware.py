@@ -115,7 +115,10 @@ def require_leader(
         if unknown := sorted(request.query.keys() - set(query)):
             hint = f"use {' or '.join(map(repr, query))}" if query else "this route has none"
             raise ApiError("invalid_request", f"Unknown parameter {unknown[0]!r}; {hint}.")
-        await request.read()  # a slow upload must not outlast the leadership that is chosen next
+        try:  # a slow upload must not outlast the leadership that is chosen next
+            await request.read()
+        except ConnectionError:
+            raise ApiError("invalid_request", "The connection closed within the body.") from None
         leader = coordinator.get_leader(access)
         try:
             response = await handler(request, leader)
