@@ -9,7 +9,7 @@ import msgspec
 import pytest
 from structlog.testing import capture_logs
 
-from fewround.coordinator import attempts, jobs
+from fewround.coordinator import attempts, job_submissions, jobs
 from fewround.coordinator.access.quotas import JobUsage, check_quotas, check_submission_size
 from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER, Submitter
 from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
@@ -91,7 +91,7 @@ async def test_job_counts_as_running_until_its_result_is_saved(tmp_path, monkeyp
 
     monkeypatch.setattr(InventoryScan, "is_waiting_for", lambda *_: False)
     monkeypatch.setattr(jobs.Execution, "_run_program", run_program)
-    monkeypatch.setattr(jobs.JobService, "_save_result", save_result)
+    monkeypatch.setattr(jobs.JobResults, "save_result", save_result)
     async with run_new_process(tmp_path, monkeypatch) as leader:
         for _ in range(2 * MAXIMUM_RUNNING_JOB_COUNT):
             await leader.jobs.submit_job(SUBMISSION)
@@ -126,7 +126,7 @@ async def test_commit_that_awaits_a_member_is_not_charged(tmp_path, monkeypatch)
         return scan_dataset(driver, dataset, frozenset({"absent"}), *arguments, **options)
 
     monkeypatch.setattr(Driver, "scan_dataset", await_absent_member)
-    monkeypatch.setattr(jobs, "_get_commit", lambda _: CommitRequest())
+    monkeypatch.setattr(jobs, "get_commit", lambda _: CommitRequest())
     monkeypatch.setattr(InventoryScan, "request_all_scans", lambda _: [])  # no reply is pending
     monkeypatch.setattr(WorkerRegistry, "is_recently_heard", lambda *_: True)
     for _ in range(5):
@@ -150,7 +150,7 @@ async def test_clean_ends_do_not_count(tmp_path, monkeypatch):
 
 @run_in_event_loop
 async def test_submitters_leave_jobs_for_others_and_for_administrators(tmp_path, monkeypatch):
-    monkeypatch.setattr(jobs, "MAXIMUM_UNFINISHED_JOB_COUNT", 10)
+    monkeypatch.setattr(job_submissions, "MAXIMUM_UNFINISHED_JOB_COUNT", 10)
     counts = {Submitter("alice", "submit"): 5, Submitter("bob", "submit"): 4, UNNAMED_SUBMITTER: 1}
     async with run_new_process(tmp_path, monkeypatch) as leader:
         for submitter, count in counts.items():

@@ -10,7 +10,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fewround.coordinator import execution, jobs
+from fewround.coordinator import execution, job_lock, job_results, job_submissions, jobs
 from fewround.coordinator.datasets import commit_dataset
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leader import Access, Leader
@@ -64,7 +64,9 @@ async def run_leader(store, checks_submissions=False):
         caches = DatasetCaches(Path(stack.enter_context(TemporaryDirectory())), connections)
         leader = Leader("leader", repository, connections, 0.0, Mock(latest=None), caches)
         if not checks_submissions:
-            leader.jobs._submission_check.check_dataset = AsyncMock(return_value=CheckResult())
+            leader.jobs._submissions._submission_check.check_dataset = AsyncMock(
+                return_value=CheckResult()
+            )
         task = asyncio.create_task(leader.run())
         leader.handle_message(connection, Registration(None, ()), 0)
         while not leader._is_confirmed:
@@ -110,7 +112,7 @@ async def test_concurrent_commit_never_yields_the_earlier_snapshots_answer(
 @run_in_event_loop
 async def test_commit_between_the_check_and_the_acceptance_withdraws_the_refusal(tmp_path):
     async with run_leader(SqliteStore(tmp_path), True) as (leader, connection):
-        async with leader.jobs._submission_lock.acquire("fit"):
+        async with leader.jobs._submissions._submission_lock.acquire("fit"):
             submission = asyncio.create_task(leader.jobs.submit_job(SUBMISSION))
             answer_scan(leader, connection, await connection.scans.get(), "a", "b")
             await asyncio.sleep(0.05)
@@ -187,7 +189,8 @@ async def test_fast_clock_of_a_new_leader_does_not_hide_an_uncommitted_file(tmp_
         leader.driver.abort_scans()
         with pytest.raises(ApiError, match="leadership has ended"):  # the client submits it again
             await submission
-    monkeypatch.setattr(jobs, "time", Mock(time=lambda: 2.0**40))
+    for module in (job_results, job_submissions):
+        monkeypatch.setattr(module, "time", Mock(time=lambda: 2.0**40))
     async with run_leader(SqliteStore(tmp_path), True) as (leader, connection):
         assert not leader.repository.jobs
         submission = asyncio.create_task(leader.jobs.submit_job(SUBMISSION))
@@ -198,7 +201,7 @@ async def test_fast_clock_of_a_new_leader_does_not_hide_an_uncommitted_file(tmp_
 
 @run_in_event_loop
 async def test_unfinished_jobs_are_limited(tmp_path, monkeypatch):
-    monkeypatch.setattr(jobs, "MAXIMUM_UNFINISHED_JOB_COUNT", 1)
+    monkeypatch.setattr(job_submissions, "MAXIMUM_UNFINISHED_JOB_COUNT", 1)
     submission = replace(SUBMISSION, idempotency_key="night")
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         job_id = (await leader.jobs.submit_job(submission)).job_id
@@ -249,7 +252,7 @@ async def test_resumed_jobs_open_in_the_order_of_submission(tmp_path, monkeypatc
 
 @run_in_event_loop
 async def test_refits_precede_waiting_jobs_at_a_lock_without_starving_them():
-    lock, order, holder_count = jobs._JobLock(), [], 0
+    lock, order, holder_count = job_lock.JobLock(), [], 0
 
     async def hold_lock(kind, index):
         nonlocal holder_count

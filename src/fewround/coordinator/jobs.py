@@ -1,25 +1,21 @@
-"""The life cycle of jobs: durable submission, execution and the durable result."""
+"""The execution of jobs, from their acceptance or resumption until their final status."""
 
 import asyncio
-import secrets
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import AbstractContextManager, asynccontextmanager, nullcontext, suppress
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeVar, cast
 
-import msgspec
 import structlog
 from msgspec.structs import replace
 
-from fewround.configuration import Role
 from fewround.coordinator import catalog, metrics
-from fewround.coordinator.access.quotas import JobUsage, check_quotas, estimate_decoded_bytes
+from fewround.coordinator.access.quotas import JobUsage
 from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER, Submitter
 from fewround.coordinator.attempts import JobAttempts
-from fewround.coordinator.commits import OnCandidate
 from fewround.coordinator.core.events import JobOpened, LatestCommit
 from fewround.coordinator.documents import abbreviate_status, encode_unsuccessful_job
 from fewround.coordinator.driver import Driver
@@ -27,18 +23,19 @@ from fewround.coordinator.early_run import EarlyRun
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.execution import Execution
 from fewround.coordinator.hashing.deferred import DeferredComparisons
+from fewround.coordinator.job_results import JobResults
+from fewround.coordinator.job_submissions import (
+    JobSubmissions,
+    RunCommit,
+    create_status,
+    get_commit,
+    measure_usage,
+)
 from fewround.coordinator.levels_cache import LevelsCache
-from fewround.coordinator.manifests.assignments import LogHead, prepare_log
-from fewround.coordinator.manifests.block_lists import BlockLists
-from fewround.coordinator.manifests.compact import create_stored_result
-from fewround.coordinator.models import records
 from fewround.coordinator.models.lineage import Lineage
 from fewround.coordinator.preparations import schedule_preparation
 from fewround.coordinator.removed_files import describe_removed_blocks
-from fewround.coordinator.submission_check import CheckResult, SubmissionCheck
 from fewround.errors import Reason, RefusalError, abbreviate_names, create_reason
-from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
-from fewround.node import defer_cancellation
 from fewround.programs.jobs import create_program, estimate_work_share
 from fewround.protocol.api import (
     FINAL_STATES,
@@ -46,20 +43,13 @@ from fewround.protocol.api import (
     CommitRequest,
     JobStatus,
     Progress,
-    RefitSubmission,
 )
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind, list_fit_references
-from fewround.protocol.results import FitResult, ManifestForm, Result
+from fewround.protocol.job_kinds import get_job_kind
+from fewround.protocol.results import FitResult, Result
 from fewround.protocol.saved_fits import DataIdentity
-from fewround.protocol.submission_digests import (
-    compute_fits_digest,
-    compute_submission_digest,
-    has_submission_digest,
-)
-from fewround.store.audit_lines import audit_write
 from fewround.store.interface import (
     ConflictError,
     LeadershipLostError,
@@ -70,18 +60,14 @@ from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 
 _FULL_STORE_RETRY_SECONDS = 1.0
-_PLAN_POLL_SECONDS = 0.25
 _MEMBER_POLL_SECONDS = 0.1
 _RESUMPTION_POLL_SECONDS = 0.002
 _RESUMPTION_POLL_COUNT = 100  # it limits the wait for a job that commits or loads a snapshot
-_MAXIMUM_STATUS_FORMULA_LENGTH = 1000
-_UNSUCCESSFUL_STATES = FINAL_STATES - {"complete"}
 
 logger = structlog.get_logger()
 
 _Value = TypeVar("_Value")
 CreateTask = Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]
-RunCommit = Callable[[str, CommitRequest, str | None, OnCandidate], Awaitable[CommitOutcome]]
 
 
 @dataclass(slots=True)
@@ -99,21 +85,6 @@ class _ActiveJob:
     commit: CommitOutcome | None = None
     # Of `start_early_job`: its snapshot, and its status once the store has it.
     candidate: tuple[Snapshot, asyncio.Future[JobStatus]] | None = None
-
-
-class _JobLock:
-    """A lock for which a refit waits behind at most one job of another kind.
-
-    If the coordinator limits the throughput, jobs queue at its locks and not for admission.
-    """
-
-    def __init__(self) -> None:
-        self._lock, self._other_kinds_lock = asyncio.Lock(), asyncio.Lock()
-
-    @asynccontextmanager
-    async def acquire(self, kind: str) -> AsyncIterator[None]:
-        async with nullcontext() if kind == "refit" else self._other_kinds_lock, self._lock:
-            yield
 
 
 class JobService:
@@ -137,21 +108,15 @@ class JobService:
         self._driver = driver
         self._create_task = create_task
         self._run_commit = run_commit
-        self._submission_check = SubmissionCheck(repository, driver)
         self._deferred_comparisons = deferred_comparisons
         self._levels = LevelsCache()
         self._latest_commits: dict[str, LatestCommit] = {}  # by dataset
-        self._submission_lock = _JobLock()
-        self._rendering_lock = _JobLock()  # a full manifest can take hundreds of megabytes
-        self._block_lists = BlockLists()
-        self._assignment_lock = _JobLock()
-        self._assignment_logs: dict[str, tuple[str, LogHead]] = {}  # with its id, by dataset
-        self._latest_result = ("", b"")  # a cache for the request that follows its job
-        # The order of the jobs depends on the clocks of earlier leaders, so it only breaks ties.
-        jobs = sorted(
-            repository.jobs.values(), key=lambda job: job.status not in _UNSUCCESSFUL_STATES
-        )
-        self._job_ids_by_key = {_get_scoped_key(job): job.job_id for job in jobs}
+        self._results = JobResults(repository, driver)
+        self._submissions = JobSubmissions(repository, driver, run_commit, self._results, self)
+        self.submit_job = self._submissions.submit_job
+        self.load_result = self._results.load_result
+        self.begin_assignment_log = self._results.begin_assignment_log
+        self.prepare_assignment_log = self._results.prepare_assignment_log
 
     def resume_jobs(self) -> None:
         """Each job keeps its age, and its position among those of its priority and kind."""
@@ -161,70 +126,24 @@ class JobService:
         queues: defaultdict[tuple[int, str], dict[str, asyncio.Event]] = defaultdict(dict)
         for index, status in unfinished:
             logger.info("job_resumed", job_id=status.job_id)
-            job = self._start_job(status, None, _measure_usage(status, None))
+            job = self._start_job(status, None, measure_usage(status, None))
             job.age = (len(statuses) - index) / len(unfinished)
             queues[status.priority, status.kind][status.job_id] = job.may_resume
         for queue in queues.values():
             self._create_task(self._resume_in_order(queue))
 
-    async def submit_job(
+    def start_accepted_job(
         self,
+        status: JobStatus,
         submission: AnySubmission,
-        submitter: Submitter = UNNAMED_SUBMITTER,
-        model: str | None = None,
-        early_job_id: str | None = None,
-    ) -> JobStatus:
-        """Accept a job. A run names its `model`, and any early job that has this submission."""
-        if _get_commit(submission):
-            submitter.check_role("administer", "A job that commits")
-        refused = await self._find_repeated_refusal(submission, submitter)
-        check = await self._check_submission(submission, submitter)
-        async with self._submission_lock.acquire(get_job_kind(submission).name):
-            check = await self._submission_check.update_result(submission.dataset, check)
-            dataset = catalog.get_dataset(self._repository, submission.dataset)
-            snapshot_id = catalog.resolve_snapshot(dataset, submission.snapshot)
-            if commit := _get_commit(submission):
-                # Like a delayed commit request, a resumed job must not undo a later commit.
-                if not commit.deliveries:  # which state their own order
-                    commit = replace(commit, parent=commit.parent or snapshot_id or "none")
-                submission, snapshot_id = replace(submission, commit=commit), ""
-            status = _create_status(submission, snapshot_id, submitter)
-            status = replace(status, job_id=early_job_id or status.job_id, model=model)
-            if earlier := refused or await self._find_equivalent_job(status, submission):
-                # The key of a complete job always returns that job.
-                if status.request_id and earlier.status != "complete":
-                    await self._repository.save_request_id(earlier.job_id, status.request_id)
-                return self.get_status(earlier.job_id)
-            earlier = self._find_keyed_job(status)
-            if earlier and self._repository.has_lost_request_ids(earlier.job_id):
-                raise ApiError(
-                    "conflict",
-                    f"This may be a delayed duplicate of a request that got job {earlier.job_id} "
-                    "while the store was full. Delete that job, or use a new idempotency key.",
-                )
-            fits = await catalog.load_fits(self._repository, submission)
-            submission = embed_fits(submission, fits)
-            status = replace(status, fits_digest=compute_fits_digest(fits))
-            if (formula := get_formula(submission)) is not None:
-                status = replace(status, formula=formula[:_MAXIMUM_STATUS_FORMULA_LENGTH])
-            usage, usages = (
-                _measure_usage(status, submission),
-                [x.usage for x in self.active.values()],
-            )
-            check_quotas(usage, usages, MAXIMUM_UNFINISHED_JOB_COUNT)
-            if check.refusal:
-                status = replace(status, status="refused", reason=check.refusal)
-                await self._save_final_status(status, encode_unsuccessful_job(status, None))
-                self._job_ids_by_key[_get_scoped_key(status)] = status.job_id
-                return self.get_status(status.job_id)
-            with _audit_job_event("job_accepted", status, submitter.name):
-                await self._repository.save_job(status, submission)
-            self._job_ids_by_key[_get_scoped_key(status)] = status.job_id
-            if (job := self.active.get(status.job_id)) and job.candidate:
-                job.candidate[1].set_result(status)
-            else:
-                self._start_job(status, submission, usage).scanned_workers = check.scanned_workers
-            return status
+        usage: JobUsage,
+        scanned_workers: frozenset[str] | None,
+    ) -> None:
+        """Start a job that the store has saved, or let its early job continue."""
+        if (job := self.active.get(status.job_id)) and job.candidate:
+            job.candidate[1].set_result(status)
+        else:
+            self._start_job(status, submission, usage).scanned_workers = scanned_workers
 
     def start_early_job(
         self, submission: AnySubmission, submitter: Submitter, candidate: Snapshot
@@ -233,8 +152,8 @@ class JobService:
 
         No client sees the job unless `submit_job` accepts it; otherwise it must be discarded.
         """
-        status = _create_status(submission, candidate.id, submitter)
-        job = self._start_job(status, submission, _measure_usage(status, None))
+        status = create_status(submission, candidate.id, submitter)
+        job = self._start_job(status, submission, measure_usage(status, None))
         job.candidate = candidate, asyncio.get_running_loop().create_future()
         return status.job_id
 
@@ -242,6 +161,9 @@ class JobService:
         """End the job, unless it was accepted."""
         if job_id in self.active and job_id not in self._repository.jobs:
             self.active[job_id].task.cancel()
+
+    def list_usages(self) -> list[JobUsage]:
+        return [job.usage for job in self.active.values()]
 
     def get_status(self, job_id: str) -> JobStatus:
         status = catalog.get_job(self._repository, job_id)
@@ -263,19 +185,6 @@ class JobService:
                 await asyncio.wait_for(job.finished.wait(), timeout)
         return self.get_status(job_id)
 
-    async def load_result(self, job_id: str, manifest: ManifestForm = "full") -> bytes:
-        status = catalog.get_job(self._repository, job_id)
-        if status.status not in FINAL_STATES:
-            raise ApiError("conflict", f"Job {job_id} has not finished.")
-        stored = self._latest_result[1] if self._latest_result[0] == job_id else None
-        stored = stored or await catalog.load_stored_result(self._repository, job_id)
-        if status.status != "complete" or (manifest == "compact" and status.assignment_log):
-            return stored
-        async with self._rendering_lock.acquire(status.kind):
-            return await defer_cancellation(  # its thread uses `_block_lists`
-                catalog.render_result(self._repository, status, stored, manifest, self._block_lists)
-            )
-
     async def cancel_job(self, job_id: str, submitter: Submitter = UNNAMED_SUBMITTER) -> JobStatus:
         """Cancel the job unless it is final, and return its status."""
         status = catalog.get_job(self._repository, job_id)
@@ -286,7 +195,7 @@ class JobService:
         status = replace(status, status="cancelled")
         commit = self.active[job_id].commit if job_id in self.active and status.snapshot else None
         content = encode_unsuccessful_job(status, commit)
-        await self._save_final_status(status, content, canceller=submitter)
+        await self._results.save_final_status(status, content, canceller=submitter)
         is_cancelled = self._repository.jobs.get(job_id, status).status == "cancelled"
         if is_cancelled and (job := self.active.get(job_id)):
             job.task.cancel()
@@ -296,113 +205,8 @@ class JobService:
         self, job_id: str, submitter: Submitter = UNNAMED_SUBMITTER, event: str = "job_deleted"
     ) -> None:
         status = catalog.get_job(self._repository, job_id)
-        if status.status not in FINAL_STATES:
-            raise ApiError("conflict", f"Job {job_id} has not finished. Cancel it first.")
-        if model := records.index_retained_jobs(self._repository).get(job_id):
-            raise ApiError(
-                "conflict",
-                f"Job {job_id} has a result that model {model!r} keeps. To free its space, shorten "
-                f"the model's history with `fewround model update {model} --keep N`.",
-            )
-        async with self._assignment_lock.acquire(status.kind):
-            log_id = self._assignment_logs.get(status.dataset, ("",))[0]
-            users = (job for job in self._repository.jobs.values() if job.assignment_log == log_id)
-            if log_id and all(job.job_id == job_id for job in users):
-                del self._assignment_logs[status.dataset]  # the log is deleted with the job
-            audit = _audit_job_event(event, status, submitter.name, job_submitter=status.submitter)
-            with suppress(KeyError), audit:  # `KeyError` if a concurrent request deleted it
-                await self._repository.delete_job(job_id)
-        if self._job_ids_by_key.get(_get_scoped_key(status)) == job_id:
-            del self._job_ids_by_key[_get_scoped_key(status)]
-
-    def begin_assignment_log(self, dataset: str, head: LogHead) -> None:
-        """`head` is a result of `prepare_log`. It is ignored if a job has begun a log."""
-        self._assignment_logs.setdefault(dataset, ("", head))
-
-    async def prepare_assignment_log(self, dataset: str) -> None:
-        """Compute the checkpoint that this leader's first result needs, once there is a plan."""
-        while dataset not in self._assignment_logs:
-            if prepared := self._driver.core.get_prepared_plan(dataset):
-                snapshot, plan = prepared
-                if plan.parts and not plan.unassigned_rows:
-                    head = await asyncio.to_thread(prepare_log, plan.parts, snapshot)
-                    self.begin_assignment_log(dataset, head)
-                return
-            await asyncio.sleep(_PLAN_POLL_SECONDS)
-
-    def _find_keyed_job(self, status: JobStatus) -> JobStatus | None:
-        """Return the latest job with the idempotency key of `status`."""
-        job_id = self._job_ids_by_key.get(_get_scoped_key(status))
-        return self._repository.jobs.get(job_id) if status.idempotency_key and job_id else None
-
-    async def _is_same_request(self, earlier: JobStatus, submission: AnySubmission) -> bool:
-        if not has_submission_digest(submission, earlier.submission_digest):
-            return False
-        references = list_fit_references(submission).values()
-        if any(isinstance(x, str) and x not in self._repository.jobs for x in references):
-            return True  # a deleted job has no content to compare
-        fits = await catalog.load_fits(self._repository, submission)
-        return earlier.fits_digest in ("", compute_fits_digest(fits))  # empty before 0.5.0
-
-    async def _check_submission(
-        self, submission: AnySubmission, submitter: Submitter
-    ) -> CheckResult:
-        """Look for a forgotten commit, unless the job has a snapshot or its key has a job."""
-        dataset = catalog.get_dataset(self._repository, submission.dataset)
-        if submission.snapshot or _get_commit(submission):
-            return CheckResult()
-        status = _create_status(submission, dataset.latest_snapshot or "", submitter)
-        if await self._find_equivalent_job(status, submission):
-            return CheckResult()
-        return await self._submission_check.check_dataset(dataset.name, submission.delay_timeout)
-
-    async def _find_repeated_refusal(
-        self, submission: AnySubmission, submitter: Submitter
-    ) -> JobStatus | None:
-        """Return the key's job if it was refused after its commit, and no file has changed."""
-        if not (commit := _get_commit(submission)):
-            return None
-        earlier = self._find_keyed_job(_create_status(submission, "", submitter))
-        if not (earlier and earlier.reason and earlier.snapshot) or earlier.reason.retryable:
-            return None
-        if not await self._is_same_request(earlier, submission):
-            return None
-        parent = self._repository.datasets[earlier.dataset].latest_snapshot
-        key = earlier.idempotency_key
-        commit = replace(commit, dry_run=True, parent=parent, idempotency_key=key, request_id=None)
-        outcome = await self._run_commit(earlier.dataset, commit, submitter.name, lambda _: None)
-        return earlier if outcome.status == "unchanged" else None
-
-    async def _find_equivalent_job(
-        self, status: JobStatus, submission: AnySubmission
-    ) -> JobStatus | None:
-        """Return the earlier job with the same idempotency key, unless it must run again.
-
-        A retransmission never runs again, even if its job was cancelled or refused.
-        """
-        key, earlier = status.idempotency_key, self._find_keyed_job(status)
-        for job in list(self._repository.jobs.values()) if earlier and status.request_id else ():
-            if (
-                self._repository.has_request_id(job, status.request_id or "")
-                and _get_scoped_key(job) == _get_scoped_key(status)
-                and await self._is_same_request(job, submission)
-            ):
-                return job
-        if earlier is None or earlier.status in ("cancelled", "failed"):
-            return None
-        if earlier.snapshot in self._repository.datasets[earlier.dataset].deleted_snapshots:
-            return None
-        is_same_request = await self._is_same_request(earlier, submission)
-        if earlier.reason:
-            is_same_input = is_same_request and earlier.snapshot == status.snapshot
-            return earlier if is_same_input and not earlier.reason.retryable else None
-        if not is_same_request:
-            raise ApiError(
-                "conflict",
-                f"Idempotency key {key!r} belongs to job {earlier.job_id}, which has another "
-                "dataset, snapshot, model or options. Use a new key.",
-            )
-        return earlier
+        await self._results.delete_job(status, submitter, event)
+        self._submissions.release_key(status)
 
     async def _resume_in_order(self, queue: dict[str, asyncio.Event]) -> None:
         """The core starts jobs as they open, and concurrent ones would open in any order."""
@@ -435,10 +239,10 @@ class JobService:
             await self.attempts.wait_for_turn(status)
             if submission is None:
                 submission = await self._repository.load_submission(status.job_id)
-                job.usage = _measure_usage(status, submission)
+                job.usage = measure_usage(status, submission)
                 await job.may_resume.wait()
             async with EarlyRun(partial(self._execute_job, status, submission)) as early:
-                if commit := _get_commit(submission):
+                if commit := get_commit(submission):
                     status = await _retry_while_full(
                         job, partial(self._commit_delivery, status, submission, commit, early)
                     )
@@ -457,7 +261,7 @@ class JobService:
             result = replace(result, commit=job.commit, manifest=manifest, held_deliveries=held)
             schedule_preparation(self._repository, self._driver, status, job.execution)
             return await _retry_while_full(
-                job, partial(self._save_result, status, job.execution, result)
+                job, partial(self._results.save_result, status, job.execution, result)
             )
         except RefusalError as error:
             status = replace(status, status="refused", reason=error.reason)
@@ -474,25 +278,9 @@ class JobService:
             if job.execution:
                 job.execution.close_job()
         content = encode_unsuccessful_job(status, job.commit)
-        return await _retry_while_full(job, partial(self._save_final_status, status, content))
-
-    async def _save_result(self, status: JobStatus, execution: Execution, result: Result) -> None:
-        async with self._assignment_lock.acquire(status.kind):
-            log_id, head = self._assignment_logs.get(status.dataset, ("", LogHead()))
-            stored = await asyncio.to_thread(
-                create_stored_result, result, execution.records, execution.snapshot, head
-            )
-            log_id = status.job_id if 0 in stored.entries else log_id
-            status = replace(
-                status, status="complete", assignment_log=log_id, assignment_indices=stored.indices
-            )
-            # A cancellation is saved first, so the write fails if this task is cancelled.
-            await self._save_final_status(status, stored.content, stored.entries)
-            if (saved := self._repository.jobs.get(status.job_id)) and saved.assignment_log:
-                self._assignment_logs[status.dataset] = log_id, stored.head
-                changes = result.changes if isinstance(result, FitResult) else None
-                if changes and changes.exceeds_max_rate_change:
-                    await metrics.record_failure(self._repository, status.dataset, "broken_limit")
+        return await _retry_while_full(
+            job, partial(self._results.save_final_status, status, content)
+        )
 
     async def _commit_delivery(
         self, status: JobStatus, submission: AnySubmission, request: CommitRequest, early: EarlyRun
@@ -581,7 +369,7 @@ class JobService:
         is_committed: asyncio.Event | None = None,
     ) -> Result:
         """With `is_committed`, `snapshot` is the candidate of an `EarlyRun`."""
-        repository, has_commit = self._repository, _get_commit(submission) is not None
+        repository, has_commit = self._repository, get_commit(submission) is not None
         fits, new_blocks = await catalog.load_fits(repository, submission), None
         kind, deliveries, removed_blocks = get_job_kind(submission), {}, None
         if kind.previous_field and (previous := fits.get(kind.previous_field)):
@@ -634,26 +422,6 @@ class JobService:
             known = self._latest_commits[dataset] = LatestCommit(members, blocks)
         return known
 
-    async def _save_final_status(
-        self,
-        status: JobStatus,
-        content: bytes,
-        assignments: dict[int, bytes] | None = None,
-        canceller: Submitter | None = None,
-    ) -> None:
-        status = replace(abbreviate_status(status), finished_at=time.time())
-        with suppress(ConflictError):  # the first final status is kept
-            code = status.reason.code if status.reason else None
-            submitter = canceller.name if canceller else status.submitter
-            with _audit_job_event("job_finished", status, submitter, code=code):
-                await self._repository.finish_job(status, content, assignments)
-            self._latest_result = (status.job_id, content)
-            metrics.FINISHED_JOBS.labels(status.status).inc()
-            metrics.JOB_SECONDS.observe(time.time() - status.submitted_at)
-            if status.status in ("refused", "failed") and code != "commit_refused":
-                cause = f"{status.status}_job"
-                await metrics.record_failure(self._repository, status.dataset, cause)
-
 
 async def _retry_while_full(job: _ActiveJob, save: Callable[[], Awaitable[_Value]]) -> _Value:
     while True:
@@ -664,41 +432,3 @@ async def _retry_while_full(job: _ActiveJob, save: Callable[[], Awaitable[_Value
             message = f"The result cannot be saved yet. {error}"
             job.store_problem = Reason("limit_exceeded", message, True, ())
             await asyncio.sleep(_FULL_STORE_RETRY_SECONDS)
-
-
-def _get_commit(submission: AnySubmission) -> CommitRequest | None:
-    return submission.commit if isinstance(submission, RefitSubmission) else None
-
-
-def _get_scoped_key(job: JobStatus) -> tuple[str | None, str | None]:
-    """Administrators share their idempotency keys, so that one can repeat another's night."""
-    return None if job.submitter_role == "administer" else job.submitter, job.idempotency_key
-
-
-def _measure_usage(status: JobStatus, submission: AnySubmission | None) -> JobUsage:
-    submitter = Submitter(status.submitter, cast(Role, status.submitter_role))
-    return JobUsage(submitter, estimate_decoded_bytes(msgspec.json.encode(submission)))
-
-
-def _audit_job_event(
-    event: str, job: JobStatus, submitter: str | None, **fields: object
-) -> AbstractContextManager[None]:
-    fields |= {name: getattr(job, name) for name in ("job_id", "kind", "dataset", "status")}
-    return audit_write(event, submitter=submitter, **fields)
-
-
-def _create_status(submission: AnySubmission, snapshot_id: str, submitter: Submitter) -> JobStatus:
-    return JobStatus(
-        job_id=secrets.token_hex(8),
-        kind=get_job_kind(submission).name,
-        dataset=submission.dataset,
-        snapshot=snapshot_id,
-        status="queued",
-        submitted_at=time.time(),
-        submitter=submitter.name,
-        submitter_role=submitter.role,
-        priority=submission.priority,
-        idempotency_key=submission.idempotency_key,
-        request_id=submission.request_id,
-        submission_digest=compute_submission_digest(submission),
-    )

@@ -21,7 +21,8 @@ from msgspec.structs import replace
 from fewround.coordinator import metrics, run_submission
 from fewround.coordinator.access.tokens import Submitter
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.jobs import CreateTask, JobService, RunCommit
+from fewround.coordinator.job_submissions import RunCommit
+from fewround.coordinator.jobs import CreateTask, JobService
 from fewround.coordinator.models import decisions, records
 from fewround.coordinator.models.decisions import FitPlan
 from fewround.coordinator.models.registry import ModelRegistry
