@@ -33,6 +33,9 @@ records: a Spark interval was read as microseconds, and `CHAR` padding matched n
 - Converting only the rows that `where` selects did not help `start >= '1900-01-01'`, which reads the column itself. The
   condition now assumes UTC, and the selected rows are then checked.
 - `infer_definition` never set `has_only_nulls`. A loop over all earlier files had hidden that.
+- A scale rounded the stored binary value, so 412 of the 1,000 ties 0.005, 0.015, … differed between `float32` and
+  `float64`. It now rounds the shortest decimal.
+- A declared order was never compared with the labels, so `low < medium < high` had no effect.
 - A table's types were applied only when a file entered it, which missed `ALTER COLUMN … COLLATE`.
 
 ## Assumptions

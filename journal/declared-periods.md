@@ -28,6 +28,17 @@ months, and equally the months of 2015 without September. No further evidence se
 - **A window of a cycle begins after its longest gap.** It is a stated convention. Months 1 and 8 are read as August to
   January, whatever the user meant; both meanings have the same labels. The manual recommends a year in the label.
 - **`code_points(x)` is a declaration too.** A declared order is impractical for postcodes.
+- **A monotonic term follows the declared order.** An independent tester (a model) found that `increasing(period(...))`
+  sorted the labels as numbers. `month(x)` stays numeric, as in a comparison, so that fits of 0.5.0 keep their constraint.
+- **A comparison has no window.** `period(x, cycle=12) >= 11` is November and December. A window depends on the selected
+  rows, so a `where` that used it would depend on its own result.
+- **Two spellings of one period are refused,** also as an unseen level. They had two coefficients, and the factor lost its
+  order. One merged level was rejected, since `A1` and `B1` also match `cycle=12`, and `group()` states the merge.
+- **Folds score like holdouts.** A shrunk level that was only in the held-out fold had the coefficient 0, although `predict`
+  gives it the fallback or the latest period: a deviance of 32.7 instead of 0.14. A design for each fold would have lost
+  the shared pass. The held-out rows are instead summed at a linear map of the estimate, and the derivatives are mapped
+  back. If a fold's certificate needs the extremes of the rows, those are of the rows with their own levels, so the
+  third-order term of `deviance_error_bound` is then not proven for the substituted rows.
 
 ## What failed
 

@@ -27,6 +27,14 @@ The user states `--amount` and `--claim-count`. Defaults read only the two formu
   row with one claim, and the expected amount is then 20% too low. Totals within 1% accept a rate and weights that
   were both rounded to two decimals. The tolerance chooses no reading, and `--claim-count "rate * years"` always passes.
 - **Leaks.** The check of the two `where` conditions stays, for fits of one snapshot. All else is `unverified`.
+- **What `verified` says.** It first meant only that the fits had the same data, so it was printed for an in-sample
+  evaluation, for a selection that mixed fitted and held-out rows, and for one holdout read in two zones. It now needs
+  conditions that exclude the evaluated rows, under one type of each column. Refusing all else was rejected, since an
+  in-sample check and a separate test frame are ordinary uses. They are `in_sample` and `other_data`. A common holdout is
+  recognized by its syntax, without an exchange.
+- **A total is not the cost of one claim.** An independent tester (a model) stated `--amount amount` for a severity model
+  of `amount` or of its cap, and got an actual/expected of 0.52 in sample. A table with one row for each claim has the
+  same formula, so that case must now say `I(amount / 1)`. A total in another column cannot be told from a mean cost.
 
 ## What is one frame
 

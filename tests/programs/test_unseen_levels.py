@@ -102,6 +102,17 @@ def test_path_of_alpha_scores_a_later_period_as_the_latest():
         assert point.fold_deviances[2] == pytest.approx(other.result.holdout.deviance, rel=1e-3)
 
 
+def test_other_spelling_of_a_fitted_period_is_not_unseen():
+    rows = ROWS.assign(month=np.where(ROWS.policy % 2, "2031M7", "2031M9"))
+    fit = fewround.fit(rows, "claims ~ C(period(month, format='%YM%m'), credibility=1)")
+    other = rows.replace({"month": {"2031M9": "2031M09"}})
+    for score_rows in (fit.predict, lambda frame: fewround.evaluate(fit, frame)):
+        with pytest.raises(RefusalError, match="'2031M9' and '2031M09' are one period"):
+            score_rows(other)
+    unseen = pd.Categorical(["2031M8"], ["2031M09", "2031M8"])
+    assert list(fit.predict({"month": unseen})) == pytest.approx([np.exp(fit.params["Intercept"])])
+
+
 def test_pure_premium_uses_the_average_of_each_model():
     options = {"holdout": HOLDOUT, "family": "gamma", "exposure": "claims", "where": "claims > 0"}
     frequency = fewround.fit(ROWS, "claims ~ C(region, credibility=10)", holdout=HOLDOUT)

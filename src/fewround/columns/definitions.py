@@ -62,9 +62,8 @@ def describe_field(field: pa.Field) -> ColumnDefinition | None:
 def describe_partition(text: str, written_kind: LogicalKind | None = None) -> ColumnDefinition:
     """Return the kind that the writer recorded, or else the one in which `text` is written."""
     if written_kind:
-        return replace(
-            describe_partition(text), type=ColumnType(written_kind), has_only_nulls=False
-        )
+        spelled = describe_partition(text)
+        return replace(spelled, type=ColumnType(written_kind), has_only_nulls=False)
     if text in PARTITION_NULLS:
         return ColumnDefinition(ColumnType("text"), is_partition=True, has_only_nulls=True)
     is_long_integer = re.fullmatch("-?[1-9][0-9]{18}", text) and -(2**63) <= int(text) < 2**63

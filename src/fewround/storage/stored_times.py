@@ -45,11 +45,9 @@ def restore_writer_types(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Sch
         if not pa.types.is_timestamp(field.type):
             return mark_int128_field(field, written.type) if written else field
         # Arrow's reader drops the zone of INT96, and reads a categorical in UTC.
-        time_zone = written and getattr(
-            getattr(written.type, "value_type", written.type), "tz", None
-        )
+        value_type = written and getattr(written.type, "value_type", written.type)
         is_int96 = column and column.physical_type == "INT96" and not written
-        if time_zone := time_zone or (is_int96 and hive_zone):
+        if time_zone := getattr(value_type, "tz", None) or (is_int96 and hive_zone):
             field = field if field.type.tz else add_field_key(field, INT96_KEY)
             field = field.with_type(pa.timestamp(field.type.unit, time_zone))
         elif is_spark and is_int96:
@@ -59,9 +57,8 @@ def restore_writer_types(schema: pa.Schema, metadata: pq.FileMetaData) -> pa.Sch
         is_assumed = julian_zones.get(field.name) is _ASSUMED_ZONE
         return add_field_key(field, SESSION_ZONE_KEY) if is_assumed else field
 
-    return mark_spark_types(
-        pa.schema(map(restore_field, schema), schema.metadata), metadata.metadata
-    )
+    restored = pa.schema(map(restore_field, schema), schema.metadata)
+    return mark_spark_types(restored, metadata.metadata)
 
 
 def _read_zone_name(metadata: pq.FileMetaData, key: bytes) -> str:

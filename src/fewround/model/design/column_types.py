@@ -78,6 +78,9 @@ def convert_to_type(column: Column, column_type: ColumnType) -> Column:
     column = _mark_partition_nulls(mark_nan_as_null(column))
     if is_entirely_null(column):
         return column
+    if column_type.kind == "mixed":
+        problem = "has different types or time zones in different files. With one of them as TYPE,"
+        raise ConversionError(problem, "TYPE")
     try:
         return _CONVERSIONS[column_type.kind](column, column_type)
     except EvaluationError:
@@ -100,14 +103,11 @@ def interpret_column(name: str, column: Column, roles: Roles, is_legacy: bool = 
     column_type = next((item for key, item in roles.column_types if key == name), _STORED)
     if column.kind == "unsupported":
         return column
+    scale = column_type.declared_scale if is_legacy else column_type.scale
     try:
         resolved = apply_stored_type(parse_decimals(column), column_type)
-        converted = _convert_operand(
-            _restore_legacy_values(resolved) if is_legacy else resolved, column_type
-        )
-        column = apply_scale(
-            converted, column_type.declared_scale if is_legacy else column_type.scale
-        )
+        resolved = _restore_legacy_values(resolved) if is_legacy else resolved
+        column = apply_scale(_convert_operand(resolved, column_type), scale)
     except ConversionError as error:
         problem = (
             f"has the type {format_type(column_type)} in the model, but holds"
@@ -298,11 +298,6 @@ def _convert_as_stored(column: Column, column_type: ColumnType) -> Column:
     return column
 
 
-def _refuse_conversion(column: Column, _: ColumnType) -> Column:
-    problem = "has different types or time zones in different files. With one of them as TYPE,"
-    raise ConversionError(problem, "TYPE")
-
-
 def _replace_entries(column: Column, kind: Any, entries: list[Any], dtype: Any) -> Column:
     """An entry of None has no equivalent, which is an error only if a row uses it."""
     if None in entries:
@@ -323,5 +318,4 @@ _CONVERSIONS: dict[str, Callable[[Column, ColumnType], Column]] = {
     "text": _convert_to_text,
     "date": _convert_to_date,
     "timestamp": _convert_to_timestamp,
-    "mixed": _refuse_conversion,
 }

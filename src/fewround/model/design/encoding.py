@@ -32,6 +32,7 @@ from fewround.model.design.column_types import find_declared_scale
 from fewround.model.design.deferred_columns import DeferredColumns, find_spline_products
 from fewround.model.design.design import Design, EncodedBatch, Factor, Input, Roles
 from fewround.model.design.periods import (
+    check_unseen_periods,
     has_declared_fallback,
     map_later_periods,
     suggest_period_declaration,
@@ -202,7 +203,10 @@ class _FactorEncoder:
             is_unknown = np.array([label not in self._indices for label in labels], bool)
             if row_count := count_rows(column, is_unknown):
                 self._fallback_row_counts[self._factor.name] += row_count
-        if self._is_open:
+        if self._is_open and -1 in indices:
+            rows = Column("integer", values, np.arange(len(labels)), column.nulls)
+            unseen = [labels[index] for index in get_used_entries(rows) if indices[index] < 0]
+            check_unseen_periods(self._factor, unseen)
             indices = [len(self._factor.levels) if index < 0 else index for index in indices]
         if -1 in indices:
             if -1 in indices[int(values.min()) : int(values.max()) + 1]:

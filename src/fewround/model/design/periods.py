@@ -49,6 +49,12 @@ def bind_periods(factor: Factor, declaration: Expression | None, previous: Facto
     return replace(factor, periods=orders.pop(), period_formats=remaining)
 
 
+def check_unseen_periods(factor: Factor, labels: Sequence[Label]) -> None:
+    """Refuse one of `labels` that is another spelling of a fitted period, and so is not unseen."""
+    if factor.periods and (unseen := select_periods(factor, labels)):
+        _check_spellings(factor, factor.period_formats, [*factor.periods, *unseen])
+
+
 def _check_spellings(
     factor: Factor, formats: Sequence[PeriodFormat], labels: Sequence[Label]
 ) -> None:

@@ -17,23 +17,16 @@ def pair_column_types(first: Roles, second: Roles) -> Iterator[tuple[str, Column
 
 def has_conflict(old: ColumnType, new: ColumnType) -> bool:
     """Return whether two types have one kind, but other zones, scales, padding or orders."""
-    readings = {
-        (
-            own.time_zone or UTC_ZONE,
-            own.declared_scale,
-            own.is_padded,
-            own.is_raw and own.has_local_zone,
-        )
-        for own in (old, new)
-    }
-    source_zones = {old.source_zone, new.source_zone} - {None} if old.has_local_zone else ()
+    is_different = (old.time_zone or UTC_ZONE) != (new.time_zone or UTC_ZONE)
+    is_different |= (old.declared_scale, old.is_padded) != (new.declared_scale, new.is_padded)
     # A declared `timestamp` has the local times of any zone, which are not those of UTC.
-    zones = {item.time_zone for item in (old, new) if item.is_declared}
-    is_different = max(map(len, (readings, source_zones, zones))) > 1
+    is_different |= old.is_declared and new.is_declared and old.time_zone != new.time_zone
+    if old.has_local_zone:
+        source_zones = {old.source_zone, new.source_zone} - {None}
+        is_different |= old.is_raw != new.is_raw or len(source_zones) > 1
     if old.order is not None and new.order is not None:  # () is the order of code points
-        is_different |= contradicts_order(
-            old.order or sorted(new.order), new.order or sorted(old.order)
-        )
+        orders = old.order or sorted(new.order), new.order or sorted(old.order)
+        is_different |= contradicts_order(*orders)
     return old.kind == new.kind and is_different
 
 

@@ -13,6 +13,7 @@ from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles, Smoothing, Term, Variable
 from fewround.model.design.periods import (
     add_later_periods,
+    check_unseen_periods,
     has_declared_fallback,
     map_later_periods,
 )
@@ -290,6 +291,8 @@ def rebind_design(
             raise RefusalError("invalid_value", message, [factor.name])
         is_known = set(observed.levels) <= set(design.factors[index].levels)
         if index in open_indices and (statistics.factors[factor.name].is_truncated or not is_known):
+            known = set(design.factors[index].levels)
+            check_unseen_periods(factor, [key for key in observed.levels if key not in known])
             design = add_average_level(design, index)
         if design.factors[index].fallback_index is None:
             rows = replace(design, specification=specification, roles=statistics.roles)

@@ -67,6 +67,8 @@ def check_holdout(frequency: Roles, severity: Roles, selection: Roles, count: In
     check_common_types(frequency, severity, seen, has_same_data=True)
     if are_disjoint(fitted, selected) and are_disjoint(seen, selected):
         return True
+    if any((yield from sum_expressions(selection, create_indicator(*fitted)))):
+        return False
     conjuncts = list(dict.fromkeys([*fitted, *seen]))
     ranges = yield from find_ranges(selection, *map(create_indicator, conjuncts))
     decided = {item for item, extremes in zip(conjuncts, ranges, strict=True) if extremes}
