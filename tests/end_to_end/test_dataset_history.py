@@ -370,3 +370,27 @@ def test_a_standby_knows_the_tags_expiry_and_deletion(tmp_path):
         producer.commit_delivery("n5", 3)
         assert client.fit("claims", FORMULA).nobs == 3 * MONTH_ROW_COUNT
         assert client.get_fit(fit.job_id).document == fit.document
+
+
+def test_listings_name_the_workers_of_local_paths(cluster):
+    cluster.client.create_dataset("local", 2, worker_local_paths=True)
+    for worker in cluster.worker_names:
+        (cluster.data_root / worker / "local").mkdir()
+        pq.write_table(create_month(worker), cluster.data_root / worker / "local/0.parquet")
+    for command in ("commit", "files", "diff"):
+        text = cluster.run_command("dataset", command, "local").stdout
+        assert "worker-1:0.parquet" in text and "worker-2:0.parquet" in text
+
+
+def test_unusable_numbers_and_names_are_invalid_requests(cluster, producer):
+    producer.commit_delivery("n1", 1)
+    for method, route, body in (
+        ("PATCH", "", {"replica_count": 1, "key_version": 2**70}),
+        ("POST", "/vacuum", {"keep": 2**70}),
+        ("POST", "/commits", {"table_versions": {"": 2**70}}),
+        ("POST", "/commits", {"name": "latest"}),
+        ("POST", "/commits", {"files": {"0.parquet": "x"}}),
+        ("POST", "/reverts", {"delivery": "n1", "name": "latest"}),
+    ):
+        with pytest.raises(ClientError, match="must"):
+            cluster.client._send_request(method, f"/v1/datasets/{producer.dataset}{route}", body)

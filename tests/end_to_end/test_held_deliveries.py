@@ -1,5 +1,7 @@
 """A delivery that breaks a limit is published by no later night, until someone accepts it."""
 
+import re
+
 import pandas as pd
 import pytest
 from deltalake import DeltaTable, write_deltalake
@@ -295,7 +297,7 @@ def test_import_does_not_publish_a_held_result(portfolio, held_job_id):
     portfolio.run_delivery("3", create_later_rows(3), exit_code=3)
 
 
-def test_removal_by_id_follows_a_revert_once_that_is_undone(portfolio):
+def test_removal_by_id_after_a_revert_names_the_restored_block(portfolio):
     portfolio.run_delivery("2", create_rows(2))
     portfolio.run_delivery("3", create_rows(2, rate=0), remove=["2"], exit_code=3)
     portfolio.client.revert_delivery(portfolio.dataset, "3")
@@ -303,8 +305,9 @@ def test_removal_by_id_follows_a_revert_once_that_is_undone(portfolio):
         writer.remove_files("3/*", by_id=True)
         writer.write_table(create_rows(2), "4")
     words = portfolio.list_words("--delivery", writer.path)
-    assert "revert-NAME" in portfolio.cluster.run_command(*words, exit_code=3).stderr
-    portfolio.client.revert_delivery(portfolio.dataset, "revert-3")
+    refusal = portfolio.cluster.run_command(*words, exit_code=3).stderr
+    restored_id, reverted_id = re.findall(r"\b[0-9a-f]{32}\b", refusal)
+    writer.path.write_text(writer.path.read_text().replace(reverted_id, restored_id))
     portfolio.run("--delivery", writer.path)
     assert portfolio.load_fit("4").nobs == len(HISTORY_ROWS) + len(create_rows(2))
 

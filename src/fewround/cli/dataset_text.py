@@ -43,6 +43,11 @@ def format_size(document: dict[str, Any]) -> str:
     )
 
 
+def format_path(entry: dict[str, Any]) -> str:
+    """Return the path of a file or a change, with its workers if paths are worker-local."""
+    return " = ".join(entry.get("locations") or [entry["path"]])
+
+
 def format_commit(outcome: dict[str, Any]) -> str:
     dataset, changes = outcome["dataset"], outcome["changes"]
     silent = format_section("Silent workers", outcome["silent_workers"])
@@ -54,7 +59,7 @@ def format_commit(outcome: dict[str, Any]) -> str:
     omitted = Counter(outcome["omitted_counts"])
     counts.update({kind: omitted[kind] for kind in omitted.keys() - LOCATION_TITLES.keys()})
     change_lines = [
-        f"{change['kind']:<10} {change['path']} ({format_count(change['row_count'], 'row')})"
+        f"{change['kind']:<10} {format_path(change)} ({format_count(change['row_count'], 'row')})"
         for change in sorted(changes, key=lambda item: (item["kind"] == "added", item["path"]))
     ]
     types_title = "New or changed columns" if outcome["previous_snapshot"] else "Columns"

@@ -14,7 +14,7 @@ from fewround.cli.dataset_commands import (
     print_description,
     print_outcome,
 )
-from fewround.cli.dataset_text import format_section
+from fewround.cli.dataset_text import format_path, format_section
 from fewround.cli.output import print_document, print_json, print_text
 from fewround.client.errors import CommitRefusedError
 from fewround.client.text import escape_text, format_count, format_table, format_time
@@ -69,7 +69,7 @@ def run_dataset_files(arguments: Namespace) -> int:
     if arguments.json:
         print_json(listing)
         return 0
-    rows = [[file["id"], file["path"], f"{file['row_count']:,}"] for file in listing["files"]]
+    rows = [[file["id"], format_path(file), f"{file['row_count']:,}"] for file in listing["files"]]
     print_text(
         f"{format_table(['Block', 'Path', 'Rows'], rows, 2)}\n"
         f"{'Expired snapshot' if listing['is_expired'] else 'Snapshot'} {listing['snapshot']}: "
@@ -114,7 +114,7 @@ def _format_change(change: dict[str, Any]) -> str:
         details += f", before {change['previous_row_count']:,}"
     elif change["kind"] == "renamed":
         details += f", from {change['previous_path']}"
-    return f"{change['kind']:<10} {change['path']} ({details})"
+    return f"{change['kind']:<10} {format_path(change)} ({details})"
 
 
 def add_dataset_tag_arguments(parser: ArgumentParser) -> None:

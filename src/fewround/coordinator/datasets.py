@@ -9,6 +9,7 @@ from itertools import chain, pairwise
 
 from msgspec.structs import replace
 
+from fewround.coordinator.history.reverts import omit_reverted_removals
 from fewround.coordinator.replica_cache import ReplicaCache
 from fewround.datasets import backlogs
 from fewround.datasets.backlogs import BacklogError
@@ -87,7 +88,8 @@ async def commit_dataset(
     # Every step takes time for each changed file, and a first commit can have millions.
     changes = await cache.compare_disks(repository, name, inventories)
     paths = await cache.index_paths(name, changes.blocks)
-    deliveries, resolution = statement.deliveries, Resolution()
+    deliveries, obstacles = await omit_reverted_removals(repository, dataset, statement.deliveries)
+    resolution = Resolution(obstacles=obstacles)
     if not deliveries:
         resolution = await asyncio.to_thread(resolve_request, request, changes, paths)
         deliveries = [resolution.delivery] if resolution.delivery else []

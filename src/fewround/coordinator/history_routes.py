@@ -58,7 +58,9 @@ async def _get_files(request: web.Request, leader: Leader) -> web.Response:
     async with leader.listing_lock:
         snapshot = await _load_snapshot(request, leader, request.query.get("snapshot"))
         is_expired = dataset.is_expired(snapshot.id)
-        content = await asyncio.to_thread(listings.encode_files, snapshot, is_expired)
+        content = await asyncio.to_thread(
+            listings.encode_files, snapshot, is_expired, dataset.worker_local_paths
+        )
     return create_json_response(content)
 
 

@@ -75,8 +75,7 @@ def apply_delivery(
             "invalid_change",
             "The delivery removes blocks that the latest snapshot lacks",
             (((), (), block_id) for block_id in unknown_ids),
-            "Commit the deliveries that precede it first. If a revert has removed these blocks, "
-            "undo that one too, with `fewround dataset revert DATASET revert-NAME`.",
+            "Commit the deliveries that precede it first, or delete these entries.",
         ),
         *report_examples(
             "invalid_change",

@@ -5,12 +5,12 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from operator import attrgetter
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.packed_map import PackedMap
-from fewround.protocol.block_table import Block
-from fewround.protocol.commit import BlockLocation, Change, CommitOutcome
+from fewround.protocol.commit import BlockLocation, Change, ChangeKind, CommitOutcome
 from fewround.protocol.truncation import TruncatedList, truncate_locations
 from fewround.store.records import DatasetRecord, HeldBlock
 
@@ -84,10 +84,11 @@ def _iterate_changes(
         if new and not old:
             candidates = (keys.get(name, "") for name in new.get_locations()) if keys else ()
             old = next((dropped.pop(other) for other in candidates if other in dropped), None)
-            yield _create_addition(new, old, is_reinstated=was_committed(key))
+            kind: ChangeKind = "replaced" if old else "added"
+            yield create_change("reinstated" if was_committed(key) else kind, new, old)
         elif new and old and new.path != old.path:
-            yield Change("renamed", new.path, new.id, new.row_count, old.path)
-    yield from (Change("removed", old.path, old.id, old.row_count) for old in dropped.values())
+            yield create_change("renamed", new, old)
+    yield from (create_change("removed", old) for old in dropped.values())
 
 
 def _truncate_changes(changes: Iterable[Change]) -> tuple[list[Change], Counter[str]]:
@@ -101,13 +102,9 @@ def _truncate_changes(changes: Iterable[Change]) -> tuple[list[Change], Counter[
     return listed, counts - Counter(change.kind for change in listed)
 
 
-def _create_addition(block: Block, predecessor: Block | None, *, is_reinstated: bool) -> Change:
-    change = Change("added", block.path, block.id, block.row_count)
-    if predecessor:
-        change = replace(
-            change,
-            kind="replaced",
-            previous_id=predecessor.id,
-            previous_row_count=predecessor.row_count,
-        )
-    return replace(change, kind="reinstated") if is_reinstated else change
+def create_change(kind: ChangeKind, block: HeldBlock, old: HeldBlock | None = None) -> Change:
+    """Return the change to `block`, which renames or replaces `old`."""
+    fields, locations = (block.path, block.id, block.row_count), block.locations or UNSET
+    if old and kind != "renamed":
+        return Change(kind, *fields, None, old.id, old.row_count, locations)
+    return Change(kind, *fields, old.path if old else None, None, None, locations)

@@ -23,6 +23,8 @@ FitReference = Identifier | SavedFit  # a job id, or the content of a result fil
 ColumnName = Annotated[str, Meta(min_length=1, max_length=1000)]
 KeyVersion = Annotated[int, Meta(ge=0, le=2**53)]
 WorkerCount = Annotated[int, Meta(ge=1, le=10**6)]
+_TableVersion = Annotated[int, Meta(ge=0, le=2**53)]
+_ListedHash = Annotated[str, Meta(pattern=r"\A([0-9a-fA-F]{32})?\Z")]
 JobState = Literal["queued", "running", "delayed", "complete", "refused", "cancelled", "failed"]
 FINAL_STATES = frozenset({"complete", "refused", "cancelled", "failed"})
 _RESOLVER_FIELDS = (
@@ -38,7 +40,7 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     delivery_files: tuple[UploadedFile, ...] = ()  # the HTTP layer turns them into `deliveries`
     name: DeliveryName | None = None  # of the resolver's delivery; it overrides `idempotency_key`
     previous: DeliveryName | None = None  # of the resolver's delivery
-    table_versions: dict[str, Annotated[int, Meta(ge=0)]] = {}  # by table, or "" for the only one
+    table_versions: dict[str, _TableVersion] = {}  # by table, or "" for the only one
     tables: dict[str, str] = {}  # by table, the worker with its authoritative copy
     remove_tables: tuple[str, ...] = ()
     needs_table_versions: bool = False  # if the dataset has several tables; a run sets it
@@ -46,7 +48,7 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     availability_timeout: Annotated[float, Meta(ge=0, le=3600)] = 10.0
     dry_run: bool = False
     expect_rows: RowCount | None = None
-    files: dict[str, str | None] | None = None  # each path with its expected hash, if known
+    files: dict[str, _ListedHash | None] | None = None  # each path with its hash, if known
     incremental: bool = False  # `files` and `remove` state the difference from the parent
     remove: tuple[str, ...] = ()  # globs
     reinstate: tuple[str, ...] = ()  # globs

@@ -3,7 +3,7 @@
 from types import NoneType
 from typing import Any, Literal
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from fewround.protocol.deliveries import Delivery, RowIdentity
 
@@ -59,16 +59,20 @@ class BlockLocation(Struct, frozen=True, gc=False):
     last_workers: tuple[str, ...] = ()  # those that held it at the last commit
 
 
+ChangeKind = Literal["added", "replaced", "removed", "renamed", "reinstated"]
+
+
 class Change(Struct, frozen=True, gc=False):
     """A difference between two snapshots. A removal has the removed block's id and rows."""
 
-    kind: Literal["added", "replaced", "removed", "renamed", "reinstated"]
+    kind: ChangeKind
     path: str
     id: str
     row_count: int
     previous_path: str | None = None  # of a renamed block
     previous_id: str | None = None  # of the block that this one replaces
     previous_row_count: int | None = None
+    locations: tuple[str, ...] | UnsetType = UNSET  # with worker-local paths, as `WORKER:PATH`
 
 
 def _write_default(value_type: type) -> Any:

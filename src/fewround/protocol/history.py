@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from fewround.protocol.api import ColumnName, KeyVersion, RequestId, WorkerCount
 from fewround.protocol.commit import Change
 from fewround.protocol.datasets import BlockId
-from fewround.protocol.deliveries import DeliveryName, RowIdentity
+from fewround.protocol.deliveries import DeliveryName, RowIdentity, check_delivery_name
 from fewround.protocol.saved_fits import Identifier
 from fewround.protocol.schema import RowCount
 
@@ -36,10 +36,11 @@ class History(Struct, frozen=True):
     snapshots: list[HistoryEntry]  # newest first
 
 
-class ListedFile(Struct, frozen=True, gc=False):
+class ListedFile(Struct, frozen=True, omit_defaults=True, gc=False):
     path: str
     id: str
     row_count: int
+    locations: tuple[str, ...] = ()  # with worker-local paths, each as `WORKER:PATH`
 
 
 class SnapshotDifference(Struct, frozen=True, kw_only=True):
@@ -68,9 +69,12 @@ class RevertRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     parent: Identifier | None = None
     request_id: RequestId | None = None
 
+    def __post_init__(self) -> None:
+        check_delivery_name(self.name)
+
 
 class VacuumRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    keep: Annotated[int, Meta(ge=1)] | None = None  # the number of latest snapshots
+    keep: Annotated[int, Meta(ge=1, le=2**53)] | None = None  # the number of latest snapshots
     expire_results: bool = False  # published and held results keep no snapshot beyond `keep`
     erase: Annotated[tuple[str, ...], Meta(max_length=1000)] = ()  # globs of removed files
     dry_run: bool = False

@@ -7,12 +7,13 @@ from operator import attrgetter
 
 import msgspec
 
+from fewround.datasets.outcome import create_change
 from fewround.protocol.block_table import Block, get_identity, sort_blocks
 from fewround.protocol.commit import Change
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.history import History, HistoryEntry, ListedFile, SnapshotDifference
 from fewround.protocol.schema import format_definition
-from fewround.store.records import DatasetRecord
+from fewround.store.records import DatasetRecord, HeldBlock
 
 _ENCODED_FILE_COUNT = 2**13  # one call of the encoder holds the interpreter lock throughout
 
@@ -58,10 +59,13 @@ def find_parent(dataset: DatasetRecord, snapshot_id: str) -> str | None:
     return ids[index - 1] if (index := ids.index(snapshot_id)) else None
 
 
-def encode_files(snapshot: Snapshot, is_expired: bool) -> bytes:
+def encode_files(snapshot: Snapshot, is_expired: bool, has_local_paths: bool) -> bytes:
     """Return the JSON of a snapshot with all of its files, in path order."""
     blocks = sort_blocks(snapshot.table.iterate_blocks())
     files = (ListedFile(block.path, block.id, block.row_count) for block in blocks)
+    if has_local_paths:
+        entries = (_get_entry(snapshot, block) for block in blocks)
+        files = (ListedFile(item.path, item.id, item.row_count, item.locations) for item in entries)
     return msgspec.json.encode(
         {
             "dataset": snapshot.dataset,
@@ -97,19 +101,24 @@ def _iterate_changes(previous: Snapshot, snapshot: Snapshot) -> Iterator[Change]
     """Yield the changes in path order. An addition replaces a block that has left its path."""
     removed, added = snapshot.compare_blocks(previous)
     departed = (block for block in removed if not snapshot.get_block(block.id))
-    for path, group in groupby(sort_blocks(chain(departed, added)), attrgetter("path")):
+    for _, group in groupby(sort_blocks(chain(departed, added)), attrgetter("path")):
         blocks = list(group)
-        old_blocks = [block for block in blocks if not _has_entry(snapshot, block)]
-        for block in (block for block in blocks if _has_entry(snapshot, block)):
-            fields = path, block.id, block.row_count
+        old_blocks = [_get_entry(previous, old) for old in blocks if not _has_entry(snapshot, old)]
+        for block in (_get_entry(snapshot, new) for new in blocks if _has_entry(snapshot, new)):
+            names = set(block.get_locations())
             if known := previous.get_block(block.id):
-                yield Change("renamed", *fields, previous_path=known.path)
-            elif old_blocks:
-                old = old_blocks.pop()
-                yield Change("replaced", *fields, None, old.id, old.row_count)
+                yield create_change("renamed", block, _get_entry(previous, known))
+            elif replaced := [old for old in old_blocks if names.intersection(old.get_locations())]:
+                old_blocks.remove(replaced[0])
+                yield create_change("replaced", block, replaced[0])
             else:
-                yield Change("added", *fields)
-        yield from (Change("removed", path, old.id, old.row_count) for old in old_blocks)
+                yield create_change("added", block)
+        yield from (create_change("removed", old) for old in old_blocks)
+
+
+def _get_entry(snapshot: Snapshot, block: Block) -> HeldBlock:
+    entries = snapshot.table.entries.create_view(HeldBlock)
+    return entries[get_identity(block.id, block.path, block.row_count)]
 
 
 def _has_entry(snapshot: Snapshot, block: Block) -> bool:

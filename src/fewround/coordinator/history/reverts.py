@@ -1,13 +1,19 @@
-"""The delivery that undoes an earlier one."""
+"""The delivery that undoes an earlier one, and the producer's deliveries that follow it."""
 
 import asyncio
+from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from fewround.coordinator.catalog import resolve_snapshot
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.history.listings import find_parent
+from fewround.datasets.globs import match_globs
+from fewround.datasets.obstacles import report_examples
 from fewround.errors import abbreviate_names
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import Block, get_identity
+from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.deliveries import Addition, Delivery
 from fewround.protocol.history import RevertRequest
@@ -15,7 +21,7 @@ from fewround.store.records import DatasetRecord, HeldBlock
 from fewround.store.repository import Repository
 
 _NAME_PREFIX = "revert-"
-_MAXIMUM_NAME_LENGTH = 200
+_MAXIMUM_NAME_BYTES = 200
 
 
 async def create_revert(repository: Repository, name: str, request: RevertRequest) -> CommitRequest:
@@ -32,7 +38,7 @@ async def create_revert(repository: Repository, name: str, request: RevertReques
             "Commit a delivery that replaces its files, or run `fewround dataset delete`.",
         )
     default_name = _NAME_PREFIX + request.delivery.replace("/", "-")  # an old key may have a slash
-    new_name = request.name or default_name[:_MAXIMUM_NAME_LENGTH]
+    new_name = request.name or default_name.encode()[:_MAXIMUM_NAME_BYTES].decode(errors="ignore")
     parent = await repository.load_snapshot(name, parent_id)
     snapshot = await repository.load_snapshot(name, snapshot_id)
     latest = await repository.load_snapshot(name, dataset.latest_snapshot or "")
@@ -66,6 +72,58 @@ async def create_revert(repository: Repository, name: str, request: RevertReques
         column_types=request.column_types,
         request_id=request.request_id,
     )
+
+
+async def omit_reverted_removals(
+    repository: Repository, dataset: DatasetRecord, deliveries: Sequence[Delivery]
+) -> tuple[list[Delivery], list[Obstacle]]:
+    """Return `deliveries` without the removals by id that a revert has already made.
+
+    A producer does not know the blocks that a revert has restored. If one of them would stay,
+    `deliveries` do not state whether they replace it, which is an obstacle.
+    """
+    reverts = [record for record in dataset.deliveries.values() if record.reverts]
+    if not (reverts and any(item.removals and not item.reverts for item in deliveries)):
+        return list(deliveries), []
+    latest = await repository.load_snapshot(dataset.name, dataset.latest_snapshot or "")
+
+    def find_absent_ids() -> tuple[set[str], set[str]]:
+        """Return all removed ids, and those that neither `latest` nor an addition has."""
+        removed_ids = {key for item in deliveries for key in item.removals}
+        absent_ids = {key for key in removed_ids if not latest.has_block(key)}
+        for item in deliveries[:-1]:
+            absent_ids.difference_update(addition.block_id for addition in item.additions)
+        return removed_ids, absent_ids
+
+    removed_ids, absent_ids = await asyncio.to_thread(find_absent_ids)
+    globs = [glob for item in deliveries for glob in item.remove_globs]
+    reverted_ids, obstacles = set[str](), list[Obstacle]()
+    for record in reversed(reverts):
+        if reverted_ids == absent_ids:
+            break
+        parent_id = find_parent(dataset, record.snapshot) or record.snapshot
+        parent = await repository.load_snapshot(dataset.name, parent_id)
+        snapshot = await repository.load_snapshot(dataset.name, record.snapshot)
+        dropped, restored = await asyncio.to_thread(snapshot.compare_blocks, parent)
+        if matched_ids := absent_ids.intersection(block.id for block in dropped) - reverted_ids:
+            reverted_ids |= matched_ids
+            obstacles += report_examples(
+                "invalid_change",
+                f"The delivery removes blocks that {record.name!r} has already removed, and does "
+                "not state whether it replaces the blocks which that revert has restored",
+                (
+                    ([block.path], (), f"{block.path} ({block.id})")
+                    for block in restored
+                    if latest.get_block(block.id) and not parent.get_block(block.id)
+                    if not (block.id in removed_ids or match_globs(globs, [block.path]))
+                ),
+                f"Replace its `remove` lines for {abbreviate_names(sorted(matched_ids), 3)} with "
+                'one {"remove": ID} for each restored block that it replaces.',
+            )
+    return [
+        replace(item, removals=tuple(key for key in item.removals if key not in reverted_ids))
+        for item in deliveries
+    ], obstacles
 
 
 def _resolve_target(dataset: DatasetRecord, target: str) -> str:
