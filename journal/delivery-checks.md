@@ -21,7 +21,7 @@ The outcomes of both runs had to be equal in every field.
 The scans leave out two cases, in which the statement itself is ambiguous:
 
 - A new block that arrives only as pieces gets a piece's path, so a later `--remove` of the original path misses it. With
-  worker-local paths, an early version of the generator then got a wrong snapshot of the right row count.
+  worker-local paths, an early version of the generator then got a wrong snapshot of the right row count. Such a `--remove` is now refused.
 - A rollback needs `--reinstate GLOB`, which matches every removed version of a path. This was reasoned, and not run.
 
 ## The history checker

@@ -26,8 +26,17 @@ No component can tell these pairs apart. A delivery file states which one holds.
 | The disks | One history | The other |
 |---|---|---|
 | A file that no snapshot has had | A backfill | An old disk, or a stray copy |
-| With worker-local paths, a new file with the name of another worker's | That worker's own rows | A correction of a replica that no commit has seen. 0.5.0 refused this if a scan had seen the replica; that memory of replaced ids is deleted |
 | No change, and an unchanged row count | A night without changes | A correction that has not begun |
+
+## Ambiguities that first committed, and are now refused
+
+| The disks | The two intents | Options | Choice |
+|---|---|---|---|
+| With worker-local paths, a new file has the path of another worker's | Its own rows, or the correction of a replica that no commit has seen | Let workers remember replaced ids, as 0.5.0 did, which misses a replica that no scan saw; or ask for a count | Ask. Workers whose file counters differ now need `--expect-rows` |
+| `--remove` while a kept block has a piece's path | The glob covers its original, or not | Refuse the pieces when they arrive, which leaves the blocks of earlier stores; or refuse the removal | Refuse the removal, which a delivery states by id |
+| Only the pieces of a Databricks part remain, and a marker lists it as removed | | Report the marker's deleted parts, or assume | Report them: the marker is the writer's statement |
+| A stated Delta version changes no file, and a copy is silent | The producer's `VACUUM`, or a replica's own | Refuse only if it has the committed files, which passed a replica that was one append further; or always | Always, unless `--table` names the copy |
+| A delivery removes by id a block that a revert has removed | It replaces the restored blocks, or not | Remove those too, which repeats a wrong removal silently; undo the revert, which needs the bad files; or ask for their ids | Ask, but only if a restored block would stay |
 
 ## Time and memory
 

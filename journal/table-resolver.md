@@ -57,9 +57,8 @@ digest of the live paths: 0.40 s. Otherwise it compares everything. The first co
 
 ## What stays ambiguous
 
-- A replica's own `VACUUM` and the producer's write can both be version N. If the replica is unchanged since the record and another copy is
-  silent, the commit waits. If the replica also has some of the new versions, a producer that vacuumed last leaves the same log. The manual
-  says to vacuum one copy.
+- A replica's own `VACUUM` and the producer's write can both be version N. A producer that vacuumed last leaves the same log, so
+  a stated version that changes no file is refused while another copy is silent, unless `--table` names the copy.
 - A data file that the log lacks is a failed write, or a log that has not arrived. 0.5.0 compared file times. Now the record counts such
   files, and a commit without any change is refused if there are more of them. `--table-version` confirms the old version.
 

@@ -61,13 +61,16 @@ def test_each_part_of_a_new_job_must_be_on_some_worker(workers):
     assert workers.commit_files("ab") == 1
 
 
-def test_pieces_leave_with_a_part_that_a_marker_removes(workers):
+@pytest.mark.parametrize("is_vacuumed", [False, True])
+def test_pieces_leave_with_a_part_that_a_marker_removes(workers, is_vacuumed):
     data, names = workers.data["a"], [f"part-00000-tid-{job}-a.parquet" for job in (1, 2)]
     path = data.write_file(names[0], {"x": [1]})
     assert workers.commit_files("ab") == 1
     split_block(path, 1, workers.data["b"].directory)
     data.write_file(names[1], {"x": [2, 3]})
     write_marker(data, 2, names[1:], names[:1])
+    if is_vacuumed:
+        path.unlink()
     assert workers.commit_files("ab") == {"ambiguous_changes"}
     assert workers.commit_files("ab", expect_rows=2) == {"unexpected_row_count"}
     assert workers.commit_files("ab", remove=(names[0],), expect_rows=2) == 2

@@ -216,6 +216,27 @@ def test_each_copy_may_run_its_own_vacuum(workers, is_expired, first_names):
     assert not workers.find_uncommitted("ab")
 
 
+@pytest.mark.parametrize("has_snapshot", [False, True])
+@pytest.mark.parametrize("is_named", [False, True])
+def test_own_vacuum_of_a_replica_is_not_the_stated_version(workers, has_snapshot, is_named):
+    workers.write_month(1)
+    workers.copy_directory("a", "b")
+    if has_snapshot:
+        assert workers.commit_files("ab") == [1]
+    else:  # a refused commit records the members too
+        assert workers.commit_files("ab", expect_rows=9) == {"unexpected_row_count"}
+    workers.update_month(1, 2)
+    workers.copy_directory("a", "b")
+    workers.vacuum_table("b")
+    workers.write_month(3)
+    versions = {"": 2}
+    assert workers.commit_files("b", table_versions=versions) == {"silent_members"}
+    if is_named:
+        assert workers.commit_files("b", table_versions=versions, tables={"": "b"}) == [2]
+    else:
+        assert workers.commit_files("ab", table_versions=versions) == [2, 3]
+
+
 @pytest.mark.parametrize(
     "remedy", [{"tables": {"": "a"}}, {"table_versions": {"": 2}}, {"reinstate": ("*",)}]
 )

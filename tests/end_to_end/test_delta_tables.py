@@ -434,11 +434,24 @@ def test_dropped_column_stays_in_an_earlier_snapshot(cluster):
     assert_matches_pooled_fit(fit_dataset(cluster, "dropped", snapshot=snapshot).document, rows)
 
 
-def test_dropped_column_hides_no_repeated_key(cluster):
-    rows, _ = commit_dropped_column(cluster, "dropped-repeat", key=["policy_id"])
-    directory = cluster.data_root / WORKERS[0] / "dropped-repeat"
-    write_deltalake(directory, rows.drop_columns("age"), mode="append")
-    assert list_refusal_codes(cluster, "dropped-repeat") == {"repeated_rows"}
+@pytest.mark.parametrize("key", [["policy_id"], []])
+def test_dropped_column_hides_no_repeated_rows(cluster, key):
+    dataset = f"dropped-repeat-{len(key)}"
+    rows, _ = commit_dropped_column(cluster, dataset, key=key)
+    write_deltalake(cluster.data_root / "w0" / dataset, rows.drop_columns("age"), mode="append")
+    assert list_refusal_codes(cluster, dataset) == {"repeated_rows"}
+    assert list_refusal_codes(cluster, dataset, "--table-version", 2) == {"repeated_rows"}
+    assert cluster.client.commit_dataset(dataset, allow_repeats=["*"])["row_count"] == 3000
+
+
+def test_column_that_another_table_has_dropped_distinguishes_rows(cluster):
+    commit_dropped_column(cluster, "dropped-elsewhere")
+    directory, rows = cluster.data_root / "w1/dropped-elsewhere", create_policies(3)
+    write_deltalake(directory, rows)
+    cluster.client.commit_dataset("dropped-elsewhere", tables={"second": "w1"})
+    ages = pa.array(rows["age"].to_numpy() + 1)
+    write_deltalake(directory, rows.drop_columns("age").append_column("age", ages), mode="append")
+    assert cluster.client.commit_dataset("dropped-elsewhere")["row_count"] == 4000
 
 
 @pytest.mark.parametrize("is_rebuild", [False, True])

@@ -21,10 +21,14 @@ from fewround.datasets.resolution import Resolution
 from fewround.datasets.scan_checks import PathFindings, check_silent_members
 from fewround.datasets.scan_resolver import (
     COINCIDENCE_CAUSE,
+    PIECE_CAUSE,
+    REPLICA_CAUSE,
     Ambiguities,
     iterate_lost_blocks,
     iterate_new_blocks,
+    iterate_piece_labels,
     may_coincide,
+    may_correct_replica,
     report_ambiguities,
 )
 from fewround.protocol.api import CommitRequest
@@ -147,16 +151,10 @@ class _ListResolver:
             cause = "These paths have different bytes on different workers"
             self._ambiguities[cause] += (describe_block(block) for _, block in others)
             selected = selected[:1]
-        if replicas.has_local_paths and self._request.expect_rows is None:
-            cause = "These new files lack replicas, and may correct the committed file of that name"
-            kept = [old for old in self._paths.find_blocks(path) if old.id not in self._removed]
-            self._ambiguities[cause] += (
-                describe_block(block)
-                for key, block in others
-                if kept
-                and key not in self._parent
-                and len(block.holders) < replicas.dataset.replica_count
-            )
+        for key, block in others if replicas.has_local_paths else ():
+            is_new = key not in self._parent
+            if is_new and may_correct_replica(self._request, block, self._paths, self._removed):
+                self._ambiguities[REPLICA_CAUSE].append(describe_block(block))
         for key, block in selected:
             self._add_entry(key, block.id, path)
             if key not in self._parent:
@@ -232,6 +230,11 @@ class _ListResolver:
                 and key not in parent
                 and (block := self._replicas.active.whole.get(key))
                 if may_coincide(self._replicas.dataset, block, count)
+            ),
+            PIECE_CAUSE: (
+                iterate_piece_labels(request.remove, self._changes, self._removed)
+                if request.incremental
+                else ()
             ),
             "These committed paths have new bytes, without a hash in --files or a --remove": (
                 describe_block(block, "last on") for block in self._contested.values()

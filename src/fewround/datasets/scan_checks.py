@@ -148,6 +148,18 @@ def iterate_missing_parts(changes: DiskChanges, paths: PathIndex) -> Iterator[Ex
                         yield describe_file(path, worker)
 
 
+def iterate_withdrawn_blocks(changes: DiskChanges) -> Iterator[tuple[str, HeldBlock]]:
+    """Yield the committed blocks with only pieces, whose own file was retained or vacuumed."""
+    replicas = changes.replicas
+    keys = [key for key in replicas.active.pieces if key not in replicas.active.whole]
+    inventories = replicas.inventories.values() if keys else ()
+    vacuumed = {path for inventory in inventories for path in inventory.vacuumed_paths}
+    for key in keys:
+        block = changes.blocks.get(key)
+        if block and (key in replicas.inactive.whole or block.path in vacuumed):
+            yield key, block
+
+
 def iterate_linked_files(changes: DiskChanges, allowed_globs: tuple[str, ...]) -> Iterator[Example]:
     """Yield each new file whose inode is also a block with other partition values."""
     replicas, new = changes.replicas, changes.get_keys("new")

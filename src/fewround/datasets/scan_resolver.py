@@ -5,7 +5,7 @@ A scan only appends. A committed block leaves if `remove` matches it, which need
 
 from array import array
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from itertools import chain
 from typing import cast
 
@@ -23,6 +23,7 @@ from fewround.datasets.scan_checks import (
     check_workers,
     iterate_linked_files,
     iterate_missing_parts,
+    iterate_withdrawn_blocks,
 )
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import Obstacle
@@ -32,6 +33,10 @@ from fewround.store.records import DatasetRecord, HeldBlock
 # Independent writers can produce equal bytes for so few rows. A larger equal file is a replica.
 _MAXIMUM_COINCIDENT_ROW_COUNT = 1000
 COINCIDENCE_CAUSE = "These small files have equal bytes on more workers than --replicas"
+REPLICA_CAUSE = (
+    "Without --expect-rows, these new files may correct another worker's file of the same name"
+)
+PIECE_CAUSE = "These files were committed as pieces, so --remove cannot match their own paths"
 _BATCH_SIZE = 2**13  # additions that are objects at once
 _decode_additions = msgspec.msgpack.Decoder(list[Addition]).decode
 
@@ -76,6 +81,31 @@ def may_coincide(dataset: DatasetRecord, block: HeldBlock, copy_count: int) -> b
     """Return whether the copies of a new block may be distinct records of several writers."""
     is_small = 0 < block.row_count <= _MAXIMUM_COINCIDENT_ROW_COUNT
     return dataset.worker_local_paths and is_small and copy_count > dataset.replica_count
+
+
+def may_correct_replica(
+    request: CommitRequest, block: HeldBlock, paths: PathIndex, removed: Container[str]
+) -> bool:
+    """Return whether a new worker-local file may have replaced a copy that no commit has seen."""
+    if request.expect_rows is not None or not block.row_count:
+        return False
+    names = {location.partition(":")[2] for location in block.locations}
+    kept = (old for name in names for old in paths.find_blocks(name) if old.id not in removed)
+    return any(set(block.locations).isdisjoint(old.locations) for old in kept)
+
+
+def iterate_piece_labels(
+    globs: Iterable[str], changes: DiskChanges, removed: Mapping[str, HeldBlock]
+) -> Iterator[Example]:
+    """Yield the kept blocks whose path is a piece's, unless each glob is a block's own location."""
+    if {name for block in removed.values() for name in block.get_locations()}.issuperset(globs):
+        return
+    pieces = changes.replicas.active.pieces
+    for key in {*pieces, *changes.get_keys("absent")}:
+        if key not in removed and (block := changes.blocks.get(key)):
+            piece_paths = [path for _, path, _ in pieces.get(key, ())]
+            if block.path in piece_paths or f"piece-{key}-" in block.path:
+                yield describe_block(block)
 
 
 def resolve_scan(
@@ -157,6 +187,12 @@ class _ScanResolver:
                         vacated.add(old.id)
                     else:
                         self._replaced[old.id] = old
+                if (
+                    has_parent
+                    and replicas.has_local_paths
+                    and may_correct_replica(self._request, block, self._paths, self._removed)
+                ):
+                    self._ambiguities[REPLICA_CAUSE].append(describe_block(block))
         for key, held in moved.items():
             # A lagging replica's name for a block must not replace its path.
             is_complete = len(held.holders) >= self._dataset.replica_count
@@ -254,6 +290,7 @@ class _ScanResolver:
             "These committed files are on no worker, and --remove does not match them": (
                 describe_kept(lost.items(), "last on")
             ),
+            PIECE_CAUSE: iterate_piece_labels(request.remove, changes, self._removed),
             "These new files are links to others, with other partition values": (
                 iterate_linked_files(changes, request.allow_repeats)
             ),
@@ -266,15 +303,9 @@ class _ScanResolver:
         added = {item.block_id for item in self._additions} if request.reinstate else set()
         removed = (item for item in changes.iterate_held("removed") if item[0] not in added)
         degraded = (item for item in changes.iterate_held("degraded") if item[0] not in lost)
-        active, inactive = self._replicas.active, self._replicas.inactive
-        withdrawn = (
-            key for key in active.pieces if key in inactive.whole and key not in active.whole
-        )
         return ambiguities | {
             "These committed files have been removed or retained, and only their pieces remain": (
-                describe_kept(
-                    ((key, changes.blocks[key]) for key in withdrawn if key in changes.blocks), "on"
-                )
+                describe_kept(iterate_withdrawn_blocks(changes), "on")
             ),
             "--remove needs --expect-rows, and matches these files": (
                 describe_path(block.path) for block in self._removed.values() if block.row_count

@@ -187,6 +187,7 @@ class _TableResolver:
             self._refuse("table_conflict", message, *logs)
         elif head:
             self._check_continuation(table, head, logs[head])
+            self._check_own_version(table, head, logs[head])
         else:
             self._check_absent_version(table, versions)
         if len(self._obstacles) > obstacle_count:
@@ -222,7 +223,6 @@ class _TableResolver:
     def _check_continuation(self, table: Table, worker: str, log: TableLog) -> None:
         if table.authority or not table.record:
             return
-        silent = sorted(set(table.record.workers) - self._inventories.keys())
         base, option = table.record.log, f"--table {table.name}={worker}"
         if not (log.has_ancestor(base) or log.has_same_files(base)):
             message = (
@@ -240,11 +240,23 @@ class _TableResolver:
                 f"earlier versions. To commit it, pass {option}."
             )
             self._refuse("table_conflict", message, worker)
-        elif silent and (table.stated_version or 0) > base.version >= log.content_revision[0]:
+
+    def _check_own_version(self, table: Table, worker: str, log: TableLog) -> None:
+        """A stated version that changes no file may be another on a copy that has not answered."""
+        record, members = table.record, self._dataset.members
+        version = max(
+            log.last_change[0] if log.last_change else 0, record.log.version if record else 0
+        )
+        if table.authority or (table.stated_version or 0) <= version:
+            return
+        copies = set(members).intersection(record.workers) if record else members
+        silent = sorted(name for name in copies if not self._has_other_files(name))
+        is_first = self._dataset.latest_snapshot is None
+        if silent or (is_first and len(self._inventories) < self._dataset.worker_count):
             message = (
                 f"Version {log.version} of table {table.name} on {worker} changes no file, so it "
-                f"may be that copy's own VACUUM. Start {abbreviate_names(silent)}. To keep the "
-                f"committed files, pass --table-version {table.name}={base.version}."
+                f"may be that copy's own VACUUM. Start {abbreviate_names(silent) or 'the others'}. "
+                f"If the producer writes to {worker}, pass --table {table.name}={worker} too."
             )
             self._refuse("silent_members", message, *silent)
 

@@ -173,7 +173,11 @@ def _convert_columns(
                 columns[name] = convert_to_type(column, settings.column_types[name])
             except ConversionError:
                 mistyped_names.append(name)
-    names = settings.key_columns or [x for x in columns if not x.startswith(PANDAS_INDEX_PREFIX)]
+    names = settings.key_columns or [
+        name
+        for name in columns
+        if not (name.startswith(PANDAS_INDEX_PREFIX) or name in settings.ignored_columns)
+    ]
     return {name: columns[name] for name in names}, tuple(mistyped_names)
 
 

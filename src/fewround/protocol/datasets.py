@@ -84,6 +84,7 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
     schemas: tuple[bytes, ...] = ()  # each distinct `Schema` of the files, encoded
     linked_paths: tuple[tuple[str, ...], ...] = ()  # of each inode that is several blocks
     incomplete_jobs: tuple[IncompleteJob, ...] = ()
+    vacuumed_paths: tuple[str, ...] = ()  # of the deleted parts that a marker lists as removed
     # Each column and exact value of a Delta table's decimal partitions. Blocks round fractions.
     decimal_partitions: tuple[tuple[str, _DecimalText], ...] = ()
     # Each with its modification time. They may be mount points, for which a job waits.

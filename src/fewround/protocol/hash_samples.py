@@ -24,9 +24,12 @@ class HashSettings(Struct, frozen=True, array_like=True):
     salt: Hash
     key_columns: tuple[str, ...]  # empty stands for all columns
     column_types: ColumnTypes = {}
+    ignored_columns: tuple[str, ...] = ()  # without a key, the `TableLog.dropped_columns`
 
     def is_compatible(self, other: "HashSettings") -> bool:
         """Compare `column_types` only in common columns: no row of the other has the rest."""
+        if self.ignored_columns != other.ignored_columns:
+            return False
         return (self.salt, self.key_columns) == (other.salt, other.key_columns) and all(
             other.column_types.get(name, item) == item for name, item in self.column_types.items()
         )

@@ -31,6 +31,7 @@ class TableLog(Struct, frozen=True, kw_only=True, omit_defaults=True):
     origin_checksum: int = 0
     restore_version: int = -1  # of the last `RESTORE`
     unlisted_count: int = 0  # of the writer's data files that the log does not mention
+    dropped_columns: tuple[str, ...] = ()  # those of live files that the table's schema lacks
 
     @property
     def content_revision(self) -> Revision:

@@ -62,6 +62,7 @@ class Listing:
     temporary_paths: list[str] = field(default_factory=list)
     empty_directories: list[tuple[str, float]] = field(default_factory=list)  # see `Inventory`
     incomplete_jobs: list[IncompleteJob] = field(default_factory=list)
+    vacuumed_paths: list[str] = field(default_factory=list)  # see `Inventory`
 
 
 def list_files(
@@ -110,6 +111,7 @@ def list_files(
                     pending.append((child, child_ancestors))
             listing.temporary_paths += [_escape_path(prefix + name) for name in jobs.unfinished]
             listing.incomplete_jobs += jobs.incomplete_jobs
+            listing.vacuumed_paths += [prefix + name for name in jobs.vacuumed]
             if ancestors and not visible_names:
                 listing.empty_directories.append((path, status.st_mtime))
             continue

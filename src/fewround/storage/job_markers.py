@@ -5,7 +5,7 @@ lists them in `_committed_ID`. Replaced parts and those of a failed job stay unt
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from pathlib import Path
 from typing import NamedTuple
 
@@ -27,6 +27,7 @@ class JobFiles(NamedTuple):
     unfinished: set[str]  # the names of uncommitted parts, and of their or truncated markers
     removed: set[str]  # the names of the parts that a later job has removed
     incomplete_jobs: list[IncompleteJob]
+    vacuumed: Set[str] = frozenset()  # those of `removed` that no longer exist
 
 
 def classify_job_files(directory: Path, names: Sequence[str], prefix: str) -> JobFiles:
@@ -61,4 +62,4 @@ def classify_job_files(directory: Path, names: Sequence[str], prefix: str) -> Jo
         if absent := marker.added - removed - present:
             paths = (tuple(prefix + x for x in sorted(y)) for y in (absent, marker.added & present))
             jobs.append(IncompleteJob(*paths))
-    return JobFiles(unfinished - removed, removed, jobs)
+    return JobFiles(unfinished - removed, removed, jobs, removed - present)

@@ -12,6 +12,7 @@ from fewround.protocol.datasets import (
     TableFiles,
 )
 from fewround.protocol.file_table import find_file
+from fewround.protocol.tables import TableLog
 from fewround.storage.checksums import Signature
 from fewround.storage.delta_log import DeltaLog
 from fewround.storage.directories import Listing, count_unlisted_files
@@ -63,12 +64,14 @@ def create_inventory(
             temporary_paths=tuple(sorted(listing.temporary_paths)),
             linked_paths=_find_linked_paths(records, listing),
             incomplete_jobs=tuple(sorted(listing.incomplete_jobs)),
+            vacuumed_paths=tuple(sorted(listing.vacuumed_paths)),
         )
     unlisted_count = count_unlisted_files(records.keys() - listing.hidden_paths, log)
+    table = _describe_table(log, records)
     return replace(
         inventory,
         is_table=True,
-        table_log=log.table and replace(log.table, unlisted_count=unlisted_count),
+        table_log=table and replace(table, unlisted_count=unlisted_count),
         decimal_partitions=log.decimal_partitions,
     )
 
@@ -94,7 +97,15 @@ def list_version_files(
             files.append(replace(entry, is_live=True))
             continue
         problems.append(FileProblem(path, message))
-    return TableFiles(log.table, tuple(files), tuple(problems))
+    return TableFiles(_describe_table(log, records), tuple(files), tuple(problems))
+
+
+def _describe_table(log: DeltaLog, records: Mapping[str, ScanRecord]) -> TableLog | None:
+    """Return `log.table` with the columns that only its live files have."""
+    files = (record.file for path in log.live_files if (record := records.get(path)))
+    name_lists = {file.column_names for file in files if file}
+    names = {name for names in name_lists for name in names if name.lower() not in log.column_names}
+    return log.table and replace(log.table, dropped_columns=tuple(sorted(names)))
 
 
 def _get_liveness(

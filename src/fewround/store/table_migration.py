@@ -59,6 +59,7 @@ def _create_log(version: WorkerTableVersion) -> TableLog:
     return TableLog(
         table_id=version.table_id,
         version=version.version,
+        dropped_columns=version.dropped_columns,
         checksums=version.checksums[-1:],
         paths_digest=version.paths_digest,
         last_change=version.last_change,

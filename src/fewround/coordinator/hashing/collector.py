@@ -12,6 +12,7 @@ from typing import TypeVar
 
 import structlog
 import xxhash
+from msgspec.structs import replace
 
 from fewround.coordinator.datasets import RowComparison
 from fewround.coordinator.driver import Driver
@@ -72,7 +73,9 @@ def create_hash_settings(store_id: str, dataset: DatasetRecord, schema: Schema) 
     """Derive the salt from `store_id`, which is random and never sent to a client."""
     salt = xxhash.xxh3_64_intdigest(f"{store_id}/{dataset.name}".encode()) % HASH_LIMIT
     column_types = {name: definition.type for name, definition in schema.items()}
-    return HashSettings(salt, dataset.key_columns, column_types)
+    tables = () if dataset.key_columns else dataset.table_state.tables.values()
+    ignored_columns = sorted({name for table in tables for name in table.log.dropped_columns})
+    return HashSettings(salt, dataset.key_columns, column_types, tuple(ignored_columns))
 
 
 @dataclass(frozen=True)
@@ -129,7 +132,7 @@ class HashSampleCollector:
         )
         settings = create_hash_settings(store_id, dataset, schema)
         try:
-            return await self._compare_blocks(driver, settings, compared, options)
+            return await self._compare_tables(driver, settings, compared, options)
         except HashingError as error:
             # Without new blocks or types, the samples only prepare the index of a later commit.
             is_required = difference.added or checks_kept_types
@@ -140,9 +143,35 @@ class HashSampleCollector:
     ) -> list[Obstacle]:
         """Return the repeats in a committed `change`, or raise `HashingError` without waiting."""
         options = _ComparisonOptions()
-        comparison = await self._compare_blocks(driver, settings, change, options)
+        comparison = await self._compare_tables(driver, settings, change, options)
         comparison.record_commit()
         return comparison.obstacles
+
+    async def _compare_tables(
+        self,
+        driver: Driver,
+        settings: HashSettings,
+        change: ComparedChange,
+        options: _ComparisonOptions,
+    ) -> RowComparison:
+        """The index omits each column that any table has dropped, which other tables may have.
+
+        So rows repeat only if they also match in all columns of the table of one of their files.
+        """
+        comparison = await self._compare_blocks(driver, settings, change, options)
+        repeats = (item for item in comparison.obstacles if item.code == "repeated_rows")
+        workers = {worker for obstacle in repeats for worker in obstacle.workers}
+        column_sets = {
+            table.log.dropped_columns
+            for table in change.dataset.table_state.tables.values()
+            if settings.ignored_columns and workers.intersection(table.workers)
+        }
+        for names in () if settings.ignored_columns in column_sets else sorted(column_sets):
+            narrowed = replace(settings, ignored_columns=names)
+            comparison = await self._compare_blocks(driver, narrowed, change, options)
+            if comparison.obstacles:
+                break
+        return comparison
 
     async def _compare_blocks(
         self,

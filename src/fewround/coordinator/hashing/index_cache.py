@@ -114,7 +114,9 @@ class HashIndexCache:
                 else:
                     state = SnapshotIndex(settings, NO_BLOCKS)
             column_types = state.settings.column_types | settings.column_types
-            merged = HashSettings(settings.salt, settings.key_columns, column_types)
+            merged = HashSettings(
+                settings.salt, settings.key_columns, column_types, settings.ignored_columns
+            )
             state = replace(state.follow_snapshot(blocks), settings=merged)
             excess = _COMMIT_RATE_EXCESS if state.index.runs else 1
             return state.truncate(add_rate_margin(maximum_hash), excess)
