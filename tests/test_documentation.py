@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from fewround import Client, Fit
 from fewround.cli.main import COMMANDS
-from fewround.protocol import commit, results, selection_results
+from fewround.protocol import commit, impact, results, selection_results
 
 ROOT = Path(__file__).parents[1]
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
@@ -99,7 +99,7 @@ def test_routes_are_documented():
 def test_result_fields_and_refusal_codes_are_documented():
     names = [
         name
-        for module in (results, selection_results)
+        for module in (results, selection_results, impact)
         for _, record in inspect.getmembers(module, inspect.isclass)
         if issubclass(record, Struct) and record.__module__ == module.__name__
         for name in record.__struct_fields__

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 import msgspec
 
 from fewround.cli.arguments import UsageError, create_client
+from fewround.cli.impact_arguments import IMPACT_KEYS, add_impact_arguments
 from fewround.cli.output import (
     EXIT_FAILURE,
     EXIT_REFUSED,
@@ -37,6 +38,7 @@ def add_report_arguments(parser: ArgumentParser) -> None:
     add_result_arguments(parser)
     parser.add_argument("second", nargs="?", help="a second fit, for a page that compares the two")
     add_selection_arguments(parser)
+    add_impact_arguments(parser)
     parser.add_argument(
         "--evaluation",
         action="append",
@@ -51,11 +53,11 @@ def run_report(arguments: Namespace) -> int:
     from fewround.results.report.page import render_comparison, render_report
     from fewround.results.verification import verify_result
 
-    has_selection = any(getattr(arguments, key) for key in SELECTION_KEYS)
+    has_selection = any(getattr(arguments, key) for key in (*SELECTION_KEYS, *IMPACT_KEYS))
     if sum(map(bool, (has_selection, arguments.evaluation, arguments.second))) > 1:
         raise UsageError(
-            "a second fit, --evaluation, and --where, --holdout, --by, --dataset or --snapshot"
-            " exclude each other."
+            "a second fit, --evaluation, and --where, --holdout, --by, --dataset, --snapshot or"
+            " --baseline exclude each other."
         )
     try:
         fits = [load_result(arguments.fit, arguments, FitResult, "full")]
@@ -185,7 +187,7 @@ def _run_evaluations(fit: FitResult, arguments: Namespace) -> list[EvaluationRes
 
 
 def _evaluate_fitted_rows(fit: FitResult, arguments: Namespace) -> EvaluationResult:
-    selection: dict[str, object] = {**dict.fromkeys(SELECTION_KEYS), "by": []}
+    selection: dict[str, object] = {**dict.fromkeys(SELECTION_KEYS + IMPACT_KEYS), "by": []}
     selection["where"] = fit.model.fitted_condition
     return _run_evaluation(fit, Namespace(**vars(arguments) | selection))
 

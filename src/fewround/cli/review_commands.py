@@ -11,6 +11,7 @@ from fewround.cli.arguments import (
     choose_manifest_form,
     create_client,
 )
+from fewround.cli.impact_arguments import add_impact_arguments, load_impact_options
 from fewround.cli.output import (
     EXIT_FAILURE,
     check_output_path,
@@ -104,6 +105,7 @@ def add_evaluate_arguments(parser: ArgumentParser) -> None:
         action="store_true",
         help="accept fits of two snapshots or datasets, whose leak check is then unverified",
     )
+    add_impact_arguments(parser, has_severity=True)
     parser.add_argument("--output", metavar="FILE", help="write the evaluation as JSON, atomically")
     add_manifest_argument(parser)
 
@@ -131,7 +133,8 @@ def add_selection_arguments(parser: ArgumentParser) -> None:
         nargs="+",
         default=[],
         metavar="COLUMN",
-        help="a column or expression to tabulate, besides those of the model",
+        help="a column or expression to tabulate, besides those of the model; with --baseline,"
+        " also two as in A:B",
     )
     parser.add_argument("--dataset", help="the dataset (default: the fit's)")
     parser.add_argument(
@@ -145,6 +148,7 @@ def evaluate_on_cluster(
     fit: FitResult, arguments: Namespace, manifest: ManifestForm, **options: Any
 ) -> bytes:
     selection = {key: getattr(arguments, key) for key in SELECTION_KEYS}
+    options |= load_impact_options(arguments)
     return run_job(create_evaluation(fit, **selection, **options), arguments, manifest)
 
 

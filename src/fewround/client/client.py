@@ -129,6 +129,11 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods):
         amount: str | None = None,
         claim_count: str | None = None,
         allow_different_data: bool = False,
+        baseline: Fit | str | os.PathLike[str] | None = None,
+        baseline_severity: Fit | str | None = None,
+        baseline_unit: str | None = None,
+        rebase: bool = False,
+        cap: float | None = None,
     ) -> Evaluation:
         """Return the deviance, lift, Gini and actual against expected of a fit or a job id.
 
@@ -136,6 +141,10 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods):
         figures are those of the two models' product, the pure premium. `amount` and `claim_count`
         are the expressions for a row's total cost and number of claims, unless the two formulas
         show them. `allow_different_data` accepts fits of two snapshots, without the leak check.
+
+        `baseline` adds the `impact` of replacing a fit, or a column such as the current premium. It
+        is per "row", "weight" or "exposure" as `baseline_unit` states, by default as the prediction
+        is. `rebase` scales it to the expected total, and `cap` limits each row's change.
         """
         result = self._load_result(fit)
         submission = create_evaluation(
@@ -149,6 +158,11 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods):
             amount=amount,
             claim_count=claim_count,
             allow_different_data=allow_different_data,
+            baseline=baseline,
+            baseline_severity=baseline_severity,
+            baseline_unit=baseline_unit,
+            rebase=rebase,
+            cap=cap,
         )
         return Evaluation(self.run(submission))
 

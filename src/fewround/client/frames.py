@@ -23,6 +23,27 @@ class Evaluation(dict[str, "Any"]):
         """Actual against expected by level or band, for each factor and numeric column."""
         return {table["name"]: create_frame(table["groups"], "label") for table in self["tables"]}
 
+    @property
+    def distribution(self) -> pd.DataFrame:
+        """The totals by band of the change from the baseline."""
+        return _create_cell_frame(self._get_impact()["distribution"], ["band"])
+
+    @property
+    def double_lift(self) -> pd.DataFrame:
+        """The totals in groups of similar exposure, by ascending change from the baseline."""
+        return _create_cell_frame(self._get_impact()["double_lift"], ["group"])
+
+    @property
+    def segments(self) -> dict[str, pd.DataFrame]:
+        """The totals and the change from the baseline, with an index level for each axis."""
+        tables = self._get_impact()["segments"]
+        return {x["name"]: _create_cell_frame(x["groups"], x["axes"]) for x in tables}
+
+    def _get_impact(self) -> Any:
+        if "impact" not in self:
+            raise AttributeError("The evaluation has no impact analysis; pass `baseline`.")
+        return self["impact"]
+
 
 class Comparison(dict[str, "Any"]):
     """The JSON object of a comparison of two fits, as a dictionary."""
@@ -53,14 +74,7 @@ class Description(dict[str, "Any"]):
     @property
     def tables(self) -> dict[str, pd.DataFrame]:
         """Rows, exposure, response and rate, with an index level for each axis of the table."""
-        import pandas as pd
-
-        frames = {}
-        for table in self["tables"]:
-            frame = pd.DataFrame(table["cells"])
-            labels = pd.DataFrame(frame.pop("labels").tolist(), columns=table["axes"])
-            frames[table["name"]] = frame.set_index([labels[axis] for axis in table["axes"]])
-        return frames
+        return {x["name"]: _create_cell_frame(x["cells"], x["axes"]) for x in self["tables"]}
 
 
 class TermTests(dict[str, "Any"]):
@@ -70,6 +84,14 @@ class TermTests(dict[str, "Any"]):
     def terms(self) -> pd.DataFrame:
         """Each term's deviance change, degrees of freedom and p-value."""
         return create_frame(self["terms"], "term")
+
+
+def _create_cell_frame(cells: list[dict[str, Any]], axes: list[str]) -> pd.DataFrame:
+    import pandas as pd
+
+    frame = pd.DataFrame(cells)
+    labels = pd.DataFrame(frame.pop("labels").tolist(), columns=axes)
+    return frame.set_index([labels[axis] for axis in axes])
 
 
 def create_frame(rows: list[dict[str, Any]], index: str) -> pd.DataFrame:

@@ -7,7 +7,16 @@ from typing import TYPE_CHECKING
 
 from fewround.client.summary import format_merged_level
 from fewround.client.text import escape_text, format_columns, format_count, format_table
+from fewround.protocol.impact import Impact
 from fewround.protocol.results import EvaluationResult, FitResult
+from fewround.results.impact_text import (
+    describe_baseline,
+    describe_cap,
+    tabulate_double_lift,
+    tabulate_impact_groups,
+    tabulate_quantiles,
+    tabulate_scores,
+)
 from fewround.results.premium_text import describe_pure_premium
 from fewround.results.summary_tables import (
     UNKNOWN_BLOCK_CHANGES,
@@ -115,11 +124,33 @@ def format_block_changes(blocks: BlockComparison | None) -> str:
 
 
 def format_evaluation(evaluation: EvaluationResult) -> str:
+    if evaluation.impact:
+        return _format_impact(evaluation, evaluation.impact)
     sections = [
         format_columns(tabulate_groups(table.name, table.groups))
         for table in sorted(evaluation.tables, key=lambda table: not table.is_in_model)
     ]
     sections.append(format_columns(tabulate_groups("Lift, by predicted rate", evaluation.lift)))
+    return "\n\n".join([*sections, _format_totals(evaluation)])
+
+
+def _format_impact(evaluation: EvaluationResult, impact: Impact) -> str:
+    """Return the tables of the changes. Those of `by` are the last segments."""
+    segments = sorted(impact.segments, key=lambda table: table.is_requested)
+    tables = [
+        *(tabulate_impact_groups(table.axes, table.groups) for table in segments),
+        tabulate_impact_groups(["Band of change"], impact.distribution),
+        tabulate_quantiles(impact),
+        tabulate_double_lift(impact.double_lift),
+        tabulate_scores(evaluation, impact),
+    ]
+    lines = [*describe_baseline(impact), f"Total change: {impact.change:+z.2%}."]
+    lines += describe_cap(impact.cap, evaluation.exposure) if impact.cap else []
+    footer = "\n".join([_format_totals(evaluation), *map(escape_text, lines)])
+    return "\n\n".join([*map(format_columns, tables), footer])
+
+
+def _format_totals(evaluation: EvaluationResult) -> str:
     row_filter = escape_text(f"Filter: {evaluation.where or 'none'}")
     if excluded_row_count := evaluation.manifest.excluded_row_count:
         row_filter += f" (excludes {format_count(excluded_row_count, 'row')})"
@@ -142,8 +173,7 @@ def format_evaluation(evaluation: EvaluationResult) -> str:
         f" {evaluation.manifest.dataset}"
     )
     notes = map(escape_text, describe_pure_premium(evaluation))
-    footer = "\n".join([escape_text(summary), row_filter, *notes, ", ".join(figures)])
-    return "\n\n".join([*sections, footer])
+    return "\n".join([escape_text(summary), row_filter, *notes, ", ".join(figures)])
 
 
 def _format_setting(value: object) -> str:

@@ -22,6 +22,11 @@ def is_file_name(reference: str) -> bool:
     return "." in reference or os.sep in reference or os.path.isfile(reference)  # noqa: PTH113
 
 
+def is_baseline_file(baseline: str) -> bool:
+    """Return whether `baseline` names a result file. An expression may have a dot or a slash."""
+    return baseline.endswith(".json") or os.path.isfile(baseline)  # noqa: PTH113
+
+
 def encode_fit_reference(fit: Fit | FitResult | str | None) -> Document | str | None:
     """Return a job id as it is, and of a result the part that a job reads."""
     if fit is None or isinstance(fit, str):
@@ -115,8 +120,26 @@ def create_evaluation(
     amount: str | None = None,
     claim_count: str | None = None,
     allow_different_data: bool = False,
+    baseline: Fit | FitResult | str | os.PathLike[str] | None = None,
+    baseline_severity: Fit | FitResult | str | None = None,
+    baseline_unit: str | None = None,
+    rebase: bool = False,
+    cap: float | None = None,
 ) -> Document:
     """On the fit's own dataset, the default `snapshot` is the fit's."""
+    if isinstance(baseline, os.PathLike) or (
+        isinstance(baseline, str) and is_baseline_file(baseline)
+    ):
+        from fewround.client.fit import Fit
+
+        baseline = Fit.load(baseline)
+    impact = {
+        "baseline": encode_fit_reference(baseline),
+        "baseline_severity": encode_fit_reference(baseline_severity),
+        "baseline_unit": baseline_unit,
+        "rebase": rebase or None,
+        "cap": cap,
+    }
     manifest = fit.manifest
     if snapshot is None and dataset in (None, manifest.dataset):
         snapshot = manifest.snapshot
@@ -132,6 +155,7 @@ def create_evaluation(
         "amount": amount,
         "claim_count": claim_count,
         "allow_different_data": allow_different_data,
+        **omit_null_values(impact),
     }
 
 

@@ -1,5 +1,6 @@
 """The functions that `fewround` exports for data frames."""
 
+import os
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -69,6 +70,11 @@ def evaluate(
     amount: str | None = None,
     claim_count: str | None = None,
     allow_different_data: bool = False,
+    baseline: Fit | str | os.PathLike[str] | None = None,
+    baseline_severity: Fit | None = None,
+    baseline_unit: str | None = None,
+    rebase: bool = False,
+    cap: float | None = None,
     column_types: Declarations = None,
 ) -> Evaluation:
     """Return the deviance, lift, Gini and actual against expected of `fit` on the rows of `frame`.
@@ -84,6 +90,11 @@ def evaluate(
         amount=amount,
         claim_count=claim_count,
         allow_different_data=allow_different_data,
+        baseline=baseline,
+        baseline_severity=baseline_severity,
+        baseline_unit=baseline_unit,
+        rebase=rebase,
+        cap=cap,
     )
     return Evaluation(convert_to_document(_run_job(request, Frame(frame, column_types))))
 

@@ -13,7 +13,7 @@ from fewround.columns.operations import find_float32_alias, get_entries, get_flo
 from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.sums import compute_sums
-from fewround.model.design.design import EncodedBatch
+from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.families.families import get_family
 from fewround.passes.contract import DesignRequest
 from fewround.passes.encoded_rows import create_null_design
@@ -76,7 +76,7 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
         return GroupTotals(tables, np.zeros((SCORE_BIN_COUNT if self.scoring else 0, width)))
 
     def add_batch(self, result: GroupTotals, batch: EncodedBatch) -> None:
-        sizes, tables, scoring = self._list_axis_sizes(), self._list_tables(), self.scoring
+        scoring = self.scoring
         scores = self._score_rows(result, batch, scoring) if scoring else np.zeros(0)
         for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
             rows = slice(start, start + CHUNK_ROW_COUNT)
@@ -84,21 +84,24 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
             if scoring:
                 bins = find_score_bins(scores[rows], scoring.center, scoring.scale)
                 add_rows(result.scores, bins, totals)
-            indices = list(self._iterate_group_indices(batch, rows))
-            for table, axes in zip(result.tables, tables, strict=True):
-                cells = indices[axes[0]] if axes else np.zeros(len(totals), np.uint32)
-                for axis in axes[1:]:
-                    cells = cells * np.uint32(sizes[axis]) + indices[axis]
-                add_rows(table, cells, totals)
+            for index, cells in enumerate(self._iterate_cells(batch, rows, len(totals))):
+                add_rows(result.tables[index], cells, totals)
+
+    def _iterate_cells(self, batch: EncodedBatch, rows: slice, row_count: int) -> Iterator[Indices]:
+        """Yield the cell of each of `rows` in each table."""
+        sizes, indices = self._list_axis_sizes(), list(self._iterate_group_indices(batch, rows))
+        for axes in self._list_tables():
+            cells = indices[axes[0]] if axes else np.zeros(row_count, np.uint32)
+            for axis in axes[1:]:
+                cells = cells * np.uint32(sizes[axis]) + indices[axis]
+            yield cells
 
     def _score_rows(self, result: GroupTotals, batch: EncodedBatch, scoring: Scoring) -> FloatArray:
         """Return each row's predictor at unit exposure, and add the scalar sums to `result`."""
         scores = compute_predictor(self.design, scoring.estimate, replace(batch, exposure=None))
         family = get_family(self.design.specification)
-        if not scoring.is_product:  # the deviance of a null model with `scores` as its offset
-            rows = replace(batch, factors=(), variables=(), offset=Column("float", scores))
-            design = create_null_design(self.design)
-            result.deviance += compute_sums(design, family, np.zeros(1), [rows]).deviance
+        if not scoring.is_product:
+            result.deviance += compute_deviance(self.design, batch, scores)
         if self.design.specification.shape is not None:
             result.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1, [batch])
         return scores
@@ -140,6 +143,13 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
             if column.nulls is not None:
                 bands[column.nulls[rows]] = len(edges) + 1
             yield bands
+
+
+def compute_deviance(design: Design, batch: EncodedBatch, scores: FloatArray) -> float:
+    """Return the deviance of a null model with `scores` as its offset."""
+    rows = replace(batch, factors=(), variables=(), offset=Column("float", scores))
+    family = get_family(design.specification)
+    return compute_sums(create_null_design(design), family, np.zeros(1), [rows]).deviance
 
 
 def _assign_bands(edges: FloatArray, values: FloatArray, stored_dtype: np.dtype[Any]) -> Indices:

@@ -57,6 +57,12 @@ def find_score_bins(scores: FloatArray, center: float, scale: float) -> Indices:
     return indices
 
 
+def list_score_edges(center: float, scale: float) -> FloatArray:
+    """Return the edges of the bins of `find_score_bins`. The first and the last are infinite."""
+    positions = np.linspace(-1, 1, SCORE_BIN_COUNT + 1)[1:-1]
+    return np.concatenate([[-np.inf], center + scale * positions / (1 - abs(positions)), [np.inf]])
+
+
 def compile_histograms() -> None:
     values: Any = np.zeros(EDGE_COUNT)
     find_score_bins(values, 0.0, 1.0)

@@ -40,6 +40,7 @@ from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import StoredRoundRequest
 from fewround.passes.review.description import SchemaRequest
 from fewround.passes.review.expression_sums import ExpressionSumsRequest
+from fewround.passes.review.impact import ImpactRangeRequest, ImpactRequest
 from fewround.passes.review.score_ranges import ScoreRangeRequest
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.codec import create_decoder
@@ -59,6 +60,8 @@ AnyRequest = (
     | DistinctValuesRequest
     | GroupTotalsRequest
     | HashRequest
+    | ImpactRangeRequest
+    | ImpactRequest
     | LayoutRequest
     | LevelsRequest
     | LikelihoodRequest

@@ -10,6 +10,7 @@ from fewround.programs.inference.recomputation import recompute_fit
 from fewround.programs.refit.changes import Bounds
 from fewround.programs.refit.refit import compare_fit, refit_model
 from fewround.programs.review.description import describe_dataset
+from fewround.programs.review.impact import ImpactOptions, analyze_impact
 from fewround.programs.review.metrics import evaluate_fit
 from fewround.programs.review.pure_premium import PremiumOptions
 from fewround.programs.selection.term_tests import compute_term_changes
@@ -81,7 +82,16 @@ def _select_program(
             declared = submission.amount, submission.claim_count, submission.allow_different_data
             severity = fits.get("severity")
             options = PremiumOptions(severity, *declared, data) if severity else None
-            return evaluate_fit(fits["fit"], where, by, holdout, options)
+            if submission.baseline is None:
+                return evaluate_fit(fits["fit"], where, by, holdout, options)
+            impact = ImpactOptions(
+                fits.get("baseline") or str(submission.baseline),
+                fits.get("baseline_severity"),
+                submission.baseline_unit,
+                submission.rebase,
+                submission.cap,
+            )
+            return analyze_impact(fits["fit"], where, by, holdout, options, impact)
         case RecomputationSubmission():
             return recompute_fit(submission.fit)
         case DescriptionSubmission():

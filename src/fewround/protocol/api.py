@@ -1,5 +1,6 @@
 """Request and response bodies of the HTTP API."""
 
+import re
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
@@ -12,6 +13,7 @@ from fewround.protocol.deliveries import (
     UploadedFile,
     check_delivery_name,
 )
+from fewround.protocol.impact import BaselineUnit
 from fewround.protocol.saved_fits import Identifier, SavedFit
 from fewround.protocol.schema import DatasetName, RowCount, parse_definition
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -27,6 +29,7 @@ _TableVersion = Annotated[int, Meta(ge=0, le=2**53)]
 _ListedHash = Annotated[str, Meta(pattern=r"\A([0-9a-fA-F]{32})?\Z")]
 JobState = Literal["queued", "running", "delayed", "complete", "refused", "cancelled", "failed"]
 FINAL_STATES = frozenset({"complete", "refused", "cancelled", "failed"})
+_JOB_ID = re.compile("[0-9a-f]{16}")
 _RESOLVER_FIELDS = (
     *("name", "previous", "table_versions", "tables", "remove_tables"),
     *("files", "incremental", "remove"),
@@ -132,8 +135,23 @@ class EvaluationSubmission(Submission, frozen=True, kw_only=True, tag="evaluate"
     amount: str | None = None  # the total cost of a row's claims
     claim_count: str | None = None  # their number
     allow_different_data: bool = False  # of `severity` and the fit; leaks are then not checked
+    # Of an impact analysis. A string that is no job id is a column or an expression.
+    baseline: Annotated[str, Meta(min_length=1)] | SavedFit | None = None
+    baseline_severity: FitReference | None = None  # multiplies `baseline` to a pure premium
+    baseline_unit: BaselineUnit | None = None  # by default, that of the prediction
+    rebase: bool = False  # scales the baseline to the expected total
+    cap: Annotated[float, Meta(gt=0, lt=1)] | None = None  # of each row's relative change
+
+    @property
+    def has_baseline_column(self) -> bool:
+        return isinstance(self.baseline, str) and not _JOB_ID.fullmatch(self.baseline)
 
     def __post_init__(self) -> None:
+        for name in ("baseline_severity", "baseline_unit", "rebase", "cap"):
+            if getattr(self, name) and self.baseline is None:
+                raise ValueError(f"`{name}` needs a `baseline`")
+        if self.baseline_severity and (self.severity is None or self.has_baseline_column):
+            raise ValueError("`baseline_severity` needs a `severity`, and a fit as the `baseline`")
         is_declared = (self.amount, self.claim_count) != (None, None) or self.allow_different_data
         if is_declared and self.severity is None:
             raise ValueError(

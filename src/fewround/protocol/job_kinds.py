@@ -61,7 +61,7 @@ JOB_KINDS = {
         JobKind(
             EvaluationSubmission,
             EvaluationResult,
-            fit_fields=("fit", "severity"),
+            fit_fields=("fit", "severity", "baseline", "baseline_severity"),
             fit_id_field="job_id",
         ),
         JobKind(RecomputationSubmission, RecomputationResult),
@@ -81,6 +81,8 @@ def list_fit_references(submission: AnySubmission) -> dict[str, FitReference]:
     references = {name: getattr(submission, name) for name in kind.fit_fields}
     if kind.fit_id_field and references["fit"] is None:
         references["fit"] = getattr(submission, kind.fit_id_field)
+    if isinstance(submission, EvaluationSubmission) and submission.has_baseline_column:
+        del references["baseline"]
     return {name: reference for name, reference in references.items() if reference is not None}
 
 

@@ -14,6 +14,7 @@ from msgspec import Meta, Struct, field
 from fewround.errors import Reason
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.design_notes import describe_design
+from fewround.protocol.impact import Impact
 from fewround.protocol.specification import ModelSpecification
 
 FORMAT_VERSION = 4  # earlier versions lack only fields that have a default
@@ -593,6 +594,7 @@ class EvaluationResult(Result, kw_only=True, tag="evaluate"):
     claim_count: str | None = None
     leak_check: LeakCheck | None = None
     log_likelihood: float | None = None  # only of a negative binomial; comparable across shapes
+    impact: Impact | None = None  # with a baseline
 
 
 class RecomputedCoefficient(Record, kw_only=True):

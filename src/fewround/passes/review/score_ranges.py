@@ -19,6 +19,12 @@ class ScoreRanges:
     total: float = 0.0
     square_total: float = 0.0
 
+    def add_scores(self, scores: FloatArray) -> None:
+        self.row_count += len(scores)
+        self.total += scores.sum()
+        self.square_total += float(scores @ scores)
+        self.scores.extend(scores.min(), scores.max())
+
 
 class ScoreRangeRequest(DesignRequest[ScoreRanges], frozen=True):
     estimate: FloatArray
@@ -28,8 +34,5 @@ class ScoreRangeRequest(DesignRequest[ScoreRanges], frozen=True):
 
     def add_batch(self, result: ScoreRanges, batch: EncodedBatch) -> None:
         scores = compute_predictor(self.design, self.estimate, replace(batch, exposure=None))
-        result.row_count += batch.row_count
-        result.total += scores.sum()
-        result.square_total += float(scores @ scores)
-        result.scores.extend(scores.min(), scores.max())
+        result.add_scores(scores)
         result.responses.extend(*get_range(batch.response))

@@ -41,7 +41,7 @@ _SPECIFICATION = ModelSpecification(formula="", family="gaussian")
 
 
 @dataclass(frozen=True, slots=True)
-class _Axis:
+class Axis:
     index: int  # in `GroupTotalsRequest.tables`
     labels: Sequence[Label]
 
@@ -50,7 +50,7 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
     check_by_count(submission.by)
     positions = (yield from run_exchange("names", SchemaRequest(Roles(), ()))).positions
     names = sorted(positions, key=lambda name: (min(map(int, map(str, positions[name]))), name))
-    tables = {text: _split_axes(text, names) for text in submission.by}
+    tables = {text: split_axes(text, names) for text in submission.by}
     axis_names = list(dict.fromkeys(itertools.chain(*tables.values())))
     roles = _parse_roles(submission, names)
     if tables:
@@ -74,14 +74,14 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
     bandings, categorical = yield from choose_groupings(design, where, axis_names)
     bound = yield from rebind_design(design, where, categorical)
     design = replace(bound.design, variables=tuple(item.variable for item in bandings))
-    axes = {item.name: _Axis(index, item.levels) for index, item in enumerate(design.factors)}
+    axes = {item.name: Axis(index, item.levels) for index, item in enumerate(design.factors)}
     edges = tuple(item.edges for item in bandings)
     if bandings:
-        edges, labels = yield from _choose_bands(design, edges)
+        edges, labels = yield from choose_bands(design, edges)
         for variable, band_labels in zip(design.variables, labels, strict=True):
-            axes[variable.name] = _Axis(len(axes), band_labels)
+            axes[variable.name] = Axis(len(axes), band_labels)
     table_axes = [[axes[name] for name in item] for item in tables.values()]
-    _check_cell_count(list(tables), table_axes)
+    check_cell_count(list(tables), table_axes)
     # The cells of any table add up to the overall totals. Without `by`, one table has no axes.
     indices = tuple(tuple(axis.index for axis in item) for item in table_axes) or ((),)
     sums = (yield from run_exchange("tables", GroupTotalsRequest(design, edges, indices))).tables
@@ -102,7 +102,7 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
     )
 
 
-def _split_axes(text: str, column_names: Collection[str]) -> list[str]:
+def split_axes(text: str, column_names: Collection[str]) -> list[str]:
     """Split at each colon outside quotes and brackets, unless `text` is a column's name."""
     if text in column_names:
         return [text]
@@ -133,7 +133,7 @@ def _parse_roles(submission: DescriptionSubmission, column_names: Collection[str
     return replace(Roles(where=where), **items)
 
 
-def _choose_bands(
+def choose_bands(
     design: Design, edges: tuple[FloatArray, ...]
 ) -> Steps[tuple[tuple[FloatArray, ...], list[list[Label]]]]:
     """Return the edges and the labels of bands of similar exposure, from the fine `edges`."""
@@ -149,7 +149,7 @@ def _choose_bands(
     return tuple(merged_edges), labels
 
 
-def _check_cell_count(names: Sequence[str], tables: Sequence[Sequence[_Axis]]) -> None:
+def check_cell_count(names: Sequence[str], tables: Sequence[Sequence[Axis]]) -> None:
     counts = [math.prod(len(x.labels) for x in axes) * (len(axes) > 1) for axes in tables]
     if sum(counts) > MAXIMUM_CELL_COUNT:
         largest = names[counts.index(max(counts))]
@@ -160,7 +160,7 @@ def _check_cell_count(names: Sequence[str], tables: Sequence[Sequence[_Axis]]) -
         raise RefusalError("limit_exceeded", message, [largest])
 
 
-def _list_cells(axes: Sequence[_Axis], sums: FloatArray, has_response: bool) -> list[Cell]:
+def _list_cells(axes: Sequence[Axis], sums: FloatArray, has_response: bool) -> list[Cell]:
     cells = zip(itertools.product(*(axis.labels for axis in axes)), sums, strict=True)
     return [_describe_cell(labels, totals, has_response) for labels, totals in cells if totals[0]]
 

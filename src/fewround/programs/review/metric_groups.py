@@ -57,7 +57,7 @@ def choose_edges(minimum: float, maximum: float, is_integer: bool) -> FloatArray
 
 def merge_bands(totals: FloatArray, edges: FloatArray, minimum: float) -> list[Group]:
     """Return up to `BAND_COUNT` bands of similar exposure, and then the null rows, the last bin."""
-    starts, sums = _merge_bins(totals[:-1], BAND_COUNT)
+    starts, sums = merge_bins(totals[:-1], BAND_COUNT)
     lower_edges = [minimum, *(float(edges[start - 1]) for start in starts[1:])]
     limits = ["-inf", *(f"{edge:.15g}" for edge in lower_edges[1:]), "inf"]
     groups = [
@@ -85,7 +85,7 @@ def describe_histogram(
 
 def compute_lift(totals: FloatArray) -> list[Group]:
     """Return up to `LIFT_GROUP_COUNT` groups of similar exposure, from the lowest score up."""
-    _, sums = _merge_bins(totals, LIFT_GROUP_COUNT)
+    _, sums = merge_bins(totals, LIFT_GROUP_COUNT)
     return [describe_group(number, row) for number, row in enumerate(sums, 1)]
 
 
@@ -100,7 +100,7 @@ def compute_gini(totals: FloatArray) -> tuple[float, float]:
     return float(1 - exposure @ (2 * actual.cumsum() - actual)), float(exposure @ actual)
 
 
-def _merge_bins(totals: FloatArray, group_count: int) -> tuple[list[int], FloatArray]:
+def merge_bins(totals: FloatArray, group_count: int) -> tuple[list[int], FloatArray]:
     """Return the index of each group's first occupied bin, and its totals."""
     occupied = np.flatnonzero(totals[:, 0])
     exposure = totals[occupied, 1]

@@ -15,10 +15,11 @@ from fewround.model.design.design import Design, Input, Variable
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.selection import create_selection_roles
 from fewround.model.design.upgrade.rewriter import inherit_condition
+from fewround.model.families.families import get_family
 from fewround.model.formula.parser import parse_factor, parse_where
 from fewround.passes.group_totals import GroupTotals, GroupTotalsRequest, Scoring
 from fewround.passes.review.score_ranges import ScoreRangeRequest, ScoreRanges
-from fewround.programs.binding.binding import rebind_design
+from fewround.programs.binding.binding import BoundDesign, rebind_design
 from fewround.programs.binding.column_statistics import profile_inputs
 from fewround.programs.review.metric_groups import (
     choose_edges,
@@ -28,7 +29,7 @@ from fewround.programs.review.metric_groups import (
     describe_histogram,
     merge_bands,
 )
-from fewround.programs.review.pure_premium import PremiumOptions, multiply_models
+from fewround.programs.review.pure_premium import PremiumOptions, PurePremium, multiply_models
 from fewround.protocol.aggregate import FloatArray, Range
 from fewround.protocol.exchange import Program, Steps, run_exchange
 from fewround.protocol.results import (
@@ -47,10 +48,31 @@ _UNSEEN_LABEL = "(unseen)"  # of the rows that a factor with credibility scores 
 
 
 @dataclass(frozen=True, slots=True)
-class _Banding:
+class Banding:
     variable: Variable
     edges: FloatArray
     is_integer: bool
+
+
+@dataclass(frozen=True, slots=True)
+class EvaluatedModel:
+    design: Design  # the only one of `sources`, or their product
+    estimate: FloatArray  # the working parameters
+    where: str | None  # selects the evaluated rows
+    sources: list[Design]
+    job_id: str = ""
+    severity_job_id: str | None = None
+    premium: PurePremium | None = None
+
+    @property
+    def link(self) -> str:
+        return "log" if self.premium else get_family(self.design.specification).link
+
+    @property
+    def response(self) -> Input:
+        response = self.premium.amount if self.premium else self.design.roles.response
+        assert response is not None
+        return response
 
 
 def evaluate_fit(
@@ -65,6 +87,15 @@ def evaluate_fit(
     If `where` is None, `fit.model.where` applies, and `holdout` defaults to `fit.model.holdout`.
     """
     check_by_count(by)
+    model = yield from load_evaluated_model(fit, where, holdout, premium_options)
+    bandings, extra_factors = yield from choose_groupings(model.design, model.where, by)
+    return (yield from _evaluate_rows(model, bandings, extra_factors))
+
+
+def load_evaluated_model(
+    fit: SavedFit, where: str | None, holdout: str | None, premium_options: PremiumOptions | None
+) -> Steps[EvaluatedModel]:
+    """Return the model and the rows that the same arguments of `evaluate_fit` stand for."""
     design, estimate = _load_working_model(fit)
     if where is None:
         model = design.specification
@@ -72,24 +103,19 @@ def evaluate_fit(
     for condition in (where, holdout):  # each must be valid by itself
         parse_where(condition)
     where = join_conditions(*(inherit_condition(text, design) for text in (where, holdout)))
-    fitted, premium = [design], None
-    if premium_options:
-        severity, severity_estimate = _load_working_model(premium_options.severity)
-        fitted.append(severity)
-        premium = yield from multiply_models(fit, design, severity, premium_options, where)
-        design, estimate = premium.design, np.concatenate([estimate, severity_estimate])
-    bandings, extra_factors = yield from choose_groupings(design, where, by)
-    result = yield from _evaluate_rows(design, estimate, where, bandings, extra_factors, fitted)
-    if premium_options and premium:
-        result = replace(
-            result,
-            deviance=None,
-            severity_job_id=premium_options.severity.job_id,
-            amount=premium.amount,
-            claim_count=premium.claim_count,
-            leak_check=premium.leak_check,
-        )
-    return replace(result, fit_job_id=fit.job_id)
+    if premium_options is None:
+        return EvaluatedModel(design, estimate, where, [design], fit.job_id)
+    severity, severity_estimate = _load_working_model(premium_options.severity)
+    premium = yield from multiply_models(fit, design, severity, premium_options, where)
+    return EvaluatedModel(
+        premium.design,
+        np.concatenate([estimate, severity_estimate]),
+        where,
+        [design, severity],
+        fit.job_id,
+        premium_options.severity.job_id,
+        premium,
+    )
 
 
 def evaluate_holdout(design: Design, estimate: FloatArray) -> Steps[HoldoutFigures | None]:
@@ -98,7 +124,7 @@ def evaluate_holdout(design: Design, estimate: FloatArray) -> Steps[HoldoutFigur
     if model.holdout is None:
         return None
     where = join_conditions(model.where, model.holdout)
-    result = yield from _evaluate_rows(design, estimate, where, [], [], [design])
+    result = yield from _evaluate_rows(EvaluatedModel(design, estimate, where, [design]), [], [])
     return HoldoutFigures(**{key: getattr(result, key) for key in HoldoutFigures.__struct_fields__})
 
 
@@ -114,50 +140,61 @@ def _load_working_model(fit: SavedFit) -> tuple[Design, FloatArray]:
 
 
 def _evaluate_rows(
-    fitted: Design,
-    estimate: FloatArray,
-    where: str | None,
-    bandings: Sequence[_Banding],
-    extra_factors: Sequence[str],
-    sources: Sequence[Design],
+    model: EvaluatedModel, bandings: Sequence[Banding], extra_factors: Sequence[str]
 ) -> Steps[EvaluationResult]:
-    """Return the figures of `fitted`, which is the only one of `sources` or their product."""
-    open_indices, is_product = find_open_factors(fitted, sources), len(sources) > 1
-    bound = yield from rebind_design(fitted, where, extra_factors, open_indices=open_indices)
+    fitted, estimate = model.design, model.estimate
+    open_indices = find_open_factors(fitted, model.sources)
+    bound = yield from rebind_design(fitted, model.where, extra_factors, open_indices=open_indices)
     design = bound.design
     scored = replace(design, factors=design.factors[: len(fitted.factors)])
     ranges = yield from run_exchange("scores", ScoreRangeRequest(scored, estimate))
     request = GroupTotalsRequest(
         replace(design, variables=(*design.variables, *(item.variable for item in bandings))),
         tuple(item.edges for item in bandings),
-        scoring=Scoring(estimate, *_locate_scores(ranges), is_product),
+        scoring=Scoring(estimate, *locate_scores(ranges), model.premium is not None),
     )
     sums = yield from run_exchange("evaluation", request)
+    return summarize_evaluation(model, bound, bandings, ranges, sums)
+
+
+def summarize_evaluation(
+    model: EvaluatedModel,
+    bound: BoundDesign,
+    bandings: Sequence[Banding],
+    ranges: ScoreRanges,
+    sums: GroupTotals,
+) -> EvaluationResult:
+    """Return the result. `sums` has a table for each factor of `bound`, then for each banding."""
+    fitted, premium = model.design, model.premium
     overall = describe_group(None, sums.scores.sum(axis=0))
     has_gini = ranges.responses.minimum >= 0 and overall.actual > 0
     gini, gini_error_bound = compute_gini(sums.scores) if has_gini else (None, None)
     log_likelihood = sums.saturated_log_likelihood - sums.deviance / 2
     return EvaluationResult(
-        fit_job_id="",
-        where=where,
+        fit_job_id=model.job_id,
+        where=model.where,
         row_count=bound.selected_row_count,
         exposure=overall.exposure,
         actual=overall.actual,
         expected=overall.expected,
         ratio=overall.ratio,
-        deviance=sums.deviance,
+        deviance=None if premium else sums.deviance,
         log_likelihood=None if fitted.specification.shape is None else log_likelihood,
         gini=gini,
         gini_error_bound=gini_error_bound,
         lift=compute_lift(sums.scores),
-        tables=_list_tables(fitted, design, bandings, sums),
+        tables=_list_tables(fitted, bound.design, bandings, sums),
+        severity_job_id=model.severity_job_id,
+        amount=premium.amount.name if premium else None,
+        claim_count=premium.claim_count if premium else None,
+        leak_check=premium.leak_check if premium else None,
         manifest=create_manifest(Manifest, excluded_row_count=bound.excluded_row_count),
     )
 
 
 def choose_groupings(
     design: Design, where: str | None, by: Sequence[str]
-) -> Steps[tuple[list[_Banding], list[str]]]:
+) -> Steps[tuple[list[Banding], list[str]]]:
     """Return the bandings and the extra factors for the numeric columns of `design` and `by`."""
     names = list_columns(*(variable.expression for variable in design.variables))
     inputs = {create_column(name): Input(name, create_column(name)) for name in names}
@@ -204,11 +241,11 @@ def choose_groupings(
             expression=resolve_alternatives(item.expression, column_names),
         )
         is_integer = kinds == {"integer"}
-        bandings.append(_Banding(variable, choose_edges(minimum, maximum, is_integer), is_integer))
+        bandings.append(Banding(variable, choose_edges(minimum, maximum, is_integer), is_integer))
     return bandings, [f"I({text})" if text in factors else text for text in categorical]
 
 
-def _locate_scores(ranges: ScoreRanges) -> tuple[float, float]:
+def locate_scores(ranges: ScoreRanges) -> tuple[float, float]:
     """Return the mean of the scores and twice their standard deviation."""
     mean, mean_square = ranges.total / ranges.row_count, ranges.square_total / ranges.row_count
     spread, variance = ranges.scores.maximum - ranges.scores.minimum, mean_square - mean * mean
@@ -218,7 +255,7 @@ def _locate_scores(ranges: ScoreRanges) -> tuple[float, float]:
 
 
 def _list_tables(
-    fitted: Design, design: Design, bandings: Sequence[_Banding], sums: GroupTotals
+    fitted: Design, design: Design, bandings: Sequence[Banding], sums: GroupTotals
 ) -> list[GroupTable]:
     inputs: list[Any] = [*fitted.factors, *fitted.variables]
     model_columns = set(list_columns(*(item.expression for item in inputs)))

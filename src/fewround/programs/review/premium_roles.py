@@ -63,10 +63,12 @@ def complete_roles(
 def _find_amount(severity: Design, count: Input) -> Input | None:
     """Return A if `severity` is a model of `I(A / count)`, or of A with the exposure `count`."""
     roles, (numerator, divisor) = severity.roles, _split_response(severity)
-    if _is_same(divisor, count):
+    if is_same_input(divisor, count):
         return None if roles.exposure else numerator
     summands = list_summands(roles.offset.expression) if roles.offset else []
-    has_count = _is_same(roles.exposure, count) or create_call("log", count.expression) in summands
+    has_count = (
+        is_same_input(roles.exposure, count) or create_call("log", count.expression) in summands
+    )
     return roles.response if has_count else None
 
 
@@ -81,9 +83,9 @@ def convert_frequency_roles(
     response, weights = roles.response, roles.weights
     numerator, divisor = _split_response(frequency)
     assert response is not None
-    if roles.exposure or _is_same(response, count):
+    if roles.exposure or is_same_input(response, count):
         return roles
-    if divisor and _is_same(numerator, count):
+    if divisor and is_same_input(numerator, count):
         multipliers = tuple(dict.fromkeys([*roles.multipliers, divisor]))
         return replace(roles, exposure=divisor, weights=None, multipliers=multipliers)
     if weights is None:
@@ -113,7 +115,9 @@ def remove_claim_count(
     exposure, offset = severity.roles.exposure, severity.roles.offset
     if exposure:
         logarithm = create_call("log", exposure.expression)
-        if _is_same(exposure, count) or (yield from _match_count([logarithm], count, selection)):
+        if is_same_input(exposure, count) or (
+            yield from _match_count([logarithm], count, selection)
+        ):
             return offset
         message = (
             f"The severity model's exposure {exposure.name} differs from the claim count"
@@ -121,7 +125,7 @@ def remove_claim_count(
             " --claim-count. Otherwise, give the severity model the claim count as its exposure."
         )
         raise RefusalError("invalid_model", message, ["severity"])
-    if offset is None or _is_same(_split_response(severity)[1], count):
+    if offset is None or is_same_input(_split_response(severity)[1], count):
         return offset
     summands = list_summands(offset.expression)
     for own_count in filter(None, (count, severity.roles.weights)):
@@ -147,15 +151,15 @@ def _is_total(severity: Roles, amount: Input, count: Input, selection: Roles) ->
     assert severity.response is not None
     has_amount, others, pending = False, [], [severity.response.expression]
     while pending:
-        if _is_same(Input("", node := pending.pop()), amount):
+        if is_same_input(Input("", node := pending.pop()), amount):
             has_amount = True
         else:
             others.append(node)
             pending += node.arguments
     divisors = [node.arguments[1] for node in others if node.operator == "divide"]
     counts = [count, Input("", create_constant(1)), *filter(None, [severity.weights])]
-    has_count = any(_is_same(Input("", node), item) for node in divisors for item in counts)
-    if not has_amount or has_count or any(_is_same(Input("", node), count) for node in others):
+    has_count = any(is_same_input(Input("", node), item) for node in divisors for item in counts)
+    if not has_amount or has_count or any(is_same_input(Input("", node), count) for node in others):
         return False
     logarithms = [create_call("log", divisor) for divisor in divisors]
     return not (logarithms and (yield from _match_count(logarithms, count, selection)))
@@ -220,7 +224,7 @@ def _split_response(design: Design) -> tuple[Input | None, Input | None]:
     return numerator, divisor
 
 
-def _is_same(first: Input | None, second: Input) -> bool:
+def is_same_input(first: Input | None, second: Input) -> bool:
     """Return whether two inputs have one expression. A column's second constant is only a hint."""
     if first is None or first.expression.operator != "column":
         return first is not None and first.expression == second.expression

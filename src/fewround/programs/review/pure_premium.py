@@ -7,17 +7,15 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns
-from fewround.model.design.column_types import add_column_types, copy_column_types
-from fewround.model.design.design import Design, Factor, Input, Roles
-from fewround.model.design.selection import ColumnPlan
+from fewround.model.design.column_types import copy_column_types
+from fewround.model.design.design import Design, Input, Roles
 from fewround.model.formula.parser import parse_where
-from fewround.programs.binding.column_types import bind_raw_times
 from fewround.programs.review.leaks import (
-    check_common_types,
     check_holdout,
     is_same_data,
     refuse_different_data,
 )
+from fewround.programs.review.merged_designs import merge_column_types, merge_terms
 from fewround.programs.review.premium_roles import (
     check_single_claims,
     complete_roles,
@@ -46,7 +44,7 @@ class PremiumOptions:
 @dataclass(frozen=True, slots=True)
 class PurePremium:
     design: Design  # with the frequency model's parameters first; its terms may be aliased
-    amount: str
+    amount: Input
     claim_count: str
     leak_check: LeakCheck
 
@@ -56,7 +54,7 @@ def multiply_models(
 ) -> Steps[PurePremium]:
     """Return the product of the designs of `fit` and `options.severity` on `where`."""
     _check_links(frequency, severity)
-    roles = yield from _merge_column_types(frequency, severity)
+    roles = yield from merge_column_types(frequency, severity)
     selection = copy_column_types(Roles(where=parse_where(where)), roles)
     amount = yield from parse_declared_role("amount", options.amount, selection)
     count = yield from parse_declared_role("claim_count", options.claim_count, selection)
@@ -74,10 +72,17 @@ def multiply_models(
     elif evaluated_data and is_same_data(own_data, evaluated_data, amount):
         leak_check = "in_sample"
     offset = yield from remove_claim_count(severity, amount, count, selection)
-    design = _merge_terms(frequency, severity, _add_severity_roles(roles, offset, amount, count))
+    design = replace(
+        merge_terms(frequency, severity, "severity"),
+        # The gaussian family accepts any finite response; `Scoring.is_product` sets the link.
+        specification=ModelSpecification(
+            formula=frequency.specification.formula, family="gaussian"
+        ),
+        roles=_add_severity_roles(roles, offset, amount, count),
+    )
     _check_outcomes_are_not_predictors(design, frequency.roles, severity.roles, amount, count)
     yield from check_single_claims(severity.roles, amount, count, selection)
-    return PurePremium(design, amount.name, count.name, leak_check)
+    return PurePremium(design, amount, count.name, leak_check)
 
 
 def _check_links(frequency: Design, severity: Design) -> None:
@@ -91,58 +96,6 @@ def _check_links(frequency: Design, severity: Design) -> None:
     if frequency.specification.family == "gamma":
         message = "The first model has the gamma family. Name the frequency model first."
         raise RefusalError("invalid_model", message, ["frequency"])
-
-
-def _merge_terms(frequency: Design, severity: Design, roles: Roles) -> Design:
-    factors = list(frequency.factors)
-    factor_indices = [_add_factor(factors, factor) for factor in severity.factors]
-    offset = len(frequency.parameter_names)
-    terms = [
-        replace(
-            term,
-            factor_indices=tuple(factor_indices[index] for index in term.factor_indices),
-            variable_index=None
-            if term.variable_index is None
-            else term.variable_index + len(frequency.variables),
-            parameter_indices=tuple(i + offset if i >= 0 else i for i in term.parameter_indices),
-        )
-        for term in severity.terms
-    ]
-    return replace(
-        frequency,
-        # The gaussian family accepts any finite response; `Scoring.is_product` sets the link.
-        specification=ModelSpecification(
-            formula=frequency.specification.formula, family="gaussian"
-        ),
-        factors=tuple(factors),
-        variables=(*frequency.variables, *severity.variables),
-        terms=(*frequency.terms, *terms),
-        parameter_names=(*frequency.parameter_names, *severity.parameter_names),
-        roles=roles,
-    )
-
-
-def _merge_column_types(frequency: Design, severity: Design) -> Steps[Roles]:
-    """Return the roles of `frequency`, with types in which both models keep their predictions."""
-    frequency, severity = (
-        (yield from bind_raw_times(frequency)),
-        (yield from bind_raw_times(severity)),
-    )
-    expressions = [x.expression for x in severity.factors]
-    expressions += [x.expression for x in severity.variables]
-    plan = ColumnPlan(severity.roles, expressions)
-    check_common_types(frequency.roles, severity.roles, plan.expressions)
-    return add_column_types(frequency.roles, dict(severity.roles.column_types))
-
-
-def _add_factor(factors: list[Factor], factor: Factor) -> int:
-    """Return the index in `factors` of one that encodes rows as `factor` does."""
-    for index, other in enumerate(factors):
-        if replace(other, name=factor.name, reference_index=factor.reference_index) == factor:
-            return index
-    is_name_taken = any(other.name == factor.name for other in factors)
-    factors.append(replace(factor, name=f"{factor.name} of severity") if is_name_taken else factor)
-    return len(factors) - 1
 
 
 def _add_severity_roles(roles: Roles, offset: Input | None, amount: Input, count: Input) -> Roles:

@@ -88,6 +88,7 @@ class LevelChart:
     series: Sequence[Series]
     baseline: float | None
     bar_widths: Sequence[float]  # behind the table's last column
+    has_bars: bool = False  # from `baseline` to each value, instead of points
 
 
 def create_scale(title: str, values: Iterable[float], is_logarithmic: bool = False) -> Scale:

@@ -82,8 +82,9 @@ def describe_coefficients(fit: FitResult) -> Section:
     return Section("coefficients", "Coefficients", note, [card])
 
 
-def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: str) -> Section:
-    manifest, (suffix, overlap) = evaluation.manifest, _describe_overlap(fit, evaluation)
+def describe_evaluated_rows(fit: FitResult, evaluation: EvaluationResult) -> str:
+    """Return which rows `evaluation` read, and how many of them were fitted."""
+    manifest, (_, overlap) = evaluation.manifest, _describe_overlap(fit, evaluation)
     where = f" where {evaluation.where}" if evaluation.where else ""
     note = (
         f"{overlap}: dataset {manifest.dataset}, snapshot {manifest.snapshot}{where}"
@@ -92,6 +93,11 @@ def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: s
     if evaluation.severity_job_id:
         note += f" These are claim amounts, with the severity of job {evaluation.severity_job_id}."
         note = " ".join([note, *describe_pure_premium(evaluation)])
+    return note
+
+
+def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: str) -> Section:
+    suffix, note = _describe_overlap(fit, evaluation)[0], describe_evaluated_rows(fit, evaluation)
     figures = {
         "Rows": format_number(evaluation.row_count),
         "Actual": format_number(evaluation.actual),

@@ -9,6 +9,7 @@ from fewround.results.effects import FittedModel
 from fewround.results.report.charts import format_number
 from fewround.results.report.comparison_page import describe_comparison
 from fewround.results.report.effect_sections import describe_relativities
+from fewround.results.report.impact_section import describe_impacts
 from fewround.results.report.layout import Card, Page, Section, Table, Verdict
 from fewround.results.report.model_sections import (
     describe_coefficients,
@@ -61,6 +62,7 @@ def render_report(fit: FitResult, *evaluations: EvaluationResult) -> str:
         figures,
         [
             *describe_changes(fit),
+            *describe_impacts(fit, evaluations),
             describe_relativities(fit, model),
             *describe_validation(fit),
             *describe_evaluations(fit, evaluations),

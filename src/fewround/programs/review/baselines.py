@@ -1,0 +1,128 @@
+"""The meaning of an impact analysis' baseline: a fit or a column, and its unit."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError
+from fewround.expressions.conditions import are_disjoint, split_conjunction
+from fewround.model.design.column_types import copy_column_types
+from fewround.model.design.design import Design, Input, Roles, Variable
+from fewround.model.formula.parser import parse_where
+from fewround.passes.review.impact import Baseline
+from fewround.programs.review.leaks import check_common_types
+from fewround.programs.review.merged_designs import merge_column_types, merge_terms
+from fewround.programs.review.metrics import EvaluatedModel
+from fewround.programs.review.premium_roles import is_same_input, parse_declared_role
+from fewround.protocol.exchange import Steps
+from fewround.protocol.impact import BaselineUnit
+
+
+@dataclass(frozen=True, slots=True)
+class BoundBaseline:
+    design: Design  # the evaluated model's, followed by any terms of the baseline
+    variables: tuple[Variable, ...]  # without terms; `baseline` has their indices after `design`'s
+    baseline: Baseline  # without its design, which the evaluated rows may extend
+    divisor: str | None  # see `Impact.baseline_divisor`
+    is_held_out: bool | None = None
+
+
+def bind_column_baseline(
+    model: EvaluatedModel, text: str, unit: BaselineUnit | None
+) -> Steps[BoundBaseline]:
+    """Return the baseline of the column or the expression `text`."""
+    design = model.design
+    selection = copy_column_types(Roles(where=parse_where(model.where)), design.roles)
+    column = yield from parse_declared_role("baseline", text, selection)
+    assert column is not None
+    unit, divisor = _resolve_unit(design.roles, unit)
+    baseline = Baseline(offset_index=len(design.variables), unit=unit)
+    return BoundBaseline(design, _create_variables([column]), baseline, divisor)
+
+
+def bind_fit_baseline(
+    model: EvaluatedModel, other: EvaluatedModel, unit: BaselineUnit | None
+) -> Steps[BoundBaseline]:
+    """Return the baseline of the predictions of `other`."""
+    own_roles, roles = model.design.roles, other.design.roles
+    is_default_unit = unit is None
+    if is_default_unit:
+        _check_response(model, other)
+    unit, divisor = _resolve_unit(own_roles, unit)
+    # A rate per unit of exposure is the prediction at an exposure of 1.
+    exposure = roles.exposure if is_default_unit or unit != "exposure" else None
+    merged_roles = yield from merge_column_types(model.design, other.design)
+    design = replace(merge_terms(model.design, other.design, "baseline"), roles=merged_roles)
+    inputs = [item for item in (roles.offset, exposure) if item]
+    first_index = len(design.variables)
+    has_own_exposure = exposure == own_roles.exposure or bool(
+        exposure and is_same_input(own_roles.exposure, exposure)
+    )
+    baseline = Baseline(
+        estimate=other.estimate,
+        link=other.link,
+        offset_index=first_index if roles.offset else None,
+        exposure_index=first_index + len(inputs) - 1 if exposure else None,
+        unit=unit,
+        ranks_by_predictor=is_default_unit and has_own_exposure,
+    )
+    is_held_out = all(_excludes_rows(source.roles, model) for source in other.sources)
+    return BoundBaseline(design, _create_variables(inputs), baseline, divisor, is_held_out)
+
+
+def _resolve_unit(roles: Roles, unit: BaselineUnit | None) -> tuple[BaselineUnit, str | None]:
+    """Return `unit`, by default that of the prediction, and its expression."""
+    unit = unit or ("weight" if roles.weights else "row")
+    divisors = {"row": [], "weight": [roles.weights], "exposure": [roles.weights, roles.exposure]}
+    names = [item.name for item in divisors[unit] if item]
+    if unit != "row" and not names:
+        message = (
+            f"The baseline's unit is {unit!r}, but the evaluated model has no"
+            f" {'weights' if unit == 'weight' else 'exposure and no weights'}. State the baseline"
+            " of a whole row, as in --baseline 'annual_premium * years' --baseline-unit row."
+        )
+        raise RefusalError("invalid_model", message, ["baseline_unit"])
+    return unit, " × ".join(names) or None
+
+
+def _check_response(model: EvaluatedModel, other: EvaluatedModel) -> None:
+    own, response = model.response, other.response
+    if is_same_input(own, response):
+        return
+    remedy = (
+        "Name its severity fit with --baseline-severity (baseline_severity=...)."
+        if model.premium and not other.premium and other.design.specification.family != "tweedie"
+        else "If it is in the same money or count, state whether it is that of a row or of a unit"
+        " of exposure, with --baseline-unit row or exposure (baseline_unit=...)."
+    )
+    message = (
+        f"The baseline predicts {response.name}, but the evaluation is of {own.name}. {remedy}"
+    )
+    raise RefusalError("invalid_model", message, ["baseline"])
+
+
+def _excludes_rows(fitted: Roles, model: EvaluatedModel) -> bool:
+    """Return whether the conditions show that `fitted` selects none of the evaluated rows."""
+    if fitted.where is None or (where := parse_where(model.where)) is None:
+        return False
+    conjuncts = split_conjunction(fitted.where.expression)
+    try:
+        check_common_types(model.design.roles, fitted, conjuncts, has_same_data=True)
+    except RefusalError:  # the same condition may then select other rows
+        return False
+    return are_disjoint(conjuncts, split_conjunction(where.expression))
+
+
+def _create_variables(inputs: Sequence[Input]) -> tuple[Variable, ...]:
+    return tuple(
+        Variable(
+            name=item.name,
+            minimum=0.0,
+            maximum=0.0,
+            center=0.0,
+            scale=1.0,
+            expression=item.expression,
+        )
+        for item in inputs
+    )
