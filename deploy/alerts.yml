@@ -25,6 +25,23 @@ groups:
             {{ $value }} blocks have too few copies. `fewround dataset show {{ $labels.dataset }}`
             lists them.
 
+      - alert: FewroundZoneLost
+        expr: max by (zone) (fewround_zone_workers{state="ready"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No worker of zone {{ $labels.zone }} answers. See docs/zones.md.
+
+      # Exclude the datasets that have one replica, as with {dataset!="scratch"}.
+      - alert: FewroundSingleZone
+        expr: max by (dataset) (fewround_single_zone_blocks) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value }} blocks would not survive the loss of a zone.
+            `fewround dataset repair {{ $labels.dataset }} --plan` lists the copies to make.
+
       - alert: FewroundJobDelayed
         expr: sum(fewround_active_jobs{status="delayed"}) > 0
         for: 5m

@@ -75,6 +75,7 @@ def test_documented_options_exist():
         "--exclude",
         "--files-from",
         "--from0",
+        "--ignore-existing",
         "--no-relative",
         "--now",
         "--peer-urls",

@@ -13,6 +13,7 @@ __all__ = [
     "CommitRefusedError",
     "DeliveryWriter",
     "Fit",
+    "LastCopiesError",
     "RateChangeError",
     "RefusalError",
     "RunError",
@@ -29,7 +30,7 @@ TYPE_CHECKING = False
 
 if TYPE_CHECKING:
     from fewround.client.client import Client
-    from fewround.client.errors import ClientError, CommitRefusedError, RunError
+    from fewround.client.errors import ClientError, CommitRefusedError, LastCopiesError, RunError
     from fewround.client.fit import Fit, RateChangeError
     from fewround.errors import RefusalError
     from fewround.notebook.functions import describe, evaluate, fit, terms
@@ -43,6 +44,7 @@ _MODULES = {
     "DeliveryWriter": "fewround.producer.writer",
     "vacuum_directory": "fewround.producer.vacuum",
     "Fit": "fewround.client.fit",
+    "LastCopiesError": "fewround.client.errors",
     "RateChangeError": "fewround.client.fit",
     "RefusalError": "fewround.errors",
     "RunError": "fewround.client.errors",

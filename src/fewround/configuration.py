@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 from fewround.addresses import is_loopback, parse_url
 
 Name = Annotated[str, Meta(min_length=1, max_length=255)]
+Zone = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 Token = Annotated[str, Meta(pattern=r"\A[!-~]+\Z")]  # printable ASCII, as in an HTTP header
 Tokens = Annotated[list[Token], Meta(min_length=1)]
 Role = Literal["read", "submit", "administer"]  # each includes the earlier ones
@@ -98,6 +99,7 @@ class WorkerConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     cache_bytes: Annotated[int, Meta(ge=0)] | None = None  # None selects a share of the memory
     disk_cache_bytes: Annotated[int, Meta(ge=0)] | None = None  # None: half of the free space
     thread_count: Annotated[int, Meta(ge=1)] | None = None  # None selects every available core
+    zone: Zone | None = None  # the workers that can fail together have the same one
 
     def __post_init__(self) -> None:
         for url in self.coordinators:

@@ -58,6 +58,8 @@ EXPECTED_ROLES = {
     "GET /v1/datasets/{name}": "read",
     "GET /v1/datasets/{name}/snapshots/latest": "read",
     "GET /v1/datasets/{name}/workers/{worker}/missing": "read",
+    "GET /v1/datasets/{name}/plans/repair": "read",
+    "GET /v1/datasets/{name}/plans/rebalance": "read",
     "GET /v1/models": "read",
     "GET /v1/models/{name}": "read",
     "GET /v1/models/{name}/results": "read",
@@ -75,6 +77,8 @@ EXPECTED_ROLES = {
     "POST /v1/datasets": "administer",
     "POST /v1/datasets/{name}/commits": "administer",
     "DELETE /v1/datasets/{name}/workers/{worker}": "administer",
+    "PUT /v1/workers/{worker}/drain": "administer",
+    "DELETE /v1/workers/{worker}/drain": "administer",
     "POST /v1/store/confirm": "administer",
     "PUT /v1/uploads/{digest}": "administer",
     "GET /v1/datasets/{name}/history": "read",
@@ -248,8 +252,13 @@ def test_refusal_creation_and_retirement_are_logged(cluster):
     operator = create_client(cluster, "operator")
     operator.create_dataset("created", 1)
     assert list_audit_lines(cluster, "dataset_created", dataset="created", submitter="operator")
-    operator.retire_worker("retiring", "w1")
+    operator.retire_worker("retiring", "w1", allow_loss=True)
     assert list_audit_lines(cluster, "worker_retired", worker="w1", submitter="operator")
+    with pytest.raises(ClientError, match="is draining"):
+        operator.drain_worker("w1")
+    operator.undo_drain("w1")
+    for event in ("drain_started", "drain_undone"):
+        assert list_audit_lines(cluster, event, worker="w1", submitter="operator")
 
 
 def test_rejected_tokens_are_logged_without_the_token(cluster):

@@ -8,7 +8,7 @@ import pytest
 from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
-from fewround.coordinator import http_api, retention
+from fewround.coordinator import placement_routes, retention
 from fewround.coordinator.commits import run_commit
 from fewround.coordinator.core.worker_registry import BRIEF_SILENCE_SECONDS, WorkerRegistry
 from fewround.coordinator.datasets import RowComparison
@@ -380,9 +380,9 @@ async def test_worker_that_returns_during_a_commit_is_not_retired(tmp_path):
     request = make_mocked_request("DELETE", "/?if_silent=true", match_info=names)
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         set_files(leader)
-        with patch.object(http_api, "get_submitter", lambda _: SimpleNamespace(name=None)):
+        with patch.object(placement_routes, "get_submitter", lambda _: SimpleNamespace(name=None)):
             async with (lock := leader.commit_locks["claims"]):
-                retirement = asyncio.create_task(http_api._retire_worker(request, leader))
+                retirement = asyncio.create_task(placement_routes._retire_worker(request, leader))
                 await wait_until(lambda: lock._waiters)
                 set_files(leader, worker="ab")
             with pytest.raises(ApiError, match="has returned"):

@@ -21,6 +21,8 @@ def create_leader(dataset, scan_dataset):
         replicas=ReplicaCache(),
         commit_locks=defaultdict(asyncio.Lock),
         under_replicated_counts={},
+        single_zone_counts={},
+        workers=SimpleNamespace(zones={}),
     )
 
 

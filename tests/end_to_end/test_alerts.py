@@ -315,3 +315,15 @@ def test_a_certificate_that_expires_in_ten_days(tmp_path, setting):
         path.write_bytes(expiring if setting == "certificate_file" else valid + expiring)
         renewed_on_disk = start_and_scrape(lambda: path.write_bytes(valid))
     assert_alerts((healthy, []), (renewed_on_disk, [f'CertificateExpiring setting="{setting}"']))
+
+
+@pytest.mark.parametrize("cluster", [{"zone_count": 3}], indirect=True)
+def test_a_lost_zone_leaves_blocks_in_one_zone(cluster):
+    healthy = scrape_cluster(cluster)
+    cluster.kill("w0")
+    wait_until(lambda: cluster.client.get_status()["single_zone_counts"] == {DATASET: 4})
+    degraded = scrape_cluster(cluster)
+    cluster.recover()
+    wait_until(lambda: cluster.client.get_status()["single_zone_counts"] == {DATASET: 0})
+    alerts = ["ZoneLost", "WorkerMissing", name_alert("SingleZone"), name_alert("UnderReplicated")]
+    assert_alerts((healthy, []), (degraded, alerts), (scrape_cluster(cluster), []))

@@ -64,7 +64,7 @@ def test_job_on_removed_files_waits_for_a_member_until_it_is_retired(cluster):
     try:
         with pytest.raises(RefusalError, match="No reachable worker"):
             fit_dataset(cluster, "retired", snapshot=snapshot, delay_timeout=1)
-        cluster.client.retire_worker("retired", "w1")
+        cluster.client.retire_worker("retired", "w1", allow_loss=True)
         with pytest.raises(RefusalError, match="A later commit has replaced or removed"):
             fit_dataset(cluster, "retired", snapshot=snapshot, delay_timeout=60)
     finally:

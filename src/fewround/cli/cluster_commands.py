@@ -36,6 +36,12 @@ def add_cluster_up_arguments(parser: ArgumentParser) -> None:
         choices=(1, 3),
         help="3 adds failover, on 3 etcd members (default: 1, or as before)",
     )
+    parser.add_argument(
+        "--zones",
+        type=parse_count,
+        metavar="N",
+        help="put the workers in N zones, in turn (default: none, or as before)",
+    )
     add_dataset_options(parser)
 
 
@@ -47,6 +53,7 @@ def run_cluster_up(arguments: Namespace) -> int:
         arguments.coordinators,
         arguments.worker_local_paths,
         on_notice=print_notice,
+        zone_count=arguments.zones,
     )
     refused = [name for name, outcome in report.commits.items() if outcome["status"] == "refused"]
     lines = [format_commit(outcome) for outcome in report.commits.values()]

@@ -16,9 +16,9 @@ from fewround.cli.output import (
     print_document,
     print_json,
     print_notice,
+    print_rows,
 )
 from fewround.client.errors import CommitRefusedError
-from fewround.client.text import escape_text
 from fewround.files import stream_atomically
 
 if TYPE_CHECKING:
@@ -163,18 +163,27 @@ def run_dataset_list(arguments: Namespace) -> int:
     return 0
 
 
-def add_dataset_retire_arguments(parser: ArgumentParser) -> None:
+def _add_member_arguments(parser: ArgumentParser) -> None:
     add_dataset_show_arguments(parser)
     parser.add_argument("worker", metavar="WORKER")
 
 
+def add_dataset_retire_arguments(parser: ArgumentParser) -> None:
+    _add_member_arguments(parser)
+    parser.add_argument(
+        "--allow-loss", action="store_true", help="retire it even if it has a block's last copy"
+    )
+
+
 def run_dataset_retire(arguments: Namespace) -> int:
-    description = create_client(arguments).retire_worker(arguments.name, arguments.worker)
+    description = create_client(arguments).retire_worker(
+        arguments.name, arguments.worker, allow_loss=arguments.allow_loss
+    )
     return print_description(description, arguments)
 
 
 def add_dataset_missing_arguments(parser: ArgumentParser) -> None:
-    add_dataset_retire_arguments(parser)
+    _add_member_arguments(parser)
     parser.add_argument("--holder", help="print only this holder's paths, each ended by a NUL byte")
     parser.add_argument(
         "--with-targets",
@@ -191,9 +200,7 @@ def run_dataset_missing(arguments: Namespace) -> int:
     if arguments.json:
         print_json(document)
     elif arguments.holder is None or sys.stdout.isatty():
-        rows = ((file["holder"], file["path"], file["target_path"]) for file in files)
-        lines = ("\t".join(map(escape_text, filter(None, row))) + "\n" for row in rows)
-        sys.stdout.buffer.write("".join(lines).encode())
+        print_rows((file["holder"], file["path"], file["target_path"]) for file in files)
     elif document["renamed"] and not arguments.with_targets:
         raise UsageError(
             "This dataset has worker-local paths, so a copy at its holder's path could overwrite "

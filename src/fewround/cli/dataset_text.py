@@ -14,6 +14,7 @@ LISTED_LINE_COUNT = 20
 LOCATION_TITLES = {
     "missing": "Missing",
     "under_replicated": "Under-replicated",
+    "single_zone": "In fewer than two zones",
     "uncommitted": "Uncommitted",
     "tombstoned": "Copies of removed or replaced blocks",
 }
@@ -117,9 +118,12 @@ def format_row_identity(outcome: dict[str, Any]) -> list[str]:
 
 
 def format_under_replication(outcome: dict[str, Any]) -> list[str]:
-    block_count = outcome.get("under_replicated_count")  # absent in the results of 0.3.0
     hint = f"`fewround dataset show {outcome['dataset']}` lists them"
-    return [f"Under-replicated blocks: {block_count:,}; {hint}"] if block_count else []
+    counts = {
+        "Under-replicated blocks": outcome.get("under_replicated_count"),  # absent in 0.3.0
+        "Blocks that would not survive the loss of a zone": outcome.get("single_zone_count"),
+    }
+    return [f"{title}: {count:,}; {hint}" for title, count in counts.items() if count]
 
 
 def format_column_types(document: dict[str, Any]) -> list[str]:

@@ -21,7 +21,7 @@ from fewround.cli.output import (
 from fewround.cli.progress import describe_progress, wait_with_progress
 from fewround.cli.results import print_result
 from fewround.client.text import format_count, format_submitter, format_table, format_time
-from fewround.protocol.api import FINAL_STATES, ClusterStatus, JobStatus
+from fewround.protocol.api import FINAL_STATES, ClusterStatus, JobStatus, WorkerStatus
 
 FORMULA_WIDTH = 60
 
@@ -118,6 +118,19 @@ def format_job_row(job: JobStatus) -> list[str]:
     ]
 
 
+def format_placement(workers: list[WorkerStatus]) -> list[str]:
+    """Return the lines about draining workers and zones, if there are any."""
+    draining = [worker.name for worker in workers if worker.is_draining]
+    lines = [f"  draining: {', '.join(draining)}"] if draining else []
+    zones = sorted({worker.zone for worker in workers if worker.zone})
+    for zone in zones:
+        states = [worker.state for worker in workers if worker.zone == zone]
+        lines.append(f"  zone {zone}: {states.count('ready')} of {len(states)} ready")
+    if zones and (names := [worker.name for worker in workers if not worker.zone]):
+        lines.append(f"  without a zone: {', '.join(names)}")
+    return lines
+
+
 def format_status(status: ClusterStatus) -> str:
     names = {
         state: [worker.name for worker in status.workers if worker.state == state]
@@ -128,10 +141,17 @@ def format_status(status: ClusterStatus) -> str:
         f"Datasets: {', '.join(status.datasets) or 'none'}",
         f"Workers: {', '.join(f'{len(names[state])} {state}' for state in names)}",
         *(f"  {state}: {', '.join(names[state])}" for state in ("late", "missing") if names[state]),
+        *format_placement(status.workers),
         *(
             f"Under-replicated blocks of {name}: "
             + ("not yet counted" if block_count is None else f"{block_count:,}")
             for name, block_count in status.under_replicated_counts.items()
+            if block_count != 0
+        ),
+        *(
+            f"Blocks of {name} that would not survive the loss of a zone: "
+            + ("not yet counted" if block_count is None else f"{block_count:,}")
+            for name, block_count in status.single_zone_counts.items()
             if block_count != 0
         ),
         format_count(len(status.jobs), "unfinished job"),

@@ -38,6 +38,8 @@ COMMANDS = {
     "dataset list": ("dataset_commands", "List the datasets."),
     "dataset missing": ("dataset_commands", "Print the files to restore on a worker, for rsync."),
     "dataset retire": ("dataset_commands", "End a worker's membership of a dataset."),
+    "dataset repair": ("placement_commands", "Plan the copies that restore replicas and zones."),
+    "dataset rebalance": ("placement_commands", "Plan the copies that even the workers' load."),
     "dataset history": ("history_commands", "List a dataset's snapshots, deliveries and tags."),
     "dataset files": ("history_commands", "List the files of a snapshot."),
     "dataset diff": ("history_commands", "List the files that differ between two snapshots."),
@@ -66,6 +68,7 @@ COMMANDS = {
     "init": ("init_command", "Write certificates, tokens and configuration for a deployment."),
     "coordinator": ("node_commands", "Run a coordinator."),
     "worker": ("node_commands", "Run a worker."),
+    "worker drain": ("placement_commands", "Move work away, and check that a worker can stop."),
     "store backup": ("store_commands", "Copy the datasets, jobs and results to a file."),
     "store restore": ("store_commands", "Restore a backup, or accept an old or empty store."),
     "store confirm": ("store_commands", "Declare the store current when no worker will connect."),
@@ -150,6 +153,8 @@ def report_error(error: BaseException, as_json: bool) -> int:
             | ClientError(code="invalid_request" | "invalid_configuration" | "invalid_result")
         ):
             code, exit_code = "usage", EXIT_USAGE
+        case ClientError(code="last_copies"):
+            code, exit_code = error.code, EXIT_REFUSED
         case ClientError():
             code, exit_code = error.code, EXIT_FAILURE
         case KeyboardInterrupt():

@@ -3,6 +3,7 @@
 import json
 import os
 import sys
+from collections.abc import Iterable
 
 from fewround.client.text import escape_text
 from fewround.files import write_atomically
@@ -31,6 +32,12 @@ def print_csv(content: bytes) -> None:
         print_text(content.decode().removesuffix("\n"))
     else:
         sys.stdout.buffer.write(content)
+
+
+def print_rows(rows: Iterable[Iterable[str | None]]) -> None:
+    """Print each row as a line of UTF-8, with tabs between the values that are set."""
+    lines = ("\t".join(map(escape_text, filter(None, row))) + "\n" for row in rows)
+    sys.stdout.buffer.write("".join(lines).encode())
 
 
 def print_notice(text: str) -> None:

@@ -13,6 +13,7 @@ from fewround.client.errors import ClientError
 from fewround.client.frames import Description, Evaluation, TermTests
 from fewround.client.history import HistoryMethods
 from fewround.client.models import ModelMethods
+from fewround.client.placement import PlacementMethods
 from fewround.client.submissions import (
     check_setting_names,
     create_commit_request,
@@ -39,7 +40,7 @@ POLL_SECONDS = 0.25  # the interval between progress reports; a result is return
 _QUIET_POLL_SECONDS = 0.75  # without progress reports; below `PENDING_INTERVAL_SECONDS`
 
 
-class Client(DatasetMethods, HistoryMethods, ModelMethods):
+class Client(DatasetMethods, HistoryMethods, ModelMethods, PlacementMethods):
     """A connection to the cluster of the file `config`, by default that of FEWROUND_CONFIG.
 
     A request raises `ClientError` after `timeout` seconds without a serving coordinator.

@@ -76,11 +76,16 @@ class DatasetMethods(Connection):
         path = f"/v1/datasets/{quote_segment(dataset)}/workers/{quote_segment(worker)}/missing"
         return self._send_request("GET", path)
 
-    def retire_worker(self, dataset: str, worker: str) -> Document:
-        """A worker that is silent when the call begins is not retired after it has returned."""
+    def retire_worker(self, dataset: str, worker: str, *, allow_loss: bool = False) -> Document:
+        """End the membership of `worker`, unless it has a last copy and `allow_loss` is false.
+
+        A worker that is silent when the call begins is not retired after it has returned.
+        """
         path = f"/v1/datasets/{quote_segment(dataset)}/workers/{quote_segment(worker)}"
         description = self.get_dataset(dataset)
-        path += "?if_silent=true" if worker in description["silent_workers"] else ""
+        flags = {"if_silent": worker in description["silent_workers"], "allow_loss": allow_loss}
+        if query := "&".join(f"{name}=true" for name in flags if flags[name]):
+            path += f"?{query}"
         try:
             return self._send_request("DELETE", path)
         except ClientError as error:

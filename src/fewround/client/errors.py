@@ -47,3 +47,19 @@ class RunError(ClientError):
 
     def __reduce__(self) -> tuple[Any, ...]:
         return type(self), (self.run,), self.__dict__
+
+
+class LastCopiesError(ClientError):
+    """A draining worker has the last copy of some blocks. `status` lists them by dataset."""
+
+    def __init__(self, status: dict[str, Any]) -> None:
+        datasets = ", ".join(status["last_copies"])
+        super().__init__(
+            "last_copies",
+            f"Worker {status['worker']!r} is draining, and may have last copies of {datasets}. "
+            "Commit any new files, make the copies of `plan_repair`, and drain it again.",
+        )
+        self.status = status
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.status,), self.__dict__

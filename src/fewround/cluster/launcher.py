@@ -60,6 +60,7 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
             sketch_key_file=str(key_path),
             cache_bytes=max(cache_share - PROCESS_BYTES, cache_share // 4),
             thread_count=thread_count,
+            zone=cluster.layout.worker_zones.get(node.name),
         )
         index = cluster.layout.worker_names.index(node.name)
         os.sched_setaffinity(0, select_worker_cores(cores, worker_count, index))  # inherited

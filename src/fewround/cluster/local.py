@@ -46,10 +46,12 @@ def start_cluster(
     coordinator_count: int | None = None,
     worker_local_paths: bool = False,
     on_notice: Callable[[str], None] = lambda _: None,
+    zone_count: int | None = None,
 ) -> StartReport:
     """Start the nodes that are not running, and create and commit each new dataset.
 
-    `coordinator_count` defaults to that of the existing cluster, or to 1.
+    `coordinator_count` defaults to that of the existing cluster, or to 1. A new `zone_count`
+    restarts the workers whose zone it changes.
     """
     data_root, root = Path(data_root).resolve(), Path(state_directory).resolve()
     worker_names = list_worker_names(data_root, root)
@@ -57,9 +59,12 @@ def start_cluster(
     with lock_directory(root), reserve_ports(9) as ports:
         existing = load_cluster(root)
         layout = existing.layout if existing else create_layout(coordinator_count or 1, ports)
+        zones = assign_zones(layout, worker_names, zone_count)
         if existing is not None:
             check_compatibility(existing, data_root, coordinator_count)
-            stop_nodes([n for n in existing.list_nodes("worker") if n.name not in worker_names])
+            kept = {x for x in worker_names if zones.get(x) == layout.worker_zones.get(x)}
+            stop_nodes([node for node in existing.list_nodes("worker") if node.name not in kept])
+        layout = replace(layout, zone_count=zone_count or layout.zone_count, worker_zones=zones)
         if layout.etcd_ports and shutil.which("etcd") is None:
             raise ClusterError("3 coordinators require the program `etcd` (3.4 or later) on PATH")
         cluster = LocalCluster(
@@ -73,6 +78,20 @@ def start_cluster(
         commits = commit_new_datasets(cluster, replica_count, worker_local_paths, on_notice)
     paused = [node.name for node in cluster.list_nodes() if is_paused(node)]
     return StartReport(cluster.configuration_path, [node.name for node in started], paused, commits)
+
+
+def assign_zones(layout: Layout, worker_names: list[str], zone_count: int | None) -> dict[str, str]:
+    """Return each worker's zone. With the same count, only new workers get one: the smallest."""
+    is_kept = zone_count in (None, layout.zone_count)
+    zones = {x: zone for x, zone in layout.worker_zones.items() if is_kept and x in worker_names}
+    count = min(zone_count or layout.zone_count or 0, len(worker_names))
+    sizes = Counter({f"zone-{number + 1}": 0 for number in range(count)})
+    sizes.update(zones.values())
+    for name in worker_names if sizes else ():
+        if name not in zones:
+            zones[name] = min(sizes, key=sizes.__getitem__)
+            sizes[zones[name]] += 1
+    return zones
 
 
 def confirm_store(cluster: LocalCluster) -> None:

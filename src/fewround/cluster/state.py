@@ -36,6 +36,8 @@ class Layout(Struct, frozen=True, kw_only=True):
     etcd_scheme: Literal["http", "https"] = "http"  # as in release 0.1.0, which is refused
     # By dataset that `cluster up` created: its worker count, replica count and worker-local paths.
     dataset_settings: dict[str, tuple[int, int, bool]] = {}
+    zone_count: int | None = None
+    worker_zones: dict[str, str] = {}
 
     @property
     def coordinator_urls(self) -> list[str]:

@@ -22,10 +22,12 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.hashing.collector import HashSampleCollector
 from fewround.coordinator.hashing.deferred import DeferredComparisons
 from fewround.coordinator.replica_cache import ReplicaCache
+from fewround.coordinator.worker_settings import WorkerSettings
 from fewround.datasets.difference import Difference
 from fewround.datasets.list_resolver import has_all_hashes
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.lru import LruCache
+from fewround.placement.zones import has_zones
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import OrderedBlocks
 from fewround.protocol.commit import CommitOutcome
@@ -51,6 +53,8 @@ class Leader(Protocol):
     replicas: ReplicaCache
     commit_locks: defaultdict[str, asyncio.Lock]
     under_replicated_counts: dict[str, int]
+    single_zone_counts: dict[str, int | None]
+    workers: WorkerSettings
     refused_commits: LruCache[tuple[str, str], CommitOutcome]  # by dataset and `request_id`
     accepted_commits: LruCache[tuple[str, str], CommitOutcome]  # those that made a snapshot
 
@@ -100,8 +104,15 @@ async def run_commit(
         await asyncio.sleep(_RESCAN_SECONDS)
     if outcome.under_replicated_count is not None:
         leader.under_replicated_counts[name] = outcome.under_replicated_count
+        leader.single_zone_counts[name] = outcome.single_zone_count
     elif outcome.status == "unchanged":  # a repeated request
-        outcome = replace(outcome, under_replicated_count=leader.under_replicated_counts.get(name))
+        outcome = replace(
+            outcome,
+            under_replicated_count=leader.under_replicated_counts.get(name),
+            single_zone_count=leader.single_zone_counts.get(name)
+            if has_zones(leader.repository.datasets[name], leader.workers.zones)
+            else None,
+        )
     elif outcome.status == "refused" and not request.dry_run:
         await metrics.record_failure(leader.repository, name, "refused_commit")
     if outcome.status != "committed" and not request.dry_run:  # the repository logs a snapshot
@@ -207,5 +218,12 @@ async def _commit_inventories(
     absent = locations.inventories.keys() - inventories.keys() - locations.retired_workers
     await record_members(leader.repository, name, {w: locations.inventories[w] for w in absent})
     return await commit_dataset(
-        leader.repository, name, request, inventories, compare_rows, leader.replicas, submitter
+        leader.repository,
+        name,
+        request,
+        inventories,
+        compare_rows,
+        leader.replicas,
+        submitter,
+        leader.workers.zones,
     )

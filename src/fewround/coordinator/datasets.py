@@ -25,6 +25,7 @@ from fewround.datasets.resolution import Resolution
 from fewround.datasets.resolvers import resolve_request
 from fewround.datasets.schema_rule import SchemaChange, compare_column_types
 from fewround.datasets.table_resolver import has_tables, match_tables
+from fewround.placement.zones import NO_ZONES, Zones
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import CommitOutcome, Obstacle
 from fewround.protocol.datasets import Inventory, Snapshot
@@ -66,6 +67,7 @@ async def commit_dataset(
     compare_rows: CompareRows | None = None,
     cache: ReplicaCache | None = None,
     submitter: str | None = None,
+    zones: Zones = NO_ZONES,
 ) -> CommitOutcome:
     """Commit `request`, given the workers that answered. Members that it lacks are silent.
 
@@ -151,7 +153,13 @@ async def commit_dataset(
     cache.record_commit(name, candidate.changes, candidate.paths)
     await record_members(repository, name, inventories)
     block_count = await asyncio.to_thread(candidate.changes.count_under_replicated)
-    return replace(outcome, snapshot=dataset.latest_snapshot, under_replicated_count=block_count)
+    keys = await cache.find_single_zone_blocks(candidate.changes, zones, dataset)
+    return replace(
+        outcome,
+        snapshot=dataset.latest_snapshot,
+        under_replicated_count=block_count,
+        single_zone_count=None if keys is None else len(keys),
+    )
 
 
 async def record_members(

@@ -1,12 +1,13 @@
 """What the workers have and lack of a dataset's latest snapshot. Nothing here writes."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 
 from fewround.coordinator.replica_cache import ReplicaCache
-from fewround.coordinator.restoration import list_missing_files
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.outcome import locate_block
+from fewround.placement.restoration import list_missing_files
+from fewround.placement.zones import NO_ZONES, Zones
 from fewround.protocol.commit import BlockLocation, DatasetDescription, MissingFiles
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.schema import format_definition
@@ -19,9 +20,12 @@ async def describe_dataset(
     name: str,
     inventories: Mapping[str, Inventory],
     cache: ReplicaCache | None = None,
+    zones: Zones = NO_ZONES,
 ) -> DatasetDescription:
-    changes = await (cache or ReplicaCache()).compare_disks(repository, name, inventories)
-    return await asyncio.to_thread(_create_description, changes)
+    cache = cache or ReplicaCache()
+    changes = await cache.compare_disks(repository, name, inventories)
+    single_zone_keys = await cache.find_single_zone_blocks(changes, zones)
+    return await asyncio.to_thread(_create_description, changes, single_zone_keys or set())
 
 
 async def find_missing_files(
@@ -35,20 +39,20 @@ async def find_missing_files(
     return await asyncio.to_thread(list_missing_files, worker, changes)
 
 
-def _create_description(changes: DiskChanges) -> DatasetDescription:
+def _create_description(changes: DiskChanges, single_zone_keys: Set[str]) -> DatasetDescription:
     replicas, blocks, dataset = changes.replicas, changes.blocks, changes.replicas.dataset
     schema = dataset.get_schema(dataset.latest_snapshot) or {}
     lists = {
         "missing": truncate_locations(),
         "under_replicated": truncate_locations(),
+        "single_zone": truncate_locations(_locate_committed(changes, x) for x in single_zone_keys),
         "uncommitted": truncate_locations(map(locate_block, changes.iterate_held("new"))),
         "tombstoned": truncate_locations(map(locate_block, changes.iterate_held("removed"))),
     }
-    for key, block in changes.iterate_committed("degraded"):
+    for key in changes.get_keys("degraded"):
         if (replica_count := replicas.blocks.count_replicas(key)) < dataset.replica_count:
-            workers = held.holders if (held := replicas.blocks.get(key)) else ()
             lists["under_replicated" if replica_count else "missing"].add_item(
-                BlockLocation(block.path, block.id, block.row_count, workers, block.holders)
+                _locate_committed(changes, key)
             )
     return DatasetDescription(
         name=dataset.name,
@@ -67,8 +71,15 @@ def _create_description(changes: DiskChanges) -> DatasetDescription:
         snapshots=[record.summary for record in reversed(dataset.snapshots.values())],
         missing=lists["missing"].list_items(),
         under_replicated=lists["under_replicated"].list_items(),
+        single_zone=lists["single_zone"].list_items(),
         uncommitted=lists["uncommitted"].list_items(),
         tombstoned=lists["tombstoned"].list_items(),
         omitted_counts={name: x.omitted_count for name, x in lists.items() if x.omitted_count},
         unreadable=replicas.unreadable + replicas.stalled,
     )
+
+
+def _locate_committed(changes: DiskChanges, key: str) -> BlockLocation:
+    block, held = changes.blocks[key], changes.replicas.blocks.get(key)
+    workers = held.holders if held else ()
+    return BlockLocation(block.path, block.id, block.row_count, workers, block.holders)

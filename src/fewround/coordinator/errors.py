@@ -6,6 +6,7 @@ _STATUS_CODES = {
     "forbidden": 403,
     "not_found": 404,
     "conflict": 409,
+    "last_copies": 409,
     "missing_upload": 409,
     "incompatible_protocol": 426,
     "too_many_jobs": 429,

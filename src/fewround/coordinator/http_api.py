@@ -34,6 +34,7 @@ class _Query(Struct, forbid_unknown_fields=True):
     limit: Annotated[int, Meta(ge=0, le=10**9)] | None = None
     manifest: ManifestForm = "full"
     if_silent: bool = False
+    allow_loss: bool = False
 
 
 def create_client_routes() -> list[web.RouteDef]:
@@ -53,10 +54,6 @@ def create_client_routes() -> list[web.RouteDef]:
         web.post("/v1/datasets/{name}/commits", require_leader(_commit_dataset)),
         web.put("/v1/uploads/{digest}", require_leader(_save_upload)),
         web.get("/v1/datasets/{name}/workers/{worker}/missing", require_leader(_get_missing_files)),
-        web.delete(
-            "/v1/datasets/{name}/workers/{worker}",
-            require_leader(_retire_worker, query=("if_silent",)),
-        ),
         web.get("/v1/status", require_leader(_get_status, Access.STATUS)),
         web.post("/v1/store/confirm", require_leader(_confirm_store, Access.STATUS)),
     ]
@@ -152,27 +149,6 @@ async def _get_missing_files(request: web.Request, leader: Leader) -> web.Respon
     )
 
 
-async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
-    name = get_dataset_name(request, leader)
-    worker = request.match_info["worker"]
-    if_silent = read_query(request).if_silent
-    try:
-        async with leader.commit_locks[name]:
-            # The scan follows the wait for `commit_locks`, during which `worker` may return.
-            inventory = (await leader.driver.scan_dataset(name)).get(worker) if if_silent else None
-            if inventory and not inventory.stall_reason:
-                message = f"Worker {worker!r} has returned since this request began."
-                raise ApiError("conflict", f"{message} To retire it anyway, repeat the command.")
-            leader.members.record_retirement(name, worker)
-            submitter = get_submitter(request).name
-            with audit_write("worker_retired", submitter=submitter, dataset=name, worker=worker):
-                await leader.repository.retire_worker(name, worker)
-            leader.driver.core.get_locations(name).retired_workers.add(worker)
-    except KeyError as error:
-        raise ApiError("not_found", error.args[0]) from None
-    return await create_description_response(leader, name)
-
-
 async def _get_status(_: web.Request, leader: Leader) -> web.Response:
     return create_json_response(leader.describe_cluster())
 
@@ -187,12 +163,16 @@ async def create_description_response(leader: Leader, name: str) -> web.Response
     inventories = await leader.driver.scan_dataset(name)
     for worker, inventory in inventories.items() if leader.is_serving else ():
         await leader.members.record_inventory(name, worker, inventory)
-    description = await describe_dataset(leader.repository, name, inventories, leader.replicas)
+    description = await describe_dataset(
+        leader.repository, name, inventories, leader.replicas, leader.workers.zones
+    )
     if description.snapshot == leader.repository.datasets[name].latest_snapshot:
         leader.under_replicated_counts[name] = sum(
             len(getattr(description, key)) + description.omitted_counts.get(key, 0)
             for key in ("missing", "under_replicated")
         )
+        omitted_count = description.omitted_counts.get("single_zone", 0)
+        leader.single_zone_counts[name] = len(description.single_zone) + omitted_count
     return create_json_response(description)
 
 

@@ -15,6 +15,7 @@ from fewround import __version__
 from fewround.coordinator.commits import run_commit
 from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.events import (
+    DrainingChanged,
     MessageReceived,
     SnapshotCommitted,
     TimeElapsed,
@@ -31,7 +32,9 @@ from fewround.coordinator.members import MemberRecorder
 from fewround.coordinator.runs import RunService
 from fewround.coordinator.standby import DatasetCaches
 from fewround.coordinator.uploads import Uploads
+from fewround.coordinator.worker_settings import WorkerSettings
 from fewround.lru import LruCache
+from fewround.placement.zones import has_zones
 from fewround.protocol.api import FINAL_STATES, ClusterStatus, WorkerStatus
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import StoreRevision
@@ -115,6 +118,9 @@ class Leader:
         self.hash_samples = caches.hash_samples
         self.replicas = caches.replicas
         self.under_replicated_counts: dict[str, int] = {}  # by dataset, at its last count
+        self.single_zone_counts: dict[str, int | None] = {}
+        self.workers = WorkerSettings(repository)
+        self.driver.handle_event(DrainingChanged(self.workers.draining_workers))
         self.refused_commits = LruCache[tuple[str, str], CommitOutcome](_REFUSED_COMMIT_COUNT)
         self.accepted_commits = LruCache[tuple[str, str], CommitOutcome](_ACCEPTED_COMMIT_COUNT)
         self.uploads = Uploads()
@@ -183,6 +189,8 @@ class Leader:
             self._access = Access.CURRENT
             logger.info("serving", worker_count=len(self._admitted))
             self._tasks.create_task(self.repository.save_newer_node(""))
+            if self.workers.has_unsaved_zones:
+                self._tasks.create_task(self.workers.save_zones())
             self.jobs.resume_jobs()
             self.runs.resume_runs()
 
@@ -230,7 +238,7 @@ class Leader:
 
     def describe_cluster(self) -> ClusterStatus:
         core = self.driver.core
-        task_counts = core.count_tasks()
+        task_counts, draining = core.count_tasks(), self.workers.draining_workers
         return ClusterStatus(
             leader=self._name,
             epoch=core.epoch,
@@ -238,7 +246,11 @@ class Leader:
             is_store_confirmed=self._is_confirmed,
             workers=[
                 WorkerStatus(
-                    name, _WORKER_STATES[core.registry.get_liveness(name)], task_counts[name]
+                    name,
+                    _WORKER_STATES[core.registry.get_liveness(name)],
+                    task_counts[name],
+                    self.workers.zones.get(name),
+                    name in draining,
                 )
                 for name in sorted(self.list_members() | self._admitted.keys())
             ],
@@ -252,6 +264,11 @@ class Leader:
                 name: self.under_replicated_counts.get(name)
                 for name, dataset in sorted(self.repository.datasets.items())
                 if dataset.latest_snapshot
+            },
+            single_zone_counts={
+                name: self.single_zone_counts.get(name)
+                for name, dataset in sorted(self.repository.datasets.items())
+                if dataset.latest_snapshot and has_zones(dataset, self.workers.zones)
             },
             key_versions={name: x.key_version for name, x in self.repository.datasets.items()},
         )
@@ -279,6 +296,8 @@ class Leader:
             self._admitted[connection.name] = connection
             self.admission_count += 1
             self.members.record_connection(connection.name)
+            if self.workers.record_zone(connection.name, registration.zone) and self.is_serving:
+                self._tasks.create_task(self.workers.save_zones())
             # Workers get revisions only from a leader that serves.
             seen = registration.store_revision
             if seen and (followed := self._live_terms.get(seen.term_id)):

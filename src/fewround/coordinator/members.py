@@ -23,6 +23,11 @@ class MemberRecorder:
         self._retired.setdefault(worker, set()).add(name)
         self._examined.pop((name, worker), None)
 
+    def is_retired(self, name: str, worker: str) -> bool:
+        """Return whether `worker` has left dataset `name` since it last connected."""
+        is_member = worker in self._repository.datasets[name].members  # a commit may add it again
+        return name in self._retired.get(worker, ()) and not is_member
+
     def is_candidate(self, name: str, worker: str, inventory: Inventory) -> bool:
         """Return whether `record_inventory` may make `worker` a member of dataset `name`."""
         dataset = self._repository.datasets.get(name)

@@ -15,6 +15,7 @@ from fewround.protocol.api import FINAL_STATES, ClusterStatus
 from fewround.store.repository import Repository
 
 _FAILURE_CAUSES = ("refused_commit", "broken_limit", "refused_job", "failed_job")
+_WORKER_STATES = ("ready", "late", "missing")
 _SECONDS_BUCKETS = (0.03, 0.1, 0.3, 1, 3, 10, 30, 100, 300, 1800)
 
 IS_LEADER = Gauge("fewround_leader", "1 if this coordinator serves requests")
@@ -34,6 +35,11 @@ WORKER_BYTES = Counter("fewround_worker_bytes", "Bytes of finished jobs' message
 UNDER_REPLICATED_BLOCKS = Gauge(
     "fewround_under_replicated_blocks", "Committed blocks with too few copies or none", ["dataset"]
 )
+SINGLE_ZONE_BLOCKS = Gauge(
+    "fewround_single_zone_blocks", "Committed blocks in fewer than two zones", ["dataset"]
+)
+ZONE_WORKERS = Gauge("fewround_zone_workers", "Workers by zone and state", ["zone", "state"])
+DRAINING_WORKERS = Gauge("fewround_draining_workers", "Workers that get no new work")
 SNAPSHOT_AGE = Gauge("fewround_snapshot_age_seconds", "Age of the latest snapshot", ["dataset"])
 FAILURES = Counter("fewround_failures", "Failed commits and jobs", ["dataset", "cause"])
 # Alerts use it, because `increase` misses the first failure of a dataset or of a process.
@@ -87,10 +93,11 @@ def record_cluster(cluster: ClusterStatus | None, repository: Repository | None)
             FAILURE_AGE.labels(name, cause).set(max(time.time() - failure_time, 0))
     workers = collections.Counter[str](x.state for x in (cluster.workers if cluster else ()))
     jobs = collections.Counter[str](job.status for job in (cluster.jobs if cluster else ()))
-    for state in ("ready", "late", "missing"):
+    for state in _WORKER_STATES:
         WORKERS.labels(state).set(workers[state])
     for status in ("queued", "running", "delayed"):
         ACTIVE_JOBS.labels(status).set(jobs[status])
+    _record_placement(cluster)
     UNDER_REPLICATED_BLOCKS.clear()
     SNAPSHOT_AGE.clear()
     for name, block_count in cluster.under_replicated_counts.items() if cluster else ():
@@ -98,3 +105,16 @@ def record_cluster(cluster: ClusterStatus | None, repository: Repository | None)
             UNDER_REPLICATED_BLOCKS.labels(name).set(block_count)
         snapshot = datasets[name].snapshots[datasets[name].latest_snapshot or ""]
         SNAPSHOT_AGE.labels(name).set(time.time() - snapshot.summary.committed_at)
+
+
+def _record_placement(cluster: ClusterStatus | None) -> None:
+    workers = cluster.workers if cluster else []
+    DRAINING_WORKERS.set(sum(worker.is_draining for worker in workers))
+    ZONE_WORKERS.clear()
+    counts = collections.Counter[tuple[str, str]]((x.zone, x.state) for x in workers if x.zone)
+    for zone, state in product({zone for zone, _ in counts}, _WORKER_STATES):
+        ZONE_WORKERS.labels(zone, state).set(counts[zone, state])
+    SINGLE_ZONE_BLOCKS.clear()
+    for name, block_count in cluster.single_zone_counts.items() if cluster else ():
+        if block_count is not None:
+            SINGLE_ZONE_BLOCKS.labels(name).set(block_count)

@@ -2,14 +2,15 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.path_index import PathIndex
 from fewround.datasets.replicas import ReplicaIndex
+from fewround.placement.zones import SingleZoneBlocks, Zones, has_zones
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.datasets import Inventory
-from fewround.store.records import HeldBlock
+from fewround.store.records import DatasetRecord, HeldBlock
 from fewround.store.repository import Repository
 
 
@@ -19,6 +20,7 @@ class ReplicaCache:
     def __init__(self) -> None:
         self._changes: dict[str, DiskChanges] = {}
         self._paths: dict[str, PathIndex] = {}
+        self._single_zone: dict[str, SingleZoneBlocks] = {}
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def compare_disks(
@@ -42,6 +44,22 @@ class ReplicaCache:
             )
             self._changes[name] = changes
             return changes
+
+    async def find_single_zone_blocks(
+        self, changes: DiskChanges, zones: Zones, dataset: DatasetRecord | None = None
+    ) -> Set[str] | None:
+        """Return the snapshot's blocks in fewer than two zones, or None if no member has a zone.
+
+        A commit passes the `dataset` that it has saved, whose members `changes` may lack.
+        """
+        dataset = dataset or changes.replicas.dataset
+        if not has_zones(dataset, zones):
+            self._single_zone.pop(dataset.name, None)
+            return None
+        previous = self._single_zone.get(dataset.name)
+        blocks = await asyncio.to_thread(SingleZoneBlocks, changes, zones, previous)
+        self._single_zone[dataset.name] = blocks
+        return blocks.keys
 
     async def index_paths(self, name: str, blocks: PackedBlocks[HeldBlock]) -> PathIndex:
         paths = self._paths.get(name)

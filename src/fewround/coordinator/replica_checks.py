@@ -50,11 +50,15 @@ async def _update_count(leader: Leader, name: str) -> bool:
         return False
     file_count = sum(len(inventory.files) for inventory in inventories.values())
     loss_count = len(blocks) * dataset.replica_count - file_count
+    single_zone_count = None
     if loss_count > _MAXIMUM_INDEXED_LOSS_COUNT:
         block_count = -(-loss_count // dataset.replica_count)  # a lower bound
     else:
         changes = await leader.replicas.compare_disks(repository, name, inventories)
         block_count = await asyncio.to_thread(changes.count_under_replicated)
+        keys = await leader.replicas.find_single_zone_blocks(changes, leader.workers.zones)
+        single_zone_count = None if keys is None else len(keys)
     if is_current():
         leader.under_replicated_counts[name] = block_count
+        leader.single_zone_counts[name] = single_zone_count
     return is_current()

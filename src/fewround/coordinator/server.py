@@ -25,6 +25,7 @@ from fewround.coordinator.middleware import (
     shield_handler,
 )
 from fewround.coordinator.model_routes import create_model_routes
+from fewround.coordinator.placement_routes import create_placement_routes
 from fewround.coordinator.relays.listener import open_listener
 from fewround.coordinator.review_routes import create_review_routes
 from fewround.coordinator.service import Coordinator
@@ -63,6 +64,7 @@ def create_application() -> web.Application:
         [
             *create_client_routes(),
             *create_history_routes(),
+            *create_placement_routes(),
             *create_review_routes(),
             *create_model_routes(),
             web.get(CONNECT_PATH, _connect_worker),

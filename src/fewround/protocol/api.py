@@ -248,6 +248,8 @@ class WorkerStatus(Struct, frozen=True):
     name: str
     state: Literal["ready", "late", "missing"]
     task_count: int
+    zone: str | None = None  # the last that it has reported
+    is_draining: bool = False
 
 
 class ClusterStatus(Struct, frozen=True, kw_only=True):
@@ -260,4 +262,6 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     datasets: list[str]
     # By dataset with a snapshot, its blocks with too few copies or none. None: not yet counted.
     under_replicated_counts: dict[str, int | None] = {}
+    # The same for its blocks in fewer than two zones, if any of its members has a zone.
+    single_zone_counts: dict[str, int | None] = {}
     key_versions: dict[str, int] = {}  # by dataset, the number of changes of its key

@@ -110,6 +110,7 @@ class CommitOutcome(Struct, frozen=True, kw_only=True, omit_defaults=True):
     row_identity: RowIdentity | None = None  # if this commit has chosen it
     repeated_share: float | None = None  # of the sampled rows by which it has chosen
     table_versions: dict[str, int] = {}  # by Delta table, the version that the snapshot has
+    single_zone_count: int | None = None  # of blocks in fewer than two zones, if there are zones
 
 
 class SnapshotSummary(Struct, frozen=True, gc=False):
@@ -161,6 +162,7 @@ class DatasetDescription(Struct, frozen=True, kw_only=True):
     snapshots: list[SnapshotSummary]  # newest first
     missing: list[BlockLocation]  # some rows are on no worker that answered
     under_replicated: list[BlockLocation]
+    single_zone: list[BlockLocation] = []  # in fewer than two zones, if any member has a zone
     uncommitted: list[BlockLocation]
     tombstoned: list[BlockLocation]
     unreadable: list[UnreadableFile]

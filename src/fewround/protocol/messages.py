@@ -7,6 +7,7 @@ from typing import Annotated
 from msgspec import Meta, Raw, Struct
 from msgspec.structs import replace
 
+from fewround.configuration import Zone
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.datasets import Inventory, StoreRevision, TableFiles
@@ -109,6 +110,7 @@ class Registration(_Message, frozen=True):
     cached_block_ids: tuple[str, ...]  # without those of `OwnRanges`
     cache_row_count: int | None = None  # the rows of a typical model that fit in its cache
     has_recent_leader: bool = False  # this process was just connected to a leader that served
+    zone: Zone | None = None
 
 
 class OwnRanges(_Message, frozen=True):

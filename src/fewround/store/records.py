@@ -31,6 +31,7 @@ ATTEMPT_PREFIX = "attempts/"  # + "jobs/": AttemptRecord
 MODEL_PREFIX = "models/"  # + name/: ModelRecord
 MODEL_RESULT_PREFIX = "model-results/"  # + model/digest of the delivery's name/: ModelResult
 RUN_PREFIX = "runs/"  # + dataset/sequence/: RunRecord
+WORKER_PREFIX = "workers/"  # + "all/": WorkerRecord
 
 # Blobs: compressed, split into chunks under the prefix, and never overwritten.
 SUBMISSION_PREFIX = "submissions/"  # + job id/
@@ -75,6 +76,13 @@ class AttemptRecord(Struct, frozen=True, kw_only=True):
     isolated_job_id: str = ""  # the job that runs alone now
     process_key: str = ""  # of the leader that wrote the record
     has_ended_cleanly: bool = False
+
+
+class WorkerRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One record for all workers, so that hundreds of first registrations take few writes."""
+
+    zones: dict[str, str] = {}  # by worker that has one
+    draining_workers: frozenset[str] = frozenset()
 
 
 class HeldBlock(Block, frozen=True, array_like=True, gc=False):
@@ -198,6 +206,7 @@ MODULE_RECORD_TYPES: dict[str, type] = {
     MODEL_PREFIX: ModelRecord,
     MODEL_RESULT_PREFIX: ModelResult,
     RUN_PREFIX: RunRecord,
+    WORKER_PREFIX: WorkerRecord,
 }
 RECORD_TYPES: dict[str, Any] = {
     **MODULE_RECORD_TYPES,

@@ -134,7 +134,15 @@ async def _serve_coordinators(
     samples = HashSampleService(scanner, Path(settings.state_directory), tasks)
     preparation = Preparation(scanner, idle_queue, settings.results_directory)
     worker = Worker(
-        inventories, engine, revision_file, samples, tasks, preparation, attempts, PauseDetector()
+        inventories,
+        engine,
+        revision_file,
+        samples,
+        tasks,
+        preparation,
+        attempts,
+        PauseDetector(),
+        configuration.zone,
     )
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
     context = create_worker_context(configuration.ca_file) if uses_tls else True

@@ -69,6 +69,7 @@ class Worker:
     preparation: Preparation
     attempts: TaskAttempts
     pauses: PauseDetector
+    zone: str | None = None
     leader_session: "Session | None" = None
 
 
@@ -136,6 +137,7 @@ class Session:
                         tuple(block_ids.difference(reported)),
                         worker.tasks.warm_up.cache_row_count,
                         bool(worker.leader_session and worker.leader_session.has_recent_contact),
+                        worker.zone,
                     )
                 )
                 self._contact_at = time.monotonic()

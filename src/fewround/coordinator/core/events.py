@@ -28,6 +28,12 @@ from fewround.protocol.messages import (
 from fewround.protocol.packing import PackedRanges
 
 
+class DrainingChanged(Struct, frozen=True):
+    """`workers` are now those that get only the rows which no other worker can take."""
+
+    workers: frozenset[str]
+
+
 class WorkerConnected(Struct, frozen=True):
     worker: str
     cached_block_ids: tuple[str, ...] = ()
@@ -123,6 +129,7 @@ class SnapshotCommitted(Struct, frozen=True):
 
 Event = (
     WorkerConnected
+    | DrainingChanged
     | WorkerDisconnected
     | MessageReceived
     | TimeElapsed

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fewround.coordinator.core.admission import Admission
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
+    DrainingChanged,
     Event,
     ExchangeRequested,
     FailJob,
@@ -104,6 +105,8 @@ class Core:
                     scan.pending.pop(worker, None)
                 for run in self.jobs.values():
                     run.drop_worker(worker)
+            case DrainingChanged(workers):
+                self.registry.set_draining_workers(workers)
             case JobOpened():
                 dataset = event.snapshot.dataset
                 locations = self._locations[dataset]

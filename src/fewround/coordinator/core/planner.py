@@ -283,7 +283,7 @@ class AssignmentPlanner:
             name: ((schedule.get_row_count(name) + hashed[name]) / speeds.get(name, 1.0), name)
             for name in self._registry.list_workers(Liveness.READY)
         }
-        holders, unassigned_rows = {}, RowSet({})
+        holders, unassigned_rows, draining = {}, RowSet({}), self._registry.draining_workers
         ranges = [(block.id, 0, block.row_count) for block in snapshot.blocks if block.row_count]
         for rows, all_holders in locations.find_holders(ranges):
             if not (
@@ -291,7 +291,7 @@ class AssignmentPlanner:
             ):
                 unassigned_rows.add([rows])
             else:
-                holders[rows] = names
+                holders[rows] = [name for name in names if name not in draining] or names
         assignment = assign_evenly(holders, self._shares[snapshot.dataset])
         yield len(holders) // 2
         parts = [(name, Part(ranges)) for name, ranges in assignment.items()]
@@ -306,7 +306,9 @@ class AssignmentPlanner:
         while not locations.inventories or any(
             map(
                 registry.is_recently_heard,
-                locations.inventories.keys() - registry.list_plannable_workers(),
+                locations.inventories.keys()
+                - registry.draining_workers
+                - {*registry.list_plannable_workers()},
             )
         ):
             yield work_budget.NEXT_TICK

@@ -13,7 +13,7 @@ from fewround.coordinator.core.assignments import Assignment, TaskState
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import ExchangeRequested
 from fewround.coordinator.core.parts import Part
-from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
+from fewround.coordinator.core.worker_registry import WorkerRegistry
 from fewround.protocol.messages import RowRange
 
 # Ready workers lose at most this share of the snapshot's rows in an exchange, plus one task.
@@ -117,7 +117,7 @@ class StragglerPolicy:
         if not stragglers:
             return
         stragglers.sort(key=lambda item: item[0], reverse=True)
-        idle_workers = set(self._registry.list_workers(Liveness.READY)) - busy_workers
+        idle_workers = set(self._registry.list_active_workers()) - busy_workers
         for entry in outstanding:
             idle_workers.difference_update(entry.offers.values())
         finish_times = {name: 0.0 for name in idle_workers if not self._registry.is_suspect(name)}

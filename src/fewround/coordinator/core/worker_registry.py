@@ -87,6 +87,7 @@ class WorkerRegistry:
         self.speeds: dict[str, float] = {}  # relative to the median worker
         self.row_limits: dict[str, float] = {}  # by worker, the row count that fits in its cache
         self.upload_times: dict[str, float] = {}  # by worker, when part of a message last arrived
+        self.draining_workers: frozenset[str] = frozenset()
         self._workers: dict[str, _Worker] = {}
         self._last_message_times: dict[str, float] = {}  # of the workers that have disconnected
         self._first_connected_at: float | None = None
@@ -101,6 +102,10 @@ class WorkerRegistry:
 
     def remove_worker(self, name: str) -> None:
         self._last_message_times[name] = self._workers.pop(name).last_message_time
+        self.version += 1
+
+    def set_draining_workers(self, names: frozenset[str]) -> None:
+        self.draining_workers = names
         self.version += 1
 
     def get_liveness(self, name: str) -> Liveness | None:
@@ -133,9 +138,13 @@ class WorkerRegistry:
     def list_workers(self, *states: Liveness) -> list[str]:
         return [name for name, worker in self._workers.items() if worker.liveness in states]
 
+    def list_active_workers(self) -> list[str]:
+        """Return the ready workers that are not draining."""
+        return [x for x in self.list_workers(Liveness.READY) if x not in self.draining_workers]
+
     def list_plannable_workers(self) -> list[str]:
-        """Return the ready workers, without those that warm up if replicas can cover for them."""
-        ready = self.list_workers(Liveness.READY)
+        """Return the active workers, without those that warm up if replicas can cover for them."""
+        ready = self.list_active_workers()
         warm = [name for name in ready if not self._workers[name].is_warming_up]
         return warm if len(ready) - len(warm) <= _MAXIMUM_WARMING_SHARE * len(ready) else ready
 
@@ -145,7 +154,8 @@ class WorkerRegistry:
         Replicas borrow the rows of those in separate tasks, so that their own tasks do not change.
         """
         plannable = set(self.list_plannable_workers())
-        expected = set(filter(self.is_recently_heard, self.list_known_workers() - plannable))
+        others = self.list_known_workers() - plannable - self.draining_workers
+        expected = set(filter(self.is_recently_heard, others))
         is_few = len(expected) <= _MAXIMUM_WARMING_SHARE * (len(plannable) + len(expected))
         return plannable | expected if is_few else plannable
 

@@ -6,6 +6,7 @@ from collections.abc import Sequence, Set
 from fewround.coordinator.catalog import get_dataset
 from fewround.coordinator.history.expiry import load_needed_ids
 from fewround.protocol.history import BlockState
+from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
 
@@ -18,6 +19,15 @@ class BlockStates:
         self._version: object = None
         self._needed_ids: Set[str] = frozenset()
 
+    async def load_needed_ids(self, dataset: DatasetRecord) -> Set[str]:
+        """Return the id of each block of a snapshot that has not expired."""
+        async with self._lock:
+            expiry = dataset.expired_sequence, dataset.kept_snapshots
+            if (version := (dataset.name, dataset.sequence, expiry)) != self._version:
+                self._needed_ids = await load_needed_ids(self._repository, dataset)
+                self._version = version
+            return self._needed_ids
+
     async def classify_blocks(
         self, name: str, block_ids: Sequence[str], commit_lock: asyncio.Lock
     ) -> list[BlockState]:
@@ -25,12 +35,7 @@ class BlockStates:
         async with commit_lock:
             dataset = get_dataset(self._repository, name)
             committed_ids = await self._repository.load_committed_ids(name)
-        async with self._lock:
-            version = name, dataset.sequence, dataset.expired_sequence, dataset.kept_snapshots
-            if version != self._version:
-                self._needed_ids = await load_needed_ids(self._repository, dataset)
-                self._version = version
-            needed_ids = self._needed_ids
+        needed_ids = await self.load_needed_ids(dataset)
 
         def get_state(block_id: str) -> BlockState:
             if block_id in needed_ids:

@@ -2,23 +2,24 @@
 
 import posixpath
 import re
-from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property
 
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.disk_changes import DiskChanges
+from fewround.placement.holders import list_copies
 from fewround.protocol.commit import MissingFile, MissingFiles
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.protocol.file_table import find_file
 from fewround.protocol.truncation import TruncatedList
+from fewround.store.records import HeldBlock
 
 _JOB_PART_NAME = re.compile(r"part-\d+-tid-(\d+)-")  # see `storage.job_markers`
 
 
 def list_missing_files(worker: str, changes: DiskChanges) -> MissingFiles:
     """Return the files to copy to `worker`, and those that cannot go to their holder's path."""
-    target = _Target(worker, changes)
+    target = Target(worker, changes)
     files, blocked, renamed = (
         TruncatedList[MissingFile](lambda file: f"{file.path}\0{file.id}") for _ in range(3)
     )
@@ -44,15 +45,16 @@ def list_missing_files(worker: str, changes: DiskChanges) -> MissingFiles:
     )
 
 
-class _Target:
-    """The worker to restore, which may be silent."""
+class Target:
+    """A worker that gets copies. It may be silent."""
 
     def __init__(self, worker: str, changes: DiskChanges) -> None:
         self._worker, self._blocks, self._replicas = worker, changes.blocks, changes.replicas
         self._new_keys = changes.get_keys("new")
         self._members = set(self._replicas.dataset.members)
         inventory = self._replicas.inventories.get(worker, Inventory())
-        self._temporary_paths = set(inventory.temporary_paths)
+        self._inventory, self._temporary_paths = inventory, set(inventory.temporary_paths)
+        self._unreadable_paths = {problem.path for problem in inventory.problems}
 
     def select_sources(self, key: str) -> Iterator[MissingFile]:
         """Yield a whole copy, or else each piece that has too few holders."""
@@ -63,20 +65,40 @@ class _Target:
         if not replica_count:
             yield MissingFile(block.path, block.id, None)
             return
-        paths: defaultdict[Piece | None, dict[str, str]] = defaultdict(dict)  # then by holder
-        for holder, file in replicas.iterate_files(key):
-            if holder not in paths[file.piece] or file.path == block.path:
-                paths[file.piece][holder] = file.path
+        paths = list_copies(replicas, key, block)
         for piece in [None] if None in paths else paths:
             holders = sorted(paths[piece])
             if self._worker not in holders and len(holders) < replicas.dataset.replica_count:
                 # It depends on this block alone, so a request during the copying gives it again.
                 holder = holders[int(block.id, 16) % len(holders)]
-                path, target_path = paths[piece][holder], None
-                # Any worker-local path may be that of another file, now or after a delivery.
-                if replicas.has_local_paths and block.row_count:
-                    target_path = _format_unique_path(path, block.id, piece)
+                path = paths[piece][holder]
+                target_path = self.choose_target_path(block, piece, path)
                 yield MissingFile(path, block.id, holder, target_path)
+
+    def choose_target_path(self, block: HeldBlock, piece: Piece | None, path: str) -> str | None:
+        """Return None if the copy of the file at `path` keeps that path.
+
+        Any worker-local path may be that of another file, now or after a delivery.
+        """
+        is_renamed = self._replicas.has_local_paths and block.row_count
+        return format_unique_path(path, block.id, piece) if is_renamed else None
+
+    def has_path(self, path: str) -> bool:
+        """Return whether the worker has a file at `path`, even an unreadable one."""
+        return path in self._unreadable_paths or bool(self._find_file(self._worker, path))
+
+    def accepts_table(self, source: str) -> bool:
+        """Return whether the directory of `source` only adds files, and continues any log here."""
+        log, known = self._replicas.inventories[source].table_log, self._inventory.table_log
+        if not log or (known and not log.has_ancestor(known)):
+            return False
+        if any(problem.is_content_invalid for problem in self._inventory.problems):
+            return False
+        for file in self._inventory.files:
+            other = self._find_file(source, file.path)
+            if other.block_id != file.block_id if other else not known:
+                return False
+        return True
 
     def list_moved_files(self, source: MissingFile) -> list[MissingFile] | None:
         """Return the renamed blocks that `source` displaces, at their committed paths.
@@ -141,7 +163,7 @@ class _Target:
         return find_file(self._replicas.files.get(worker, ()), path)
 
 
-def _format_unique_path(path: str, block_id: str, piece: Piece | None) -> str:
+def format_unique_path(path: str, block_id: str, piece: Piece | None) -> str:
     """Return a path for the file at `path` that has its partition values, and is no other's."""
     directories = [name for name in path.split("/")[:-1] if "=" in name]
     rows = f"-{piece.start}-{piece.stop}" if piece else ""

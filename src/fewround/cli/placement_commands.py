@@ -1,0 +1,152 @@
+"""`fewround dataset repair`, `dataset rebalance` and `worker drain`."""
+
+from __future__ import annotations
+
+from argparse import ArgumentParser, Namespace
+from collections import defaultdict
+from pathlib import Path
+from urllib.parse import quote
+
+from fewround.cli.arguments import UsageError, add_client_arguments, create_client
+from fewround.cli.dataset_text import format_section
+from fewround.cli.output import EXIT_FAILURE, EXIT_REFUSED, print_document, print_notice, print_rows
+from fewround.client.connection import Document
+from fewround.client.errors import LastCopiesError
+from fewround.client.text import escape_text, format_count
+from fewround.errors import abbreviate_names
+from fewround.files import write_atomically
+
+_UNPLANNED_TITLES = {
+    "no_holder": "No answering worker has these blocks. Start a holder, or deliver them again",
+    "no_target": "No further worker or zone can take these blocks. Add a worker",
+    "occupied_path": (
+        "Each worker that could take these blocks has another file at their path. Commit that file "
+        "if it is new. Otherwise move it to the same path below _retained/NAME/"
+    ),
+    "other_files": (
+        "A Delta table needs a directory of its own, and no worker that could take these blocks "
+        "has an empty one or an earlier version of it. Add a worker"
+    ),
+    "one_replica": "One replica leaves these blocks in one zone. Run `dataset alter --replicas 2`",
+}
+
+
+def add_dataset_repair_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("name", metavar="NAME")
+    parser.add_argument(
+        "--plan", action="store_true", required=True, help="list the copies; none is made"
+    )
+    parser.add_argument(
+        "--output-dir", metavar="DIR", help="write rsync's list for each pair of workers here"
+    )
+    add_client_arguments(parser)
+
+
+add_dataset_rebalance_arguments = add_dataset_repair_arguments
+
+
+def run_dataset_repair(arguments: Namespace) -> int:
+    _check_output_directory(arguments.output_dir)
+    return _print_plan(create_client(arguments).plan_repair(arguments.name), arguments)
+
+
+def run_dataset_rebalance(arguments: Namespace) -> int:
+    _check_output_directory(arguments.output_dir)
+    return _print_plan(create_client(arguments).plan_rebalance(arguments.name), arguments)
+
+
+def add_worker_drain_arguments(parser: ArgumentParser) -> None:
+    parser.add_argument("worker", metavar="NAME")
+    parser.add_argument("--undo", action="store_true", help="give it work and copies again")
+    add_client_arguments(parser)
+
+
+def run_worker_drain(arguments: Namespace) -> int:
+    client, name = create_client(arguments), escape_text(arguments.worker)
+    if arguments.undo:
+        print_document(client.undo_drain(arguments.worker), f"{name} is active", arguments.json)
+        return 0
+    try:
+        status = client.drain_worker(arguments.worker)
+    except LastCopiesError as error:
+        if arguments.json:
+            print_notice(_format_last_copies(error.status))
+        print_document(error.status, _format_last_copies(error.status), arguments.json)
+        return EXIT_REFUSED
+    text = f"{name} is drained: it gets no new work, and has no last copy. You can stop it."
+    print_document(status, text, arguments.json)
+    return 0
+
+
+def _format_last_copies(status: Document) -> str:
+    lines = [f"{escape_text(status['worker'])} is draining, but is not safe to stop."]
+    for dataset, found in status["last_copies"].items():
+        title = f"No worker that answers and stays has these blocks of {dataset}"
+        paths = [block["path"] for block in found["blocks"]]
+        lines += format_section(title, paths, omitted_count=found["block_count"] - len(paths))
+    commands = (f"`fewround dataset repair {name} --plan`" for name in status["last_copies"])
+    remedy = f"Commit any new files, make the copies of {' and '.join(commands)}, and drain again."
+    return "\n".join([*lines, remedy])
+
+
+def _check_output_directory(directory: str | None) -> None:
+    if directory is not None and Path(directory).exists() and any(Path(directory).iterdir()):
+        raise UsageError(
+            f"--output-dir {directory} is not empty, so it could mix two plans. Name a new one."
+        )
+
+
+def _print_plan(plan: Document, arguments: Namespace) -> int:
+    copies = plan["copies"]
+    if arguments.output_dir is not None:
+        _write_lists(copies, Path(arguments.output_dir))
+    pair_count = len({(copy["source"], copy["target"]) for copy in copies})
+    row_count = sum(copy["row_count"] for copy in copies)
+    summary = (
+        f"{len(copies):,} {'copy' if len(copies) == 1 else 'copies'} with "
+        f"{format_count(row_count, 'row')}, for {format_count(pair_count, 'pair')} of workers"
+        if copies
+        else "No copies to make"
+    )
+    if arguments.output_dir is not None or arguments.json:
+        print_document(plan, summary, arguments.json)
+    else:
+        print_rows((x["source"], x["target"], x["path"], x["target_path"]) for x in copies)
+        print_notice(summary)
+    if plan["silent_workers"]:
+        print_notice(
+            f"Copies on silent workers do not count: {abbreviate_names(plan['silent_workers'])}"
+        )
+    if plan["is_truncated"]:
+        print_notice("The plan is incomplete. Make these copies, and then plan again.")
+    for cause, title in _UNPLANNED_TITLES.items():
+        if paths := [block["path"] for block in plan["unplanned"] if block["cause"] == cause]:
+            print_notice("\n".join(format_section(title, paths)))
+    return EXIT_FAILURE if plan["unplanned"] else 0
+
+
+def _write_lists(copies: list[Document], directory: Path) -> None:
+    """Write TARGET/SOURCE.files, or .staged and .renames for the copies that change their path.
+
+    The suffixes differ so that a loop over the former never puts one of the latter at its path.
+    """
+    lists = defaultdict[Path, list[str]](list)
+    for copy in copies:
+        target, source = (_format_file_name(copy[key]) for key in ("target", "source"))
+        if copy["target_path"]:
+            lists[Path(target, f"{source}.staged")].append(copy["path"])
+            lists[Path(target, f"{source}.renames")] += copy["path"], copy["target_path"]
+        else:
+            lists[Path(target, f"{source}.files")].append(copy["path"])
+    directory.mkdir(parents=True, exist_ok=True)
+    for name, paths in lists.items():
+        (directory / name).parent.mkdir(exist_ok=True)
+        # Without "./", rsync skips a path that starts with "#" or ";".
+        lines = ("./\0" if path == "." else f"./{path}\0" for path in paths)
+        write_atomically(directory / name, "".join(lines).encode())
+
+
+def _format_file_name(worker: str) -> str:
+    """Return the name with percent escapes, as one component of a path that is not hidden."""
+    name = quote(worker, safe="")
+    return f"%2E{name[1:]}" if name.startswith(".") else name

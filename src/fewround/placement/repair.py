@@ -1,0 +1,106 @@
+"""The copies that restore a dataset's replica count across zones, without the leaving workers."""
+
+from bisect import insort
+from collections import defaultdict
+from collections.abc import Iterator, Set
+from heapq import merge
+from itertools import chain
+
+from fewround.datasets.disk_changes import DiskChanges
+from fewround.placement.copy_planner import CopyPlanner
+from fewround.placement.holders import Copies, iterate_segments, list_copies
+from fewround.placement.last_copies import iterate_needed_keys
+from fewround.placement.zones import REQUIRED_ZONE_COUNT, Zones, collect_zones, has_zones
+from fewround.protocol.datasets import Piece
+from fewround.protocol.placement import CopyPlan, UnplannedBlock, UnplannedCause
+from fewround.store.records import HeldBlock
+
+
+def plan_repair(
+    changes: DiskChanges,
+    zones: Zones,
+    single_zone_keys: Set[str],
+    leaving_workers: Set[str],
+    needed_ids: Set[str],
+) -> CopyPlan:
+    """Return the copies that give each row `replica_count` holders that stay, in two zones.
+
+    Of the earlier snapshots' blocks, which are in `needed_ids`, only the leaving workers' count.
+    """
+    planner = CopyPlanner(changes, zones, leaving_workers)
+    repair, visited = _Repair(planner, single_zone_keys), set[str]()
+    keys = chain(
+        *(iterate_needed_keys(changes, name, needed_ids) for name in sorted(leaving_workers)),
+        changes.get_keys("degraded"),
+        single_zone_keys,
+    )
+    for key in keys:
+        if planner.is_full:
+            return planner.create_plan(is_truncated=True)
+        if key not in visited:
+            visited.add(key)
+            repair.repair_block(key)
+    return planner.create_plan(is_truncated=False)
+
+
+class _Repair:
+    def __init__(self, planner: CopyPlanner, single_zone_keys: Set[str]) -> None:
+        self._planner, self._single_zone_keys = planner, single_zone_keys
+        self._replica_count = planner.replicas.dataset.replica_count
+        self._targets = set(planner.targets)
+        is_spread = self._replica_count > 1 and has_zones(planner.replicas.dataset, planner.zones)
+        self._zone_count = REQUIRED_ZONE_COUNT if is_spread else 0
+        # By zone, each target with its row count, in ascending order.
+        self._loads: defaultdict[str | None, list[tuple[int, str]]] = defaultdict(list)
+        for name in planner.targets:
+            insort(self._loads[planner.zones.get(name)], (planner.row_counts[name], name))
+
+    def repair_block(self, key: str) -> None:
+        planner = self._planner
+        block = planner.changes.blocks.get(key) or planner.replicas.blocks[key]
+        copies = list_copies(planner.replicas, key, block)
+        causes = [self._repair_segment(key, block, copies, x) for x in iterate_segments(copies)]
+        if self._replica_count < REQUIRED_ZONE_COUNT and key in self._single_zone_keys:
+            causes.append("one_replica")
+        cause = next(filter(None, causes), None)
+        if cause and (key in planner.changes.blocks or self._is_last_copy(copies)):
+            planner.unplanned.append(UnplannedBlock(block.path, block.id, cause))
+
+    def _is_last_copy(self, copies: Copies) -> bool:
+        holders = (self._planner.list_holders(copies, x) for x in iterate_segments(copies) if x)
+        return any(map(self._targets.isdisjoint, holders))
+
+    def _repair_segment(
+        self, key: str, block: HeldBlock, copies: Copies, pieces: list[Piece | None]
+    ) -> UnplannedCause | None:
+        planner = self._planner
+        if not pieces:
+            return "no_holder"
+        while True:
+            holders = planner.list_holders(copies, pieces) & self._targets
+            zones = collect_zones(holders, planner.zones)
+            has_all_replicas = len(holders) >= self._replica_count
+            if has_all_replicas and len(zones) >= self._zone_count:
+                return None
+            cause: UnplannedCause | None = "no_target"
+            for target in self._iterate_targets(block, zones, needs_new_zone=has_all_replicas):
+                if target not in holders:
+                    load = planner.row_counts[target], target
+                    if not (cause := planner.add_copy(key, block, copies, pieces, target)):
+                        loads = self._loads[planner.zones.get(target)]
+                        loads.remove(load)
+                        insort(loads, (planner.row_counts[target], target))
+                        break
+            if cause:
+                return cause
+
+    def _iterate_targets(
+        self, block: HeldBlock, zones: Set[str], *, needs_new_zone: bool
+    ) -> Iterator[str]:
+        """Yield the workers outside `zones` first: the block's last holders, then the emptiest."""
+        new_zones = self._loads.keys() - {None, *zones}
+        for group in [new_zones] if needs_new_zone else [new_zones, self._loads.keys() - new_zones]:
+            for name in block.holders:
+                if name in self._targets and self._planner.zones.get(name) in group:
+                    yield name
+            yield from (name for _, name in merge(*(self._loads[zone] for zone in group)))

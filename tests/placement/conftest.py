@@ -1,0 +1,1 @@
+from tests.support.commits import dataset as dataset
