@@ -69,7 +69,7 @@ No test was deleted, and no fault test has another limit or seed. The remedies a
 | `results/test_refit_section.py`, `programs/test_periods.py` | The comparison is of consecutive fits. The severity has weights | Yes. The assertions are unchanged |
 | `support/relativities.py` | It takes derived axes from the product's `derive_columns` | Yes. The tables must still give the prediction |
 | `coordinator/test_access.py`, `test_job_isolation.py`, `end_to_end/test_nightly_script.py` | A stub or a helper has another parameter | Yes |
-| `coordinator/test_scanned_commits.py`, `_temp_band` | It is a strict expected failure | **No:** [its fix was undone](bug-partition-with-temporary-prefix.md), and the README lists the bug. The assertions are unchanged |
+| `coordinator/test_scanned_commits.py`, `_temp_band` | It is a strict expected failure | **No:** [its fix was undone](bugs/files/partition-with-temporary-prefix.md), and the README lists the bug. The assertions are unchanged |
 
 ## Third review
 
@@ -109,7 +109,7 @@ another timing and limit. The files that are not listed only gained cases or los
 | `worker/test_pool.py`, one kill per exchange (*fault*) | The kill waits for the child's start and 50 ms. The limit of three ends holds only with the growth threshold patched to 0 | **No: the fault and the limit changed with the rule.** It had asserted that unrelated kills fail a job. A progressing job that ends a child without memory growth now has no limit. The former timing is back as a case, in which the job must survive, and `test_fault_isolation.py` now tests the real threshold |
 | `coordinator/test_core.py`, the paused worker (*fault*) | It is an expected failure again, since its fix was undone | **It had lost a case:** an earlier file refuses the job. Now that is back, and passes |
 | `datasets/test_schemas.py`, INT96 | A delivery without a zone leaves the committed zone | Yes. It had asserted the lost zone. `model/test_conversions.py` requires that such values do not convert |
-| `programs/test_pure_premium.py`, prior weights of single claims | It expects a refusal | **No: correct input is now refused.** That is the cost of [a fix](bug-claim-indicator.md). Two other spellings must give the former total |
+| `programs/test_pure_premium.py`, prior weights of single claims | It expects a refusal | **No: correct input is now refused.** That is the cost of [a fix](bugs/pure-premium/claim-indicator.md). Two other spellings must give the former total |
 | `end_to_end/test_commit_rules.py`, `temp-dir` | The temporary file has the current modification time | Yes for rsync 3.4.4, which in a run cleared the time only of a file that `--partial` keeps. The former input is refused, and is an expected failure in `test_delivery_order.py` |
 | `end_to_end/test_repeated_rows.py`, the similar label | It needs a row count | **No: its fix was narrowed.** Now the former commit is an expected failure |
 | `storage/test_delta_tables.py` | It compares ids without the entries of unconverted files | Yes. No entry may be live |

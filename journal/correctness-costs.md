@@ -41,4 +41,4 @@ Only the cold fit and the refit are outside the range of 0.4.0.
 A refit reads 0.17% of the rows, not 0.11%, since the limit reads the new files once more. Nothing was timed on separate
 machines or with many small files.
 
-Each `bug-*.md` file has the cost of its own fix, or says that it was not measured.
+Each entry in `bugs/` has the cost of its own fix, or says that it was not measured.

@@ -3,7 +3,7 @@
 ## Problem
 
 A row of subtotals counts its claims twice. Release 0.5.0 searched every file for rows that sum other rows, with 280
-lines and six tuned constants. Six entries (`bug-csv-*.md`, `bug-discount-hides-subtotals.md`) each moved one of its
+lines and six tuned constants. Six entries (`bugs/csv/csv-*.md`, `bugs/csv/discount-hides-subtotals.md`) each moved one of its
 thresholds, and it still had one wrong answer and one false refusal.
 
 ## Two files with the same cells

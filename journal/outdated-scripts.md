@@ -60,8 +60,8 @@ The adapted copies require that refusal, which shows that the column kept its ma
 |---|---|---|
 | `commits/small_policy_months_are_refused` | Months with equal rows look like a doubled export, and need `--allow-repeats` | `test_row_identity.py`: `test_small_months_with_equal_rows_count_after_their_repeats_are_allowed` |
 | `commits/equal_bytes_ignore_allow_repeats` | Equal bytes are one block. The copy gives the file other metadata, as its control does | `test_repeated_rows.py`: `test_file_with_the_bytes_of_another_counts_once_it_has_other_bytes` |
-| `faults/cold_start_refuses_resumed_commit` | It waits for a cold start to serve with one of two workers, which could [confirm an old store](bug-old-store-confirmed-by-one-worker.md). The copy starts two of three | `test_returning_workers.py`: `test_resumed_commit_waits_for_its_holder_after_a_slow_cold_start` |
-| `faults/late_worker_refuses_resumed_jobs` | It waits for a restart to serve with [one of three](bug-minority-confirms-old-store.md). The copy runs `store confirm` | The same file: `test_late_worker_with_a_later_delivery_refuses_no_resumed_job` |
+| `faults/cold_start_refuses_resumed_commit` | It waits for a cold start to serve with one of two workers, which could [confirm an old store](bugs/store/old-store-confirmed-by-one-worker.md). The copy starts two of three | `test_returning_workers.py`: `test_resumed_commit_waits_for_its_holder_after_a_slow_cold_start` |
+| `faults/late_worker_refuses_resumed_jobs` | It waits for a restart to serve with [one of three](bugs/store/minority-confirms-old-store.md). The copy runs `store confirm` | The same file: `test_late_worker_with_a_later_delivery_refuses_no_resumed_job` |
 
 ## One expectation has changed
 

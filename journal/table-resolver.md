@@ -1,6 +1,6 @@
 # The table resolver
 
-It replaces the rules in `delta-tables.md` and the `bug-delta-*` entries about commits. How a log is read is unchanged.
+It replaces the rules in `delta-tables.md` and the entries in `bugs/delta/` about commits. How a log is read is unchanged.
 
 ## The problem
 

@@ -16,8 +16,9 @@ from fewround.protocol import commit, impact, results, selection_results
 
 ROOT = Path(__file__).parents[1]
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
-LINKING_PAGES = [*PAGES, ROOT / "CHANGELOG.md", ROOT / "tests" / "README.md"]
-LINKING_PAGES += sorted((ROOT / "journal").glob("*.md"))
+LINKING_PAGES = [*PAGES, ROOT / "CHANGELOG.md", ROOT / "CONTRIBUTING.md"]
+LINKING_PAGES += [ROOT / "tests" / "README.md", ROOT / "benchmarks" / "README.md"]
+LINKING_PAGES += sorted((ROOT / "journal").rglob("*.md"))
 MANUAL = "\n".join(page.read_text() for page in PAGES)
 
 
