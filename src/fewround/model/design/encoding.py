@@ -291,7 +291,6 @@ def compute_row_limit(design: Design, checks_values: bool = False) -> int | None
     """Return the most rows that may be encoded at once, or None for those of any batch."""
     stored_operators = ("column",) if checks_values else ("column", "spline")
     count = sum(item.expression.operator not in stored_operators for item in design.variables)
-    count -= 0 if checks_values else len(find_spline_products(design.variables))
     return (
         _SLICE_VALUE_COUNT >> count.bit_length()
         if count > _MAXIMUM_UNSLICED_VARIABLE_COUNT
