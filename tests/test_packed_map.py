@@ -15,7 +15,7 @@ def test_versions_and_their_differences_match_dictionaries(monkeypatch):
     monkeypatch.setattr(packed_map, "crc32", lambda prefix: sum(prefix) % 7 * 1031)
     generator, versions = random.Random(3), [(PackedMap(list[str]), {})]
     for _ in range(300):
-        table, expected = generator.choice(versions[-3:])
+        table, expected = base = generator.choice(versions[-3:])
         changes = [
             (key, generator.choice([None, [key], [key, text], [text, key], [text]]))
             for _ in range(generator.randrange(20))
@@ -33,7 +33,7 @@ def test_versions_and_their_differences_match_dictionaries(monkeypatch):
         assert {key for key in expected if text in expected[key][0]} <= {
             key for key, _ in table.iterate_items(text)
         }
-        other, known = generator.choice(versions)
+        other, known = generator.choice([base, generator.choice(versions)])
         assert list(table.compare_entries(other)) == list(table.compare_entries(other))
         assert sorted(table.compare_entries(other)) == [
             (key, known.get(key), expected.get(key))

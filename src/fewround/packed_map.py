@@ -69,6 +69,8 @@ class PackedMap(Mapping[str, _Value]):
         return value
 
     def get(self, key: str, default: Any = None) -> Any:
+        if not self._entry_count:
+            return default
         prefix = f"\n{key}\t".encode()
         index = crc32(prefix)
         bucket = self._root[index >> 10 & 63][index >> 4 & 63][index & 15]
@@ -107,28 +109,36 @@ class PackedMap(Mapping[str, _Value]):
     def apply_changes(self, changes: Iterable[tuple[str, _Value | None]]) -> "PackedMap[_Value]":
         """Return the map with each key set to its value, or removed if that is None."""
         root, entry_count, remaining = self._root, self._entry_count, iter(changes)
+        made: list[_Change] | None = None  # if they are few, they spare the next comparison
         while batch := _group_changes(islice(remaining, _BATCH_SIZE)):
+            is_small = sum(map(len, batch.values())) < _CACHED_CHANGE_COUNT
+            made = [] if is_small and root is self._root else None
             branches = list(root)
             for branch_index, in_branch in groupby(sorted(batch), lambda index: index >> 10):
                 pages = list(branches[branch_index])
                 for page_index, in_page in groupby(in_branch, lambda index: index >> 4 & 63):
                     buckets = list(pages[page_index])
                     for index in in_page:
-                        buckets[index & 15], count = _merge_lines(
-                            buckets[index & 15], batch.pop(index)
-                        )
+                        bucket, lines = buckets[index & 15], batch.pop(index)
+                        if made is not None:
+                            made += _list_line_changes(bucket, lines)
+                        buckets[index & 15], count = _merge_lines(bucket, lines)
                         entry_count += count
                     pages[page_index] = tuple(buckets)
                 branches[branch_index] = tuple(pages)
             root = tuple(branches)
-        return self._replace_root(root, entry_count)
+        result = self._replace_root(root, entry_count)
+        if made is not None:
+            result._last_comparison.append((self._root, made))
+        return result
 
     def compare_entries(
         self, previous: "PackedMap[Any]"
     ) -> Iterator[tuple[str, _Value | None, _Value | None]]:
         """Yield each key whose entries differ, with its value in `previous` and in this map."""
         if not previous:
-            yield from ((key, None, value) for key, value in self.iterate_items())
+            for key, value in self.iterate_items():
+                yield key, None, value
             return
         if self._last_entries and self._last_entries[0] is previous._root:
             yield from self._last_entries[1]
@@ -151,7 +161,9 @@ class PackedMap(Mapping[str, _Value]):
 
     def share_buckets(self, other: "PackedMap[Any]") -> "PackedMap[_Value]":
         """Return an equal map that takes no memory for the buckets that `other` also has."""
-        return self._replace_root(_share_nodes(self._root, other._root), self._entry_count)
+        result = self._replace_root(_share_nodes(self._root, other._root), self._entry_count)
+        result._last_comparison, result._last_entries = self._last_comparison, self._last_entries
+        return result
 
     def create_view(self, value_type: type[_Other]) -> "PackedMap[_Other]":
         """Return the same entries, decoded as `value_type`."""
@@ -263,6 +275,15 @@ def _group_changes(changes: Iterable[tuple[str, object]]) -> dict[int, _Lines]:
             line = prefix[1:] + content
         groups[crc32(prefix) & 0xFFFF][prefix] = line
     return groups
+
+
+def _list_line_changes(bucket: bytes, lines: _Lines) -> list[_Change]:
+    changes = []
+    for prefix, line in lines.items():
+        old, new = bucket.partition(prefix)[2].partition(b"\n")[0], line[len(prefix) - 1 :]
+        if old != new:
+            changes.append((prefix[1:-1], old, new))
+    return changes
 
 
 def _merge_lines(bucket: bytes, lines: _Lines) -> tuple[bytes, int]:

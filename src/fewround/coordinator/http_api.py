@@ -1,6 +1,8 @@
 """The routes that clients use for jobs and datasets."""
 
 import itertools
+from collections.abc import Hashable
+from functools import partial
 from typing import Annotated, Any
 
 import msgspec
@@ -128,9 +130,9 @@ async def _get_latest_snapshot(request: web.Request, leader: Leader) -> web.Resp
 async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
     name = get_dataset_name(request, leader)
     commit: CommitRequest = await read_body(request, CommitRequest, {})
-    async with leader.uploads.expand_request(commit) as whole_commit:
-        outcome = await run_commit(leader, name, whole_commit, get_submitter(request).name)
-    return create_json_response(outcome)
+    handle = partial(run_commit, leader, name, submitter=get_submitter(request).name)
+    key = await identify_request(request) if commit.request_id else None
+    return create_json_response(await leader.uploads.handle_request(commit, handle, key))
 
 
 async def _save_upload(request: web.Request, leader: Leader) -> web.Response:
@@ -174,6 +176,11 @@ async def create_description_response(leader: Leader, name: str) -> web.Response
         omitted_count = description.omitted_counts.get("single_zone", 0)
         leader.single_zone_counts[name] = len(description.single_zone) + omitted_count
     return create_json_response(description)
+
+
+async def identify_request(request: web.Request) -> Hashable:
+    """Return a key that a request with a `request_id` shares only with its retransmissions."""
+    return request.path, get_submitter(request), await request.read()
 
 
 def get_dataset_name(request: web.Request, leader: Leader) -> str:

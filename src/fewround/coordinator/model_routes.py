@@ -1,17 +1,16 @@
 """The routes of registered models and their runs."""
 
-from contextlib import AsyncExitStack
-
 from aiohttp import web
 from msgspec.structs import replace
 
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.http_api import read_body, read_query
+from fewround.coordinator.http_api import identify_request, read_body, read_query
 from fewround.coordinator.leader import Leader
 from fewround.coordinator.middleware import create_json_response, get_submitter, require_leader
 from fewround.coordinator.models import records
 from fewround.coordinator.preparations import release_stored_sums
-from fewround.protocol.models import ModelCreation, ModelUpdate, ResultImport, RunRequest
+from fewround.protocol.api import CommitRequest
+from fewround.protocol.models import ModelCreation, ModelUpdate, ResultImport, RunRequest, RunStatus
 
 
 def create_model_routes() -> list[web.RouteDef]:
@@ -94,11 +93,14 @@ async def _accept_job(request: web.Request, leader: Leader) -> web.Response:
 
 async def _submit_run(request: web.Request, leader: Leader) -> web.Response:
     run: RunRequest = await read_body(request, RunRequest, {})
-    async with AsyncExitStack() as stack:
-        if run.commit:
-            commit = await stack.enter_async_context(leader.uploads.expand_request(run.commit))
-            run = replace(run, commit=commit)
-        return create_json_response(await leader.runs.submit_run(run, get_submitter(request)))
+
+    async def submit_run(commit: CommitRequest | None) -> RunStatus:
+        return await leader.runs.submit_run(replace(run, commit=commit), get_submitter(request))
+
+    if run.commit is None:
+        return create_json_response(await submit_run(None))
+    key = await identify_request(request) if run.request_id else None
+    return create_json_response(await leader.uploads.handle_request(run.commit, submit_run, key))
 
 
 async def _get_run(request: web.Request, leader: Leader) -> web.Response:

@@ -3,9 +3,9 @@
 import asyncio
 import hashlib
 import io
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
-from typing import Any
+from typing import Any, TypeVar
 
 import zstandard
 from msgspec.structs import replace
@@ -25,6 +25,8 @@ from fewround.protocol.delivery_files import decode_delivery
 _CAPACITY_BYTES = 256 * 2**20
 _ENTRY_BYTES = 256  # the key and the bookkeeping of one segment
 
+_Result = TypeVar("_Result")
+
 
 class Uploads:
     """The segments that this leader has received. A client sends them again to the next one."""
@@ -33,6 +35,7 @@ class Uploads:
         self._segments = LruCache[str, bytes](_CAPACITY_BYTES, lambda s: len(s) + _ENTRY_BYTES)
         # Decoded, a delivery takes twice the size of its file, so only one large one is in memory.
         self._large_request_lock = asyncio.Lock()
+        self._running: dict[Hashable, asyncio.Task[Any]] = {}
 
     async def save_segment(self, digest: str, content: bytes) -> None:
         if len(content) > MAXIMUM_UPLOAD_BYTES:
@@ -42,6 +45,29 @@ class Uploads:
                 "Split the file into segments.",
             )
         self._segments.put_value(digest, await asyncio.to_thread(_compress, digest, content))
+
+    async def handle_request(
+        self,
+        request: CommitRequest,
+        handle: Callable[[CommitRequest], Awaitable[_Result]],
+        key: Hashable | None,
+    ) -> _Result:
+        """Return what `handle` returns for the expanded `request`.
+
+        A call with the `key` of a running one is a retransmission, and awaits that call's result.
+        """
+
+        async def run_handler() -> _Result:
+            async with self.expand_request(request) as whole_request:
+                return await handle(whole_request)
+
+        if key is None or not request.delivery_files:
+            return await run_handler()
+        if key not in self._running:
+            self._running[key] = asyncio.create_task(run_handler())
+            self._running[key].add_done_callback(lambda _: self._running.pop(key))
+        result: _Result = await asyncio.shield(self._running[key])
+        return result
 
     @asynccontextmanager
     async def expand_request(

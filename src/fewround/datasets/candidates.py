@@ -40,7 +40,7 @@ def create_candidate(
 ) -> Candidate:
     """Return the result of `deliveries`, in order. `changes` and `paths` are the parent's."""
     replicas, committed_ids, latest = changes.replicas, changes.committed_ids, changes.blocks
-    missing_ids = set[str]()
+    missing_ids, unlabeled = set[str](), set(block_tables)
 
     def create_block(addition: Addition) -> HeldBlock:
         """A block without a holder gets one row, so that a later delivery can remove it."""
@@ -55,9 +55,11 @@ def create_candidate(
                 missing_ids.add(block_id)
                 return HeldBlock(block_id, path, 1, ())
         locations = block.locations if replicas.has_local_paths else ()
-        if (path, locations) == (block.path, block.locations):
+        table = block_tables.get(block_id, block.table)
+        if (path, locations, table) == (block.path, block.locations, block.table):
             return block
-        return HeldBlock(block_id, path, block.row_count, block.holders, locations)
+        unlabeled.discard(block_id)
+        return HeldBlock(block_id, path, block.row_count, block.holders, locations, table)
 
     blocks, obstacles, added_ids = latest, list[Obstacle](), list[bytes]()
     for delivery in deliveries:
@@ -69,8 +71,8 @@ def create_candidate(
     missing = [blocks[block_id] for block_id in missing_ids if block_id in blocks]
     if missing:
         blocks = blocks.apply_changes((block.id, None) for block in missing)
-    if block_tables:
-        labeled = ((key, blocks.get(key), table) for key, table in block_tables.items())
+    if unlabeled:
+        labeled = ((key, blocks.get(key), block_tables[key]) for key in unlabeled)
         blocks = blocks.apply_changes(
             (key, replace(block, table=table)) for key, block, table in labeled if block
         )

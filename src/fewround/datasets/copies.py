@@ -63,15 +63,16 @@ class HeldCopies:
             self.pieces, self.empty_ids = previous.pieces.copy(), previous.empty_ids.copy()
             self.under_replicated = previous.under_replicated.copy()
         workers = active._skipped_workers if active else files.keys() | known.keys()
+        whole = self.whole  # the batches have distinct blocks, so each reads the previous entries
         for batch in _partition_changes(self._iterate_changes(known, workers)):
             changed: dict[str, HeldBlock | None] = {}
             for worker, removed, added in batch:
                 self._remove_files(worker, removed, changed)
                 self._add_files(worker, added, changed)
             self._update_totals(changed)
-            self.whole = self.whole.apply_changes(changed.items())
-            self.whole = self.whole.share_buckets(latest) if latest else self.whole
-        self.empty_ids = +self.empty_ids
+            whole = whole.apply_changes(changed.items())
+            whole = whole.share_buckets(latest) if latest else whole
+        self.whole, self.empty_ids = whole, +self.empty_ids
 
     def iterate_whole_files(self, block: HeldBlock) -> Iterator[tuple[str, FileEntry]]:
         """Yield each worker and file that has `block` at one of its locations."""

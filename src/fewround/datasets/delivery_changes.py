@@ -2,12 +2,13 @@
 
 from collections.abc import Callable, Collection, Container, Iterable, Iterator
 from dataclasses import dataclass
+from itertools import chain
 
 from msgspec.structs import replace
 
 from fewround.datasets.globs import iterate_matches, match_globs
 from fewround.datasets.obstacles import Example, describe_path, report_examples
-from fewround.protocol.block_table import PackedBlocks, get_identity
+from fewround.protocol.block_table import Block, PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import Addition, Delivery
 from fewround.store.records import HeldBlock
@@ -35,19 +36,21 @@ def apply_delivery(
     Unless `delivery` is a full list, this takes time only for its entries and its globs' matches.
     """
     removed, unknown_ids = _find_removed_keys(parent, delivery)
-    kept = parent.entries.apply_changes((key, None) for key in removed)
     present, unstated = list[Example](), list[Example]()
     listed, new_count = set[str](), 0
     has_parent, is_replacement = bool(parent), delivery.is_full_list and bool(parent)
+    additions, changed_keys = delivery.additions, list[str]()
+    if is_replacement:
+        additions, changed_keys = _omit_unchanged_entries(parent, removed, additions)
     may_reinstate = delivery.previous is not None or "*" in delivery.reinstate
 
     def iterate_changes() -> Iterator[tuple[str, HeldBlock]]:
         nonlocal new_count
-        for addition in delivery.additions:
+        for addition in additions:
             known = parent.get(addition.block_id) if has_parent else None
             block = known or create_block(addition)
             key = get_identity(addition.block_id, addition.path, block.row_count)
-            is_kept = key not in removed if known else not block.row_count and key in kept
+            is_kept = bool(known or (not block.row_count and key in parent)) and key not in removed
             new_count += not is_kept
             if is_replacement:
                 listed.add(key)
@@ -64,12 +67,11 @@ def apply_delivery(
     def is_unstated(key: str, path: str) -> bool:
         return key in committed_ids and not match_globs(delivery.reinstate, [path])
 
-    entries = kept.apply_changes(iterate_changes())
-    has_repeats = len(entries) < len(kept) + new_count
+    entries = parent.entries.apply_changes(chain(dict.fromkeys(removed).items(), iterate_changes()))
+    has_repeats = len(entries) < len(parent) - len(removed) + new_count
     if is_replacement:
-        has_repeats = len(listed) < len(delivery.additions)
-        if len(listed) < len(entries):
-            entries = entries.apply_changes((key, None) for key in kept if key not in listed)
+        has_repeats = len(listed) + len(parent) - len(changed_keys) < len(delivery.additions)
+        entries = entries.apply_changes((key, None) for key in changed_keys if key not in listed)
     obstacles = [
         *report_examples(
             "invalid_change",
@@ -97,6 +99,22 @@ def apply_delivery(
         ),
     ]
     return AppliedDelivery(parent.replace_entries(entries), obstacles)
+
+
+def _omit_unchanged_entries(
+    parent: PackedBlocks[HeldBlock], removed: Container[str], additions: tuple[Addition, ...]
+) -> tuple[tuple[Addition, ...], list[str]]:
+    """Return the rest of a full list, and the identities of `parent` that it does not repeat.
+
+    One pass over `parent` is several times faster than a search for each entry.
+    """
+    paths, changed_keys = {item.block_id: item.path for item in additions}, []
+    for key, block in parent.entries.create_view(Block).iterate_items():
+        if paths.get(key) == block.path and key not in removed:
+            del paths[key]
+        else:
+            changed_keys.append(key)
+    return tuple(item for item in additions if item.block_id in paths), changed_keys
 
 
 def _find_removed_keys(

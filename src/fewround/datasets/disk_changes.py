@@ -4,13 +4,14 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from itertools import chain, islice, product
 from typing import Any, Literal, get_args
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.globs import get_literal_prefix, iterate_matches, match_globs
 from fewround.datasets.path_index import PathIndex
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.key_sets import update_keys
+from fewround.packed_map import PackedMap
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.records import HeldBlock
 
@@ -58,7 +59,7 @@ class DiskChanges:
         elif not (committed_ids or blocks):  # every block is new, and a first commit has millions
             self._keys["new"], keys = active.whole.create_view(object), chain(active.pieces)
         else:
-            different_keys = active.whole.compare_keys(blocks.entries)
+            different_keys = _iterate_different_keys(active.whole, blocks)
             keys = chain(different_keys, active.under_replicated, active.pieces)
         while batch := dict.fromkeys(islice(keys, _BATCH_SIZE)):
             self._update_keys(batch)
@@ -68,7 +69,10 @@ class DiskChanges:
 
     def iterate_held(self, kind: Kind) -> Iterator[tuple[str, HeldBlock]]:
         """Yield the identities of `kind` that have an active file, each as the workers hold it."""
-        return self.replicas.active_blocks.select_items(self.get_keys(kind))
+        keys, active = self.get_keys(kind), self.replicas.active
+        if kind == "new" and not active.pieces and len(keys) == len(active.whole):
+            return active.whole.iterate_items()
+        return self.replicas.active_blocks.select_items(keys)
 
     def iterate_committed(self, kind: Kind) -> Iterator[tuple[str, HeldBlock]]:
         return ((key, self.blocks[key]) for key in self._keys[kind])
@@ -118,8 +122,9 @@ class DiskChanges:
     def _continues(self, previous: "DiskChanges") -> bool:
         """Return whether `previous` has these settings, and a subset of `committed_ids`."""
         known, dataset = previous.replicas.dataset, self.replicas.dataset
+        is_first = known.latest_snapshot is None and bool(previous.blocks)  # of the first commit
         return (
-            (known.latest_snapshot or "") in dataset.snapshots
+            (is_first or (known.latest_snapshot or "") in dataset.snapshots)
             and known.replica_count == dataset.replica_count
             and known.worker_local_paths == dataset.worker_local_paths
         )
@@ -175,6 +180,19 @@ class DiskChanges:
             locations = tuple(sorted({*locations, *committed.locations}))
         locations = locations if self.replicas.has_local_paths else ()
         return replace(committed, holders=holders, locations=locations)
+
+
+def _iterate_different_keys(
+    held: PackedMap[HeldBlock], blocks: PackedBlocks[HeldBlock]
+) -> Iterator[str]:
+    """Yield at least the keys whose entries differ in more than `table`, which `held` lacks."""
+    if not blocks.table_block_count or len(held) != len(blocks):
+        yield from held.compare_keys(blocks.entries)
+        return
+    pairs = zip(held.iterate_items(), blocks.entries.iterate_items(), strict=True)
+    for (held_key, held_block), (key, block) in pairs:
+        if astuple(held_block)[:-1] != astuple(block)[:-1]:
+            yield from (held_key, key)
 
 
 def _iterate_different_pieces(replicas: ReplicaIndex, previous: ReplicaIndex) -> Iterator[str]:

@@ -82,8 +82,9 @@ def _iterate_changes(
     keys = {name: key for key, block in dropped.items() for name in block.get_locations()}
     for key, old, new in entries.compare_entries(previous):
         if new and not old:
-            candidates = (keys.get(name, "") for name in new.get_locations()) if keys else ()
-            old = next((dropped.pop(other) for other in candidates if other in dropped), None)
+            if keys:
+                candidates = (keys.get(name, "") for name in new.get_locations())
+                old = next((dropped.pop(other) for other in candidates if other in dropped), None)
             kind: ChangeKind = "replaced" if old else "added"
             yield create_change("reinstated" if was_committed(key) else kind, new, old)
         elif new and old and new.path != old.path:
@@ -94,7 +95,7 @@ def _iterate_changes(
 def _truncate_changes(changes: Iterable[Change]) -> tuple[list[Change], Counter[str]]:
     """Return the first `changes`, and the number of the others by kind. Additions come last."""
     counts = Counter[str]()
-    first = TruncatedList[Change](lambda change: f"{change.kind == 'added':d}{change.path}")
+    first = TruncatedList[Change](lambda item: ("1" if item.kind == "added" else "0") + item.path)
     for change in changes:
         counts[change.kind] += 1
         first.add_item(change)
@@ -104,7 +105,7 @@ def _truncate_changes(changes: Iterable[Change]) -> tuple[list[Change], Counter[
 
 def create_change(kind: ChangeKind, block: HeldBlock, old: HeldBlock | None = None) -> Change:
     """Return the change to `block`, which renames or replaces `old`."""
-    fields, locations = (block.path, block.id, block.row_count), block.locations or UNSET
+    path, row_count, locations = block.path, block.row_count, block.locations or UNSET
     if old and kind != "renamed":
-        return Change(kind, *fields, None, old.id, old.row_count, locations)
-    return Change(kind, *fields, old.path if old else None, None, None, locations)
+        return Change(kind, path, block.id, row_count, None, old.id, old.row_count, locations)
+    return Change(kind, path, block.id, row_count, old.path if old else None, None, None, locations)

@@ -26,10 +26,13 @@ class PathIndex:
         index = previous._index if previous else KeyIndex(_IDENTITY_BYTES)
         removed, added = bytearray(), bytearray()
         for key, old, new in blocks.entries.compare_entries(known.entries):
-            old_names, new_names = _list_names(old), _list_names(new)
-            for name in old_names - new_names:
-                removed += _hash_name(name) + bytes.fromhex(key)
-            for name in new_names - old_names:
+            new_names = _list_names(new)
+            if old:
+                old_names = _list_names(old)
+                for name in old_names - new_names:
+                    removed += _hash_name(name) + bytes.fromhex(key)
+                new_names -= old_names
+            for name in new_names:
                 added += _hash_name(name) + bytes.fromhex(key)
         self._index: KeyIndex = index.remove_records(removed).add_records(added)
         self._repeated_hashes = self._index.find_repeated_keys(added)

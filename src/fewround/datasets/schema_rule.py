@@ -239,7 +239,12 @@ class SchemaChange:
     def _list_definitions(self, items: Iterable[tuple[str, HeldBlock]]) -> _FileDefinitions:
         """Omit the types that no model reads, unless the column is declared."""
         columns: _FileDefinitions = defaultdict(lambda: defaultdict(list))
-        for content in sorted({self._find_file_schema(*item) for item in items} - {b""}):
+        contents, schema_count = {b""}, len(set[bytes]().union(*self._schemas.values()))
+        for key, block in items:
+            contents.add(self._find_file_schema(key, block))
+            if len(contents) > schema_count:  # no file has another
+                break
+        for content in sorted(contents - {b""}):
             for name, definition in decode_schema(content).items():
                 if is_honoured(definition.stored_type) or name in self._declared:
                     columns[name][definition].append(content)

@@ -76,9 +76,9 @@ def select_plain_inventories(
     removals = set(resolution.delivery.removals if resolution.delivery else ())
     if (resolution.tables or dataset.table_state).tables:
         is_first = dataset.latest_snapshot is None and request.expect_rows is not None
-        labeled = removals.union(resolution.block_tables)
-        blocks = parent.entries.iterate_items()
-        if not (is_first or any(not (block.table or key in labeled) for key, block in blocks)):
+        plain_count = len(parent) - parent.table_block_count
+        labeled = map(parent.get, removals.union(resolution.block_tables) if plain_count else ())
+        if not (is_first or plain_count > sum(1 for block in labeled if block and not block.table)):
             return None
     plain = _select_plain_files(inventories)
     is_empty = not any(inventory.files for inventory in plain.values())

@@ -51,6 +51,7 @@ class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
         self.digest = 0
         self.row_digest = 0  # the sum of `hash_row_prefix`, modulo 2**64; paths do not matter
         self.empty_ids = Counter[str]()  # the ids of the blocks without rows
+        self.table_block_count = 0  # of the entries that name a Delta table
 
     def __len__(self) -> int:
         return len(self.entries)
@@ -84,6 +85,7 @@ class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
             if block:
                 table._add_to_totals(block, 1)
         table.empty_ids = +table.empty_ids
+        table.digest, table.row_digest = table.digest % 2**128, table.row_digest % 2**64
         return table
 
     def share_memory(self, other: PackedMap[Any]) -> Self:
@@ -94,10 +96,11 @@ class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
 
     def _add_to_totals(self, block: Block, sign: int) -> None:
         term = xxhash.xxh3_128_intdigest(f"{block.id}/{block.row_count}/{block.path}".encode())
-        self.digest = (self.digest + sign * term) % 2**128
-        row_hash = hash_row_prefix(block.id, block.row_count)
-        self.row_digest = (self.row_digest + sign * row_hash) % 2**64
+        self.digest += sign * term
+        self.row_digest += sign * hash_row_prefix(block.id, block.row_count)
         self.row_count += sign * block.row_count
+        if getattr(block, "table", ""):
+            self.table_block_count += sign
         if not block.row_count:
             self.empty_ids[block.id] += sign
 

@@ -1,6 +1,7 @@
 """The first items of lists that can have millions."""
 
 from collections.abc import Callable, Iterable
+from operator import itemgetter
 from typing import Generic, Self, TypeVar
 
 from fewround.protocol.commit import MAXIMUM_LISTED_FILE_COUNT, BlockLocation
@@ -16,7 +17,7 @@ class TruncatedList(Generic[_Item]):
     def __init__(self, get_key: Callable[[_Item], str]) -> None:
         self.item_count = 0
         self._get_key = get_key
-        self._items: list[_Item] = []
+        self._items: list[tuple[str, _Item]] = []  # each with its key
         self._sorted_count = 0
         self._last_key: str | None = None  # once the list is full
 
@@ -26,10 +27,11 @@ class TruncatedList(Generic[_Item]):
 
     def add_item(self, item: _Item) -> None:
         self.item_count += 1
-        if self._last_key is None or self._get_key(item) < self._last_key:
-            self._items.append(item)
+        key = self._get_key(item)
+        if self._last_key is None or key < self._last_key:
+            self._items.append((key, item))
             if len(self._items) >= self._sorted_count + _BATCH_SIZE:
-                self.list_items()
+                self._sort_items()
 
     def add_items(self, items: Iterable[_Item]) -> Self:
         for item in items:
@@ -37,12 +39,15 @@ class TruncatedList(Generic[_Item]):
         return self
 
     def list_items(self) -> list[_Item]:
-        self._items.sort(key=self._get_key)
+        self._sort_items()
+        return [item for _, item in self._items]
+
+    def _sort_items(self) -> None:
+        self._items.sort(key=itemgetter(0))
         del self._items[MAXIMUM_LISTED_FILE_COUNT:]
         self._sorted_count = len(self._items)
         if self._sorted_count == MAXIMUM_LISTED_FILE_COUNT:
-            self._last_key = self._get_key(self._items[-1])
-        return self._items
+            self._last_key = self._items[-1][0]
 
 
 def truncate_locations(locations: Iterable[BlockLocation] = ()) -> TruncatedList[BlockLocation]:
