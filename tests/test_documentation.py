@@ -57,6 +57,14 @@ def test_readme_links_to_every_page():
     assert [page.name for page in PAGES[1:] if f"(docs/{page.name})" not in readme] == []
 
 
+def test_journal_index_lists_every_decision_and_area_of_bugs():
+    journal = ROOT / "journal"
+    index = (journal / "README.md").read_text()
+    listed = set(re.findall(r"^[|-] \[.*?\]\((.*?)\)", index, re.M))
+    entries = [*journal.glob("*.md"), *(journal / "bugs").iterdir()]
+    assert {str(path.relative_to(journal)) for path in entries} - listed == {"README.md"}
+
+
 def test_commands_and_options_are_documented():
     options = [option for command in COMMANDS for option in list_options(command)]
     assert find_undocumented([*COMMANDS, *options]) == []
@@ -82,6 +90,16 @@ def test_documented_options_exist():
         "--peer-urls",
     }
     assert set(re.findall(r"(?<![\w-])--[a-z][a-z0-9-]*", text)) - options == other_programs_options
+
+
+def test_listed_checks_exist():
+    page = (ROOT / "tests" / "README.md").read_text()
+    paths = re.findall(r"`(\w+/(?:[\w/]+\.py)?)`", page)
+    assert paths and [path for path in paths if not (ROOT / "tests" / path).exists()] == []
+    source = "".join(path.read_text() for path in (ROOT / "tests" / "history").rglob("*.py"))
+    assert [
+        name for name in re.findall(r"`(check_\w+)`", page) if f"def {name}(" not in source
+    ] == []
 
 
 def test_python_methods_are_documented():

@@ -161,6 +161,21 @@ def test_plain_files_beside_a_table_need_one_row_count(workers):
     assert workers.commit_files("abc") == [2, 3, 10]
 
 
+def test_only_a_row_count_excludes_an_unlogged_file_beside_plain_files(workers):
+    """The file is in no log, so a plain shard's new file would leave the same disks."""
+    workers.write_month(1)
+    workers.write_plain_month(2, name="b")
+    assert workers.commit_files("ab", expect_rows=2) == [1, 2]
+    workers.write_month(3)
+    workers.open_table().delete("month = 3")
+    workers.copy_directory("a", "c")
+    workers.remove_log("c")
+    workers.vacuum_table()
+    workers.expire_versions()
+    assert workers.commit_files("abc", expect_rows=2) == {"unexpected_row_count"}
+    assert workers.commit_files("abc") == [1, 2, 3]
+
+
 def test_list_adds_the_first_plain_file_beside_a_table(workers):
     workers.write_month(1)
     workers.commit_files()

@@ -1,0 +1,181 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, what failed, and the choice. An entry describes the
+code as it was when it was written, so its module names and links to tests may be out of date. The [manual](../README.md#documentation)
+describes the present product. Add each new entry to this index, and mark the entries that it supersedes.
+
+## Commits and datasets
+
+| Decision | State |
+|---|---|
+| [Commits of explicit deliveries](explicit-commits.md) | Current |
+| [Delivery files, their uploads and the writer](delivery-files.md) | Current |
+| [The check for a forgotten commit, and hidden files](submission-check.md) | Current |
+| [The table resolver](table-resolver.md) | Current |
+| [A recorded row identity](row-identity.md) | Current |
+| [Expiry, reverts and the deletion of a dataset](dataset-history.md) | Current |
+| [Commits that visit only the changed files](block-tables.md) | Current, except that [Commits of explicit deliveries](explicit-commits.md) replaces the rules that read the tables |
+| [A commit's hashes as exchanges of the core](commit-exchanges.md) | Current |
+| [The hash index as runs on disk](hash-index.md) | Current, except that [A recorded row identity](row-identity.md) replaces the statistical tests |
+| [Finding repeated rows](repeated-rows.md) | Current, except that [A recorded row identity](row-identity.md) replaces the tests for legitimate repeats |
+| [Delta tables](delta-tables.md) | Current, except that [The table resolver](table-resolver.md) replaces the rules for commits and jobs |
+| [Retries, writers' layouts and remedies](retries-and-remedies.md) | Current, except that [Commits of explicit deliveries](explicit-commits.md) replaces the records of keys and the remedies |
+| [Blocks that differ from the snapshot in every commit](settled-blocks.md) | Superseded by [Commits of explicit deliveries](explicit-commits.md) |
+| [The rules of a commit](commit-rules.md) | Superseded by [Commits of explicit deliveries](explicit-commits.md) |
+
+## Nights and refits
+
+| Decision | State |
+|---|---|
+| [Models, runs and held deliveries](models-and-runs.md) | Current |
+| [Declared bounds, and the error of a young period](declared-bounds.md) | Current |
+| [Limits that catch a bad delivery](delivery-limits.md) | Current |
+| [What a refit promises its user](refit-interface.md) | Current, except that [Periods are declared](declared-periods.md) replaces the recognition of time factors |
+| [Stored sums for the nightly refit](stored-sums.md) | Current |
+| [Stored sums by segment, and the cost of a small file](segments.md) | Current |
+| [Full passes in idle time](idle-sums.md) | Current |
+| [Results that cost only their delivery](compact-manifests.md) | Current |
+| [The latency of a night](night-latency.md) | Current, except that [The hash index as runs on disk](hash-index.md) replaces the index of samples |
+
+## Columns and formulas
+
+| Decision | State |
+|---|---|
+| [One declared type, and one conversion](declared-column-types.md) | Current |
+| [Periods are declared](declared-periods.md) | Current |
+| [Saved fits are upgraded once, on loading](upgrade-of-saved-fits.md) | Current |
+| [Totals in CSV files](csv-totals.md) | Current |
+| [Binding a formula to the data](formula-binding.md) | Current |
+| [Splines](splines.md) | Current |
+| [The table of combinations](combinations.md) | Current |
+| [One schema for each snapshot](dataset-schema.md) | Current, except that [One declared type, and one conversion](declared-column-types.md) replaces the implicit conversions |
+| [The meaning of a column, in Parquet and in CSV](input-types.md) | Current, except that [One schema for each snapshot](dataset-schema.md) replaces the discovery of types, and [Totals in CSV files](csv-totals.md) the search for totals |
+| [The order of periods](periods.md) | Superseded by [Periods are declared](declared-periods.md) |
+
+## Estimation
+
+| Decision | State |
+|---|---|
+| [One Newton driver](newton-driver.md) | Current |
+| [The size of the pilot's sample, and one round against two](sampling-and-round-count.md) | Current |
+| [The pilot on unlike blocks, and convergence from hard starts](pilot-and-hard-starts.md) | Current |
+| [Two rounds with a heavy-tailed column](heavy-tails.md) | Current |
+| [Convergence from any start, and separation that is checked](line-search-and-separation.md) | Current |
+| [The study of pilots, and the defaults that follow from it](study.md) | Current |
+| [Probit, cloglog and the estimated shape](links-and-shape.md) | Current |
+| [The dispersion in the log-likelihood](likelihood-dispersion.md) | Current |
+| [Rows with zero weight or exposure in the degrees of freedom](degrees-of-freedom.md) | Current |
+| [Penalties, credibility and monotonic terms](penalties.md) | Current |
+| [Clustered errors without moving clusters](sandwich.md) | Current |
+
+## Selection and review
+
+| Decision | State |
+|---|---|
+| [Term tests, cross-validation and penalty paths](selection.md) | Current |
+| [Review: the dense check, evaluation without sorting, and offline verification](review.md) | Current |
+| [The report: effects from the design, and charts in percentages](report.md) | Current |
+| [The average level of a factor with credibility](average-level.md) | Current |
+| [Declared roles of a pure premium](declared-premium-roles.md) | Current |
+| [Which frame a result is of](frame-identity.md) | Current |
+| [One pass for profiles, and one for totals by group](profile-and-group-passes.md) | Current |
+| [What a pure premium compares](pure-premium.md) | Current, except that [Declared roles of a pure premium](declared-premium-roles.md) replaces the inferred roles and the check for leaks |
+
+## Workers
+
+| Decision | State |
+|---|---|
+| [The contract of a pass](pass-contract.md) | Current |
+| [The gradient and Hessian pass](kernel.md) | Current |
+| [Decoding Parquet](decoding.md) | Current |
+| [The column cache and its memory](column-cache.md) | Current |
+| [Columns on disk, and a commit that keeps its columns](columns-on-disk.md) | Current |
+| [Row layouts](row-layouts.md) | Current |
+| [One decode for each fit, and one for concurrent fits](one-decode.md) | Current |
+| [What jobs share, and a partial score in place of a round](shared-work.md) | Current |
+| [Thousands of small files](small-files.md) | Current |
+| [One LRU cache, one cache file format, one queue of idle work](caches.md) | Current |
+| [Using all cores of a worker](cores.md) | Current |
+| [Sharing a worker's cores and memory among jobs](priority.md) | Current, except that [Using all cores of a worker](cores.md) replaces the threads |
+| [One supervisor and one channel for child processes](supervisor.md) | Current |
+| [A worker's memory on wide files](worker-memory.md) | Current |
+| [Compiling once per machine](compilation.md) | Current |
+
+## Coordinators
+
+| Decision | State |
+|---|---|
+| [The coordinator's design](coordinator.md) | Current |
+| [Three exchanges for a loaded fit, and two for a night](three-exchanges.md) | Current |
+| [Moving cached rows to faster workers](assignment.md) | Current |
+| [A plan that changes by its difference](incremental-plan.md) | Current |
+| [The order of jobs on a busy cluster](scheduling.md) | Current |
+| [Probes, suspects and hedges](probes.md) | Current |
+| [Busy clusters and slow machines](stragglers.md) | Current |
+| [Brief absences, restarts and failovers on a busy cluster](restarts.md) | Current |
+| [Relay processes](relays.md) | Current |
+| [A standby that is ready to lead, and a lease that long work cannot lose](standby.md) | Current |
+| [The coordinator's time with 1,000 workers and 40,000 files](coordinator-speed.md) | Current |
+| [The leader's memory and stalls at 1.5 million files](leader-memory.md) | Current |
+| [How a client finds and follows the leader](client-failover.md) | Current |
+
+## The store and operations
+
+| Decision | State |
+|---|---|
+| [Five years of snapshots in 2 GiB](store-format.md) | Current |
+| [Leadership, fencing and a full store](store-leadership.md) | Current |
+| [An overload that outlasted a delay of etcd](etcd-overload.md) | Current |
+| [Faults that no node can observe](unobservable-faults.md) | Current |
+| [Format version 2](format-version-2.md) | Current |
+| [Upgrading to format version 3, and damaged input](format-version-3.md) | Current |
+| [Named tokens, roles and the audit log](access.md) | Current |
+| [Monitoring, and the files that restore a worker](monitoring.md) | Current, except that [Commits of explicit deliveries](explicit-commits.md) replaces the settled blocks that it counts |
+| [Running 800 workers on one machine](local-cluster.md) | Current |
+| [Generating the same bytes on every machine, quickly](synthetic-data.md) | Current |
+| [The start-up of a command](command-start-up.md) | Current |
+| [Reported behaviour that stays](unchanged-defaults.md) | Current, except that [One declared type, and one conversion](declared-column-types.md) replaces its rule for `float32` arithmetic |
+
+## Measurements and checks
+
+These decide nothing, and hold for the release that they examined.
+
+- [The known issues of 0.5.0](known-issues-0.5.0.md)
+- [Thirty nights of real input](thirty-nights.md)
+- [Checking the commit of deliveries](delivery-checks.md)
+- [The history checker](history-checker.md)
+- [Faults found by reading the coordinator and the worker](coordinator-audit.md)
+- [Review of the tests that changed for 0.5.0](changed-tests-0.5.0.md)
+- [The fault tests that release 0.6.0 changed](changed-tests-0.6.0.md)
+- [Failure scripts that release 0.6.0 outdates](outdated-scripts.md)
+- [The measurements of each release](release-measurements.md)
+- [Forty billion rows on 800 machines](full-size-run.md)
+- [The main job against the baseline](baseline.md)
+- [The peers' settings](peers.md)
+- [The costs of a fit outside its passes](fixed-costs.md)
+- [Cases that had become slower than in 0.3.0](regressions.md)
+- [What the fixes of 0.5.0 cost](correctness-costs.md)
+
+## Bugs
+
+Each entry is one bug of 0.5.0 or earlier, with its cause and its fix. Many of those fixes refined an inference that a later decision has
+replaced by a statement of the user.
+
+| Area | Its fixes |
+|---|---|
+| [Commits](bugs/commits) | Mostly superseded by [Commits of explicit deliveries](explicit-commits.md) |
+| [Delta tables](bugs/delta) | Mostly superseded by [The table resolver](table-resolver.md). Those of reading a log are current |
+| [The nightly script](bugs/nights) | Mostly superseded by [Models, runs and held deliveries](models-and-runs.md) |
+| [Repeated rows](bugs/repeated-rows) | Mostly superseded by [A recorded row identity](row-identity.md) |
+| [Pure premiums](bugs/pure-premium) | Mostly superseded by [Declared roles of a pure premium](declared-premium-roles.md) |
+| [Column types and time zones](bugs/column-types) | Current, except where [One declared type, and one conversion](declared-column-types.md) replaces them |
+| [Formulas and periods](bugs/formulas) | Current, except where [Periods are declared](declared-periods.md) replaces them |
+| [CSV files](bugs/csv) | Current, except where [Totals in CSV files](csv-totals.md) replaces them |
+| [Scans and Parquet files](bugs/files) | Current, except where [The check for a forgotten commit, and hidden files](submission-check.md) replaces them |
+| [Jobs and their faults](bugs/jobs) | Current, except where [The check for a forgotten commit, and hidden files](submission-check.md) replaces them |
+| [Commands, access and monitoring](bugs/operations) | Current, except where [Commits of explicit deliveries](explicit-commits.md) replaces them |
+| [Refits and their limits](bugs/refits) | Current, except where [Declared bounds, and the error of a young period](declared-bounds.md) replaces them |
+| [Estimation](bugs/estimation) | Current |
+| [Reports, tables and comparisons](bugs/reviews) | Current |
+| [The store](bugs/store) | Current |
+| [Lists of several finds](bugs/mixed) | See [the known issues of 0.5.0](known-issues-0.5.0.md) |
