@@ -64,6 +64,7 @@ def interrupt_pyarrow_overwrite(dataset):
 
 def deliver_policy_months(dataset, columns, path_template):
     """Each month has the same policies without identifiers, so most rows equal earlier ones."""
+    dataset.declare_settings("--row-identity", "none")
     portfolio, months = generate_policies(1).select(columns), []
     for month in range(1, 5):
         rate = 0.02 * np.exp(-0.01 * portfolio["age"].to_numpy())
