@@ -250,6 +250,40 @@ def test_history_is_bounded_and_its_jobs_are_deleted_with_it(portfolio):
     wait_until(lambda: sum(job["model"] == name for job in list_jobs(portfolio)) == 3)
 
 
+def test_expired_result_is_not_published_again(portfolio):
+    name, job_id = portfolio.get_name("a"), portfolio.load_fit("1").job_id
+    portfolio.run_delivery("2", create_rows(2))
+    portfolio.client.update_model(name, "claims ~ 1", keep_count=1)
+    portfolio.create_model("c")
+    results = portfolio.run("--snapshot", "1", "--atomic")
+    assert (results["a"]["job_id"], results["a"]["is_expired"]) == (job_id, True)
+    assert {result["status"] for result in results.values()} == {"published"}
+    shutil.rmtree(portfolio.output_directory)
+    words = portfolio.list_words("--snapshot", "1")
+    assert f"job {job_id}" in portfolio.cluster.run_command(*words, exit_code=1).stderr
+    assert [portfolio.get_path("1", model).exists() for model in "abc"] == [False, True, True]
+    assert portfolio.get_history() == {"2": "published"}
+    path = portfolio.cluster.configuration_path.with_name("coordinator.toml")
+    backup = "store", "backup", "--config", path
+    portfolio.cluster.run_command(*backup, portfolio.directory / "backup.zip")  # it is verified
+    portfolio.client.delete_model(name)
+    portfolio.cluster.run_command(*backup, portfolio.directory / "later.zip")
+    portfolio.create_model("a")
+    assert portfolio.run("--snapshot", "1")["a"]["job_id"] != job_id
+
+
+def test_jobs_of_replaced_results_expire_too(portfolio):
+    name = portfolio.get_name("a")
+    portfolio.client.update_model(name, max_rate_change=1e-9, keep_count=1)
+    portfolio.run_delivery("2", create_rows(2), exit_code=3)
+    portfolio.client.update_model(name, max_rate_change=0.2)
+    portfolio.run("--snapshot", "2")
+    job_id = portfolio.run_delivery("3", create_rows(3))["a"]["job_id"]
+    wait_until(
+        lambda: [job["job_id"] for job in list_jobs(portfolio) if job["model"] == name] == [job_id]
+    )
+
+
 def test_published_file_is_never_overwritten(portfolio):
     content = portfolio.get_path("1").read_bytes()
     for formula, exit_code in ((FORMULA, 0), ("claims ~ 1", 1)):

@@ -152,6 +152,12 @@ def test_usual_ratio_adapts_to_a_lasting_change_within_three_nights():
     assert ratios == pytest.approx([1.0, 0.5**0.5, 0.5])
 
 
+@pytest.mark.parametrize(("ratio", "expected"), [(1.1, 1), (0.8, 0.8), (0.25, 0.5), (0, 0.5)])
+def test_first_accepted_anomaly_makes_no_ordinary_night_unusual(ratio, expected):
+    recent = [Delivery(row_count=1000, ratio=0.25)]
+    assert compute_usual_ratio(recent, 1000, ratio) == pytest.approx(expected)
+
+
 def test_one_accepted_anomaly_does_not_become_usual():
     odd = create_policies(3000, 1).eval("claims = 2 * claims")
     accepted, old = run_night(fit_claims(), {"odd": odd}), pd.concat([OLD, odd])

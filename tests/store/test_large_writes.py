@@ -67,3 +67,17 @@ async def test_next_leader_deletes_more_staged_blobs_than_one_transaction_holds(
             await repository.finish_job(status, b"{}", dict.fromkeys(range(300), b"entry"))
     async with open_repository(store):
         assert await read_entries(store, "assignments/") == {}
+
+
+@run_in_event_loop
+async def test_many_large_records_are_saved_and_replaced_in_one_write(create_store):
+    """An atomic run saves 90 results, each of which may name hundreds of deliveries."""
+    store = create_store()
+    async with open_repository(store) as repository:
+        for offset in (0, 1):
+            text = LARGE_TEXT[offset : offset + 100_000]
+            statuses = [replace(create_status(f"job{index}"), formula=text) for index in range(90)]
+            await repository._store.write({f"jobs/{job.job_id}/": job for job in statuses}, {})
+    async with open_repository(store) as repository:
+        assert repository.jobs == {job.job_id: job for job in statuses}
+        assert len(await read_entries(store, "jobs/")) == 2 * 90

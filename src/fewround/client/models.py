@@ -177,10 +177,14 @@ class ModelMethods(Connection):
         output_directory: str | os.PathLike[str] | None = None,
         on_result: Callable[[Document], None] | None = None,
     ) -> Document:
-        """Return the finished `run`. Each published result is exported as soon as it exists."""
+        """Return the finished `run`. Each published result is exported as soon as it exists.
+
+        If an export fails, its error is raised after those of the other models were tried.
+        """
         path = f"/v1/runs/{quote_segment(run['run_id'])}?wait={_POLL_SECONDS}"
         finished: set[str] = set()
         reported: dict[str, str | None] = {}
+        errors: list[ClientError | OSError] = []
         while True:
             for result in run["results"]:
                 name, message = result["model"], result["message"]
@@ -191,20 +195,32 @@ class ModelMethods(Connection):
                 elif name not in finished:
                     finished.add(name)
                     if result["status"] == "published" and output_directory is not None:
-                        self._export_result(result, output_directory)
+                        try:
+                            self._export_result(result, output_directory)
+                        except (ClientError, OSError) as error:
+                            if getattr(error, "code", None) == "unreachable":
+                                raise
+                            errors.append(error)
                     if on_result:
                         on_result(result)
             if run["status"] != "running":
-                return run
+                break
             run = self._send_request("GET", path) | {"commit": run["commit"]}
+        for other in errors[1:]:
+            self._on_notice(f"Error: {other}")
+        if errors:
+            raise errors[0]
+        return run
 
     def _export_result(self, result: Document, directory: str | os.PathLike[str]) -> None:
         from pathlib import Path
 
-        from fewround.client.night_directories import write_published_result
+        from fewround.client.night_directories import has_job_result, write_published_result
 
-        content = self.download_model_result(result["model"], result["delivery"])
         path = Path(directory, result["model"], f"{result['delivery']}.json")
+        if result["is_expired"] and has_job_result(path, result["job_id"]):
+            return
+        content = self.download_model_result(result["model"], result["delivery"])
         if not write_published_result(path, content):
             self._on_notice(f"{path} keeps an earlier fit of the same model and snapshot.")
 

@@ -49,6 +49,10 @@ def write_published_result(path: Path, content: bytes) -> bool:
     )
 
 
+def has_job_result(path: Path, job_id: str) -> bool:
+    return (_read_fit(path)[1] or {}).get("job_id") == job_id
+
+
 def read_new_nights(
     directory: str | os.PathLike[str], history: Sequence[_Document], keep_count: int
 ) -> Iterator[_Document]:

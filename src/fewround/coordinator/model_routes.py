@@ -74,7 +74,13 @@ async def _import_result(request: web.Request, leader: Leader) -> web.Response:
 async def _get_document(request: web.Request, leader: Leader) -> web.Response:
     name = records.get_model(leader.repository, request.match_info["name"]).name
     delivery = request.match_info["delivery"]
-    result = records.find_result(leader.repository, name, delivery)
+    result = await records.load_result(leader.repository, name, delivery)
+    if result and result.is_expired:
+        raise ApiError(
+            "not_found",
+            f"Model {name!r} has published job {result.job_id} for delivery {delivery!r}, and that "
+            "result has expired from the store. Copy its file from its run's output directory.",
+        )
     if result is None or result.status not in ("published", "held"):
         raise ApiError(
             "not_found",

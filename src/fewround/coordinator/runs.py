@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import takewhile
 from typing import TypeVar
 
 import msgspec
@@ -70,6 +71,7 @@ class _ActiveRun:
     early_jobs: dict[str, _EarlyJob]  # by model
     job_ids: dict[str, str] = field(default_factory=dict)
     results: dict[str, ModelResult] = field(default_factory=dict)  # those that are saved
+    expired_results: dict[str, ModelResult] = field(default_factory=dict)  # of its delivery
     saved: defaultdict[str, asyncio.Event] = field(
         default_factory=lambda: defaultdict(asyncio.Event)
     )
@@ -151,7 +153,7 @@ class RunService:
         for name in models:
             with suppress(StoreFullError):  # the next run deletes them
                 for job_id in await self.models.delete_expired_results(name):
-                    with suppress(ApiError):  # a client has deleted it
+                    with suppress(ApiError):  # a client has deleted it, or a run needs it
                         await self._jobs.delete_job(job_id, event="job_expired")
 
     def _find_run(self, run_id: str) -> RunRecord | None:
@@ -334,7 +336,9 @@ class RunService:
         repository, request, target = self._repository, run.record.request, run.record.target
         await self._wait_for_earlier_runs(run, name)
         await _retry_while_full(run, partial(self.models.locate_imports, name))
-        existing = records.find_result(repository, name, target.delivery)
+        existing = await records.load_result(repository, name, target.delivery)
+        if existing and existing.is_expired:
+            run.expired_results[name] = existing
         if existing and existing.status == "held" and existing.job_id == request.accept_job:
             accept = partial(self.models.accept_job, existing.job_id or "", run.record.submitter)
             existing = (await _retry_while_full(run, partial(accept, [name])))[0]
@@ -375,9 +379,8 @@ class RunService:
         have replaced the files that it lacks.
         """
         target = run.record.target
-        for other in list(self._active.values()):
-            if other is run:
-                return
+        earlier_runs = list(takewhile(lambda other: other is not run, self._active.values()))
+        for other in reversed(earlier_runs):  # once the last has ended, so have most others
             while name in other.record.request.models and name not in other.results:
                 earlier = other.record.target
                 history = records.list_results(self._repository, name)
@@ -439,7 +442,9 @@ class RunService:
             self._check_serving()
             results = [await self._judge_fit(fit, target) for fit in fits]
             stored = [
-                records.find_result(repository, item.model, target.delivery) for item in results
+                records.find_result(repository, item.model, target.delivery)
+                or run.expired_results.get(item.model)
+                for item in results
             ]
             results = decisions.merge_results(stored, results, time.time())
             pairs = zip(results, stored, strict=True)

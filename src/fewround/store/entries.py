@@ -14,7 +14,7 @@ from fewround.store.interface import StoreCorruptionError, StoreFormatError
 from fewround.store.records import HEAD_KEY, STORE_FORMAT_VERSION, Head
 
 CHUNK_BYTES = 256 * 2**10
-_MAXIMUM_INLINE_BYTES = 128 * 2**10  # a larger record is stored in an overflow blob
+MAXIMUM_INLINE_BYTES = 128 * 2**10  # a larger record is stored in an overflow blob
 _OVERFLOW_SEPARATOR = "#"  # follows the record's key, so that one range has it and its blob
 _MARKER = b"\xc1"  # begins no MessagePack value, and thus no record of formats 1 to 3
 _CHECKSUM_BYTES = 8
@@ -45,10 +45,12 @@ def decode_head(content: bytes) -> Head:
     return _decode_payload(HEAD_KEY, content, Head)
 
 
-def encode_record(key: str, payload: bytes) -> tuple[bytes, dict[str, bytes]]:
+def encode_record(
+    key: str, payload: bytes, inline_bytes: int = MAXIMUM_INLINE_BYTES
+) -> tuple[bytes, dict[str, bytes]]:
     """Return the value for the MessagePack `payload`, and its overflow blob by prefix, if any."""
     blobs = {}
-    if len(payload) > _MAXIMUM_INLINE_BYTES:
+    if len(payload) > inline_bytes:
         prefix = f"{key}{_OVERFLOW_SEPARATOR}{secrets.token_hex(8)}/"
         blobs[prefix] = zstandard.ZstdCompressor(write_checksum=True).compress(payload)
         payload = _MARKER + prefix.encode()

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from fewround.protocol.datasets import StoreRevision
 from fewround.store.audit_lines import AuditLine, audit_logger, copy_pending_line, log_pending_line
 from fewround.store.entries import (
+    MAXIMUM_INLINE_BYTES,
     decode_head,
     decode_records,
     decompress_blobs,
@@ -34,10 +35,17 @@ from fewround.store.interface import (
     StoreUnavailableError,
     get_prefix_stop,
 )
-from fewround.store.records import HEAD_KEY, LEADERSHIP_PREFIX, STORE_FORMAT_VERSION, Head
+from fewround.store.records import (
+    BLOB_PREFIXES,
+    HEAD_KEY,
+    LEADERSHIP_PREFIX,
+    STORE_FORMAT_VERSION,
+    Head,
+)
 
 BLOB_PAGE_SIZE = 64
 _RECORD_PAGE_SIZE = 4096
+_MAXIMUM_OPERATION_COUNT = 120  # etcd allows 128 in a transaction, with the head and the fence
 _WINDOW_LOG = 27  # 128 MiB: a round's block lists match those of the round before
 
 _Record = TypeVar("_Record")
@@ -149,24 +157,26 @@ class FencedStore:
         """Write `records` and new `blobs` (compressed, by prefix). Calls must not overlap.
 
         Chunks that exceed one transaction are written first and listed in the head. The records
-        that make them reachable are in the last transaction.
+        that make them reachable are in the last transaction. Likewise, the head lists the unused
+        blobs whose deletions exceed it, and the next write deletes them.
         """
-        values, overflow = dict[str, bytes](), dict[str, bytes]()
-        for key, record in records.items():
-            values[key], record_blobs = encode_record(key, msgspec.msgpack.encode(record))
-            overflow |= record_blobs
+        values, overflow = _encode_records(records)
         blobs, use_reserve = {**blobs, **overflow}, use_reserve or not values
         replaced = {x: self._overflow_prefixes[x] for x in values if x in self._overflow_prefixes}
         *staged, last = group_entries(split_blobs(blobs), sum(map(len, values.values())))
         if last and len(last) + len(values) > MAXIMUM_WRITE_KEY_COUNT:
             staged, last = [*staged, last], {}
+        deletions = [key for key in deleted_prefixes if not key.startswith(BLOB_PREFIXES)]
+        unused = [*(x for x in deleted_prefixes if x.startswith(BLOB_PREFIXES)), *replaced.values()]
+        free_count = max(_MAXIMUM_OPERATION_COUNT - len(last) - len(values) - len(deletions), 0)
         await self._delete_staged_blobs()
         try:
             for chunks in staged:
                 await self._write_transaction(chunks, staged_prefixes=tuple(blobs))
             await self._write_transaction(
                 last | values,
-                [*deleted_prefixes, *replaced.values()],
+                [*deletions, *unused[:free_count]],
+                staged_prefixes=tuple(unused[free_count:]),
                 use_reserve=use_reserve,
                 audit_line=copy_pending_line(),
             )
@@ -206,6 +216,19 @@ class FencedStore:
         values = values | {HEAD_KEY: encode_head(head)}
         await self._store.write(self._number, values, deleted_prefixes, use_reserve=use_reserve)
         self.head = head
+
+
+def _encode_records(records: Mapping[str, object]) -> tuple[dict[str, bytes], dict[str, bytes]]:
+    """Return the values of `records`, which together fit in one write, and their overflow blobs."""
+    payloads = {key: msgspec.msgpack.encode(record) for key, record in records.items()}
+    inline_bytes = MAXIMUM_INLINE_BYTES
+    if sum(map(len, payloads.values())) > MAXIMUM_WRITE_BYTES:
+        inline_bytes = min(inline_bytes, MAXIMUM_WRITE_BYTES // (2 * len(payloads)))
+    values, overflow = dict[str, bytes](), dict[str, bytes]()
+    for key, payload in payloads.items():
+        values[key], blobs = encode_record(key, payload, inline_bytes)
+        overflow |= blobs
+    return values, overflow
 
 
 def create_head() -> Head:

@@ -90,8 +90,10 @@ class RecordRepository:
         compressed = {key: await compress_blob(content) for key, content in blobs.items()}
         await self._store.write(records, compressed, deleted_prefixes, use_reserve=use_reserve)
         for prefix, cached in self._records.items():
-            deleted = tuple(deleted_prefixes)
-            for key in [key for key in cached if (prefix + key).startswith(deleted)]:
+            deleted = tuple(
+                key[len(prefix) :] for key in deleted_prefixes if key.startswith(prefix)
+            )
+            for key in [key for key in cached if key.startswith(deleted)] if deleted else ():
                 del cached[key]
             cached |= {
                 key[len(prefix) :]: records[key] for key in records if key.startswith(prefix)

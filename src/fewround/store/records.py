@@ -40,6 +40,7 @@ ASSIGNMENT_PREFIX = "assignments/"  # + log id/index/: see `coordinator.manifest
 CHANGE_PREFIX = "changes/"  # + name/sequence/: BlockChanges
 IDENTITY_PREFIX = "identities/"  # + name/sequence/: the identities added, 16 bytes each
 IMPORT_PREFIX = "imports/"  # + model/digest of the delivery's name and job id/: a result document
+EXPIRED_PREFIX = "expired/"  # + model/digest of the delivery's name/: a published ModelResult
 
 BLOB_PREFIXES = (
     SUBMISSION_PREFIX,
@@ -48,6 +49,7 @@ BLOB_PREFIXES = (
     CHANGE_PREFIX,
     IDENTITY_PREFIX,
     IMPORT_PREFIX,
+    EXPIRED_PREFIX,
 )
 
 
@@ -62,7 +64,9 @@ class Head(Struct, frozen=True, kw_only=True):
     term_id: str = ""
     epoch: int = 0
     revision: int = 0
-    staged_prefixes: tuple[str, ...] = ()  # blobs of a write that has not finished
+    staged_prefixes: tuple[
+        str, ...
+    ] = ()  # blobs that no record refers to, as in an unfinished write
     written_at: float = 0.0
     newer_node: str = ""  # a node that has seen a later state, until the store is confirmed
     audit_line: dict[str, Any] | None = None  # of the last write; see `audit_lines`

@@ -13,9 +13,11 @@ from fewround.store.records import (
     CHANGE_PREFIX,
     DATASET_PREFIX,
     DELIVERY_PREFIX,
+    EXPIRED_PREFIX,
     HEAD_KEY,
     IDENTITY_PREFIX,
     JOB_PREFIX,
+    MODEL_PREFIX,
     MODEL_RESULT_PREFIX,
     RECORD_TYPES,
     RESULT_PREFIX,
@@ -59,7 +61,9 @@ def verify_entries(entries: Mapping[str, bytes], *, allow_damaged_results: bool 
     if missing := expected - found:
         raise StoreCorruptionError(min(missing), "it is missing")
     # An assignment log keeps the entries of deleted jobs while another job uses it.
-    if orphans := {x for x in found - expected if not x.startswith(ASSIGNMENT_PREFIX)}:
+    expired = (f"{EXPIRED_PREFIX}{model.name}/" for model in records[MODEL_PREFIX].values())
+    unreferenced = (ASSIGNMENT_PREFIX, *expired)
+    if orphans := {x for x in found - expected if not x.startswith(unreferenced)}:
         raise StoreCorruptionError(min(orphans), "the record that refers to it is missing")
 
 

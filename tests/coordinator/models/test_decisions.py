@@ -148,6 +148,17 @@ def test_default_history_is_bounded_in_count_and_in_bytes(byte_count, expected):
     assert decisions.expire_results(history, 110, ())[0] == history[:10]
 
 
+def test_backfill_stays_until_as_many_later_results_are_recorded():
+    history = [
+        create_result(number, recorded_at=time) for number, time in enumerate([4, 5, 1, 2, 3])
+    ]
+    assert decisions.expire_results(history, 2, ())[0] == [history[2]]
+    history.append(create_result(5, recorded_at=6))
+    assert [result.delivery for result in decisions.expire_results(history, 2, ())[0]] == list(
+        "023"
+    )
+
+
 def test_nights_sort_by_their_numbers():
     names = ["2", "2.5", "10", "2030-1-9", "2030-01-10", "night-9", "night-10"]
     assert sorted(set(names), key=split_night_name) == names

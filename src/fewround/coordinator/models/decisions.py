@@ -109,14 +109,20 @@ def plan_fit(model: ModelRecord, previous: ModelResult | None, is_new_fit: bool)
     return FitPlan(model, previous, is_refit)
 
 
+def format_job_key_prefix(model: ModelRecord, delivery: str | None = None) -> str:
+    """Return the start of the keys of the model's jobs, or of those for `delivery`."""
+    return f"run-{model.id}-{xxhash.xxh3_64_hexdigest(delivery.encode()) if delivery else ''}"
+
+
 def compute_job_key(plan: FitPlan, target: RunTarget) -> str:
     """Return an idempotency key that changes exactly if the job's result could."""
     model, previous_job_id = plan.model, plan.previous and plan.previous.job_id
     fields = (
-        *(model.id, model.version, model.max_rate_change, model.max_delivery_ratio),
+        *(model.version, model.max_rate_change, model.max_delivery_ratio),
         *(target.delivery, target.snapshot, previous_job_id, plan.is_refit),
     )
-    return f"run-{xxhash.xxh3_128_hexdigest(msgspec.json.encode(fields))}"
+    digest = xxhash.xxh3_128_hexdigest(msgspec.json.encode(fields))
+    return f"{format_job_key_prefix(model, target.delivery)}-{digest}"
 
 
 def create_submission(
@@ -217,6 +223,11 @@ def judge_result(
         + (f" Largest in {files}." if (files := describe_causes(limit)) else "")
         for limit in broken
     ]
+    usual_ratio = changes and changes.new_blocks and changes.new_blocks.usual_ratio
+    if usual_ratio and usual_ratio != 1 and any(item.name == "delivery_ratio" for item in broken):
+        sentences.append(
+            f"The delivery ratio compares actual/expected with its usual value, {usual_ratio:.2f}."
+        )
     if plan.previous and plan.previous.snapshot not in dataset.snapshots:
         sentences.append(
             f"The store has no snapshot with the rows of the previous result "
@@ -314,19 +325,20 @@ def expire_results(
 ) -> tuple[list[ModelResult], list[ModelResult]]:
     """Return the results beyond the latest `keep_count` of the sorted `history`, and the rewritten.
 
+    The `keep_count` that were recorded last stay too, so that a backfill's result can be exported.
     The latest published result, later holds and `needed_deliveries` never expire. An earlier
     hold loses only its document, because a delayed run may still ask for its delivery.
     """
-    if keep_count is None:
-        totals = accumulate(result.byte_count for result in history[::-1][:DEFAULT_KEEP_COUNT])
-        keep_count = max(sum(total <= DEFAULT_KEEP_BYTES for total in totals), 1)
+    orders = history, sorted(history, key=lambda result: result.recorded_at)
+    latest = {item.delivery for order in orders for item in _select_latest(order, keep_count)}
     published = find_previous_result(history)
     first_later_index = history.index(published) + 1 if published else 0
     holders = {hold.holder.delivery for hold in list_open_holds(history)}
     expired = {
         result.delivery: result
-        for index, result in enumerate(history[:-keep_count])
-        if result is not published
+        for index, result in enumerate(history)
+        if result.delivery not in latest
+        and result is not published
         and not (result.delivery in holders and (index >= first_later_index or not result.job_id))
         and result.delivery not in needed_deliveries
     }
@@ -347,6 +359,13 @@ def expire_results(
         if kept != result:
             rewritten.append(kept)
     return list(expired.values()), rewritten
+
+
+def _select_latest(results: Sequence[ModelResult], keep_count: int | None) -> Sequence[ModelResult]:
+    if keep_count is None:
+        totals = accumulate(result.byte_count for result in results[::-1][:DEFAULT_KEEP_COUNT])
+        keep_count = max(sum(total <= DEFAULT_KEEP_BYTES for total in totals), 1)
+    return results[-keep_count:]
 
 
 def find_night_conflict(

@@ -100,5 +100,6 @@ class ChangeTrace:
     def _record_end(self) -> None:
         if not (self._present_ids or self.missing_ids):
             self.end_sequence = self.sequence
+            self.added_ids = frozenset()
             self._suspect_ids.clear()
             self.former_ids.clear()

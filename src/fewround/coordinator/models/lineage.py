@@ -154,7 +154,8 @@ class Lineage:
                 missing_ids = set(step.removed if includes_removals else ())
                 trace = ChangeTrace(first, added_ids, missing_ids, set(step.removed))
                 self._traces.put_value(key, trace)
-            for later, record in list(dataset.snapshots.items()):
+            is_behind = trace.end_sequence is None and trace.sequence < sequence
+            for later, record in list(dataset.snapshots.items()) if is_behind else ():
                 if trace.end_sequence is None and trace.sequence < record.sequence <= sequence:
                     trace.apply_step(record.sequence, await self._load_step(dataset, later))
         return trace.covers_snapshot(sequence)

@@ -6,7 +6,11 @@ import msgspec
 
 from fewround.coordinator import catalog
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.models.decisions import find_previous_result, sort_results
+from fewround.coordinator.models.decisions import (
+    find_previous_result,
+    format_job_key_prefix,
+    sort_results,
+)
 from fewround.errors import abbreviate_names, suggest_match
 from fewround.protocol.api import JobStatus
 from fewround.protocol.models import ModelRecord, ModelResult, RunRecord
@@ -14,6 +18,7 @@ from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
 from fewround.store.record_repository import serialize_write
 from fewround.store.records import (
+    EXPIRED_PREFIX,
     IMPORT_PREFIX,
     MODEL_PREFIX,
     MODEL_RESULT_PREFIX,
@@ -25,7 +30,7 @@ from fewround.store.records import (
 from fewround.store.repository import Repository
 
 _FINISHED_RUN_COUNT = 32  # of each dataset; a client needs its run only until it has the results
-_DELETION_BATCH_SIZE = 40  # results in one transaction, each with up to two prefixes
+_DELETION_BATCH_SIZE = 30  # runs or results in one transaction, each with up to three operations
 
 
 def list_models(repository: Repository, dataset: str | None = None) -> list[ModelRecord]:
@@ -57,6 +62,14 @@ def find_result(repository: Repository, model: str, delivery: str) -> ModelResul
     return repository.get_records(MODEL_RESULT_PREFIX).get(key)
 
 
+async def load_result(repository: Repository, model: str, delivery: str) -> ModelResult | None:
+    """Return the result of the model's history, or else a published one that has expired."""
+    if result := find_result(repository, model, delivery):
+        return result
+    content = await repository.read_blob(_format_expired_key(model, delivery))
+    return msgspec.msgpack.decode(content, type=ModelResult) if content else None
+
+
 def list_dataset_results(repository: Repository, dataset: str) -> list[ModelResult]:
     """Return the results of all of the dataset's models, in any order."""
     names = {model.name for model in list_models(repository, dataset)}
@@ -85,13 +98,38 @@ def has_later_result(repository: Repository, job: JobStatus) -> bool:
 
 def index_retained_jobs(repository: Repository) -> dict[str, str]:
     """Return the model of each job that must not be deleted, by job id."""
-    run_ids = {run.run_id for run in list_runs(repository) if run.results is None}
-    jobs = repository.jobs.values() if run_ids else ()
-    return {job.job_id: job.model for job in jobs if job.model and job.request_id in run_ids} | {
+    prefixes = {  # an unfinished run may also use the job of an earlier one
+        format_job_key_prefix(get_model(repository, name), run.target.delivery)
+        for run in list_runs(repository)
+        if run.results is None
+        for name in run.request.models
+    }
+    return {
+        job.job_id: job.model
+        for job in (repository.jobs.values() if prefixes else ())
+        if job.model and (job.idempotency_key or "").rpartition("-")[0] in prefixes
+    } | {
         result.job_id: result.model
         for result in repository.get_records(MODEL_RESULT_PREFIX).values()
         if result.status in ("published", "held") and not result.is_imported
     }
+
+
+def list_expired_jobs(repository: Repository, model: ModelRecord, last_sequence: int) -> list[str]:
+    """Return the model's jobs that no result has, of the snapshots up to `last_sequence`.
+
+    They include those of replaced results, and those that an earlier leader did not delete.
+    """
+    kept_ids = {result.job_id for result in list_results(repository, model.name)}
+    snapshots, prefix = repository.datasets[model.dataset].snapshots, format_job_key_prefix(model)
+    return [
+        job.job_id
+        for job in repository.jobs.values()
+        if job.model == model.name
+        and (job.idempotency_key or "").startswith(prefix)
+        and job.job_id not in kept_ids
+        and snapshots[job.snapshot].sequence <= last_sequence
+    ]
 
 
 def list_result_snapshots(repository: Repository, dataset: str) -> dict[str, str]:
@@ -136,7 +174,7 @@ async def save_model(repository: Repository, model: ModelRecord) -> None:
 
 @serialize_write
 async def delete_model(repository: Repository, name: str) -> None:
-    prefixes = (MODEL_PREFIX, MODEL_RESULT_PREFIX, IMPORT_PREFIX)
+    prefixes = (MODEL_PREFIX, MODEL_RESULT_PREFIX, IMPORT_PREFIX, EXPIRED_PREFIX)
     await repository.write_records({}, [f"{prefix}{name}/" for prefix in prefixes])
 
 
@@ -161,22 +199,35 @@ async def save_results(
 
 @serialize_write
 async def delete_results(repository: Repository, results: Sequence[ModelResult]) -> None:
+    """Delete `results`. A published one leaves a blob, so that no run publishes another."""
     for start in range(0, len(results), _DELETION_BATCH_SIZE):
         batch = results[start : start + _DELETION_BATCH_SIZE]
         keys = [format_result_key(result.model, result.delivery) for result in batch]
-        await repository.write_records({}, [*keys, *_list_import_keys(batch)])
+        blobs = {
+            _format_expired_key(result.model, result.delivery): msgspec.msgpack.encode(
+                msgspec.structs.replace(result, is_expired=True)
+            )
+            for result in batch
+            if result.status == "published"
+        }
+        await repository.write_records({}, [*keys, *_list_import_keys(batch)], blobs=blobs)
 
 
 @serialize_write
 async def save_run(repository: Repository, run: RunRecord) -> None:
-    """Write `run`, and delete the dataset's oldest finished run beyond `_FINISHED_RUN_COUNT`."""
+    """Write `run`, and delete the dataset's oldest finished runs beyond `_FINISHED_RUN_COUNT`."""
     runs = list_runs(repository, run.request.dataset)
     expired = [other for other in runs if other.results is not None][:-_FINISHED_RUN_COUNT]
-    await repository.write_records({_format_run_key(run): run}, list(map(_format_run_key, expired)))
+    deleted_keys = list(map(_format_run_key, expired[:_DELETION_BATCH_SIZE]))
+    await repository.write_records({_format_run_key(run): run}, deleted_keys)
 
 
 def _format_run_key(run: RunRecord) -> str:
     return format_sequence_key(RUN_PREFIX, run.request.dataset, run.sequence)
+
+
+def _format_expired_key(model: str, delivery: str) -> str:
+    return EXPIRED_PREFIX + format_result_key(model, delivery).removeprefix(MODEL_RESULT_PREFIX)
 
 
 def _list_import_keys(results: Sequence[ModelResult]) -> set[str]:

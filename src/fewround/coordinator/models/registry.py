@@ -129,7 +129,7 @@ class ModelRegistry:
         """Add a night to the history. Only a published one replaces an unpublished result."""
         async with self.lock:
             model = records.get_model(self._repository, name)
-            existing = records.find_result(self._repository, name, night.delivery)
+            existing = await records.load_result(self._repository, name, night.delivery)
             if existing and (existing.status == "published" or not night.is_published):
                 return existing
             dataset = self._repository.datasets[model.dataset]
@@ -148,7 +148,8 @@ class ModelRegistry:
                 )
             result = replace(result, byte_count=len(night.content or ""), recorded_at=time.time())
             key, imports = format_import_key(result), {}
-            if night.content and await self._repository.read_blob(key) is None:
+            is_stored = existing and existing.is_imported and existing.job_id == result.job_id
+            if night.content and not is_stored:
                 imports[key] = night.content.encode()
             fields = {"model": name, "delivery": result.delivery, "status": result.status}
             with audit_write("result_imported", submitter=submitter.name, **fields):
@@ -213,7 +214,9 @@ class ModelRegistry:
             kept = {result.delivery for result in rewritten}
             deleted = [result for result in expired if result.delivery not in kept]
             await records.delete_results(self._repository, deleted)
-            return [result.job_id for result in expired if result.job_id and not result.is_imported]
+            if not expired:
+                return []
+            return records.list_expired_jobs(self._repository, model, expired[-1].position[0])
 
     async def _replace_model(
         self,

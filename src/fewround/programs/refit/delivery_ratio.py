@@ -65,7 +65,7 @@ def score_delivery(
     limit = NOISE_DEVIATION_COUNT**2 * fit.dispersion * variance / expected / expected
     bounds = bound_ratios(fit.model, ratios, np.array([limit]))
     lower, upper = widen_ratios(bounds, np.array([NOISE_DEVIATION_COUNT**2 * error_variance]))
-    usual_ratio = compute_usual_ratio(recent, result.row_count)
+    usual_ratio = compute_usual_ratio(recent, result.row_count, result.ratio)
     return replace(result, lower=lower.item(), upper=upper.item(), usual_ratio=usual_ratio)
 
 
@@ -75,11 +75,21 @@ def widen_ratios(bounds: FloatArray, squared_errors: FloatArray) -> FloatArray:
     return np.clip(bounds * np.exp([-errors, errors]), *RATIO_RANGE)
 
 
-def compute_usual_ratio(recent: Sequence[Delivery], row_count: int) -> float:
-    """Return the median of 1 and the similar nights' ratios, which one odd night cannot set."""
+def compute_usual_ratio(
+    recent: Sequence[Delivery], row_count: int, ratio: float | None = None
+) -> float:
+    """Return the median of 1 and the similar nights' ratios, which one odd night cannot set.
+
+    A median of an even count is between two ratios. It moves towards tonight's `ratio`, as far as
+    the one that is nearer to 1, since the other may be an accepted anomaly.
+    """
     smallest, largest = row_count / _SIMILAR_SIZE_FACTOR, row_count * _SIMILAR_SIZE_FACTOR
     logarithms = [math.log(x.ratio) for x in recent if smallest <= x.row_count <= largest]
-    return math.exp(statistics.median([0.0, *logarithms[-_SIMILAR_NIGHT_COUNT:]]))
+    logarithms = [0.0, *logarithms[-_SIMILAR_NIGHT_COUNT:]]
+    median = math.exp(statistics.median(logarithms))
+    middle = statistics.median_low(logarithms), statistics.median_high(logarithms)
+    lower, upper = sorted([median, math.exp(min(middle, key=abs))])
+    return median if ratio is None else min(max(ratio, lower), upper)
 
 
 def append_delivery(recent: Sequence[Delivery], blocks: NewBlocks | None) -> list[Delivery]:
