@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from playwright.sync_api import sync_playwright
 
+import fewround
 from fewround import Fit
 from tests.support.cluster import run_cluster
 from tests.support.fits import create_policies, fit_statsmodels
@@ -261,10 +262,39 @@ def test_comparison_page(results, open_report, width):
     assert page.locator("script, img, b").count() == 0
     assert page.get_by_role("status").inner_text().startswith("Both fits are complete and verified")
     assert find_card(page, "relativities", "age").locator("polyline").count() == 2
-    shifts = {row[0]: row[-1] for row in read_rows(page.locator("#coefficients"))}
+    shifts = {row[0]: row[-1] for row in read_rows(find_card(page, "coefficients", "by shift"))}
     old, new = Fit(first), Fit(second)
     expected = ((new.params - old.params) / old.bse)["fuel[T.petrol]"]
-    assert (shifts["fuel[T.petrol]"], shifts["log(density)"]) == (f"{expected:+.2f}", "added")
+    assert shifts["fuel[T.petrol]"] == f"{expected:+.2f}" and "log(density)" not in shifts
+    added = {row[0]: row[1] for row in read_rows(find_card(page, "coefficients", "Added"))}
+    assert added["log(density)"] == f"{new.params['log(density)']:.4g}"
+
+
+@pytest.mark.parametrize("is_comparison", [False, True])
+def test_desktop_has_no_phone_layout(open_report, is_comparison):
+    frame = create_policies()
+    frame["region"] = "Territory " + (frame.policy % 30).astype(str)
+    frame["cover"] = np.where(frame.power > 5, "comprehensive", "liability")
+    terms = "claims ~ region + cover + area * fuel"
+    first, second = (
+        fewround.fit(frame, formula, exposure="exposure") for formula in (terms, f"{terms} + code")
+    )
+    evaluation = fewround.evaluate(second, frame, baseline=first, cap=0.1, by="cover:fuel")
+    list_stacked_cards = """nodes => nodes
+        .filter(node => getComputedStyle(node).display === 'flex')
+        .map(node => node.closest('article').querySelector('h3').textContent)"""
+    page = (
+        open_report(first.document, second=second.document)
+        if is_comparison
+        else open_report(second.document, evaluation)
+    )
+    for width in (980, 1024, 1210, 1280, 1920):
+        page.set_viewport_size({"width": width, "height": 844})
+        assert page.locator("thead tr").evaluate_all(list_stacked_cards) == [], width
+        assert page.evaluate(UNREADABLE_TEXT) == []
+    page.set_viewport_size({"width": 390, "height": 844})
+    assert page.evaluate("document.documentElement.scrollWidth") <= 390
+    assert page.evaluate(UNREADABLE_TEXT) == []
 
 
 def test_page_without_evaluation_and_with_40000_unverified_blocks(results, open_report):

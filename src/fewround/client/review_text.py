@@ -20,6 +20,7 @@ from fewround.results.impact_text import (
 from fewround.results.premium_text import describe_pure_premium
 from fewround.results.summary_tables import (
     UNKNOWN_BLOCK_CHANGES,
+    list_setting_changes,
     tabulate_changes,
     tabulate_directories,
     tabulate_groups,
@@ -69,9 +70,8 @@ def format_comparison(comparison: FitComparison) -> str:
         for side, fit in sides.items()
     ]
     changes = [
-        f"The {key} changed from {_format_setting(change.first)}"
-        f" to {_format_setting(change.second)}."
-        for key, change in comparison.model_changes.items()
+        f"The {name} changed from {_format_setting(first)} to {_format_setting(second)}."
+        for name, first, second in list_setting_changes(comparison.model_changes)
     ]
     changes += [
         f"{entry.factor} has the references {entry.first!r} and {entry.second!r};"

@@ -3,7 +3,7 @@
 from fewround.model.design.design import Design, Roles
 from fewround.model.design.type_conflicts import has_conflict, pair_column_types
 from fewround.model.formula.combinations import Feature, find_conflict
-from fewround.model.formula.parser import parse_model
+from fewround.model.formula.parser import parse_model, parse_where
 from fewround.protocol.comparison import DevianceTest
 from fewround.protocol.results import FitResult, Manifest
 from fewround.protocol.schema import ColumnType
@@ -46,6 +46,24 @@ def compute_deviance_test(
         dispersion=larger.dispersion,
         statistic=statistic,
         p_value=float(chdtrc(degrees_of_freedom, statistic)),
+    )
+
+
+def have_same_holdout(first: tuple[FitResult, Design], second: tuple[FitResult, Design]) -> bool:
+    """Return whether both fits have a holdout deviance of the same rows, by the same formula."""
+
+    def describe_holdout(fit: FitResult, design: Design) -> list[object]:
+        roles, model = design.roles, design.specification
+        inputs = roles.response, roles.weights, parse_where(model.where), parse_where(model.holdout)
+        # A negative binomial is ranked by its log-likelihood, which is comparable across shapes.
+        settings = [model.family, model.power, fit.holdout and fit.holdout.row_count]
+        return [*settings, *(item and item.expression for item in inputs)]
+
+    return (
+        first[0].holdout is not None
+        and _have_same_rows(first[0].manifest, second[0].manifest)
+        and _have_same_readings(first[1].roles, second[1].roles)
+        and describe_holdout(*first) == describe_holdout(*second)
     )
 
 

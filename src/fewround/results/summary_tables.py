@@ -4,7 +4,7 @@
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 from msgspec import Struct
@@ -21,7 +21,7 @@ from fewround.protocol.results import (
 )
 
 if TYPE_CHECKING:  # `fewround fit` imports this module, and needs no comparison
-    from fewround.protocol.comparison import CoefficientChange, PathChange
+    from fewround.protocol.comparison import CoefficientChange, PathChange, SettingChange
 
 LISTED_DIRECTORY_COUNT = 40
 UNKNOWN_BLOCK_CHANGES = (
@@ -144,6 +144,25 @@ def tabulate_changes(coefficients: Sequence["CoefficientChange"]) -> Columns:
         (getattr(x, key) if x.second else "removed") if x.first else "added" for x in entries
     ]
     return columns | {key: Column(title, changes, style, has_fixed_style=True)}
+
+
+def list_setting_changes(
+    changes: Mapping[str, "SettingChange"],
+) -> list[tuple[str, object, object]]:
+    """Return each name with its two values, and for a table such as `terms`, each changed entry."""
+    entries: list[tuple[str, object, object]] = []
+    for key, change in changes.items():
+        first, second = change.first or {}, change.second or {}
+        if not (isinstance(first, dict) and isinstance(second, dict) and (first or second)):
+            entries.append((key, change.first, change.second))
+            continue
+        prefix = "term" if key == "terms" else f"{key} of"
+        entries += [
+            (f"{prefix} {name}", first.get(name), second.get(name))
+            for name in first | second
+            if first.get(name) != second.get(name)
+        ]
+    return entries
 
 
 def tabulate_directories(directories: Sequence["PathChange"]) -> Columns:

@@ -1,14 +1,16 @@
 """The page that compares two fits."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import Any
 
 from fewround.expressions.nodes import list_columns
-from fewround.protocol.comparison import FitComparison
+from fewround.model.design.saved import load_model
+from fewround.protocol.comparison import CoefficientChange, FitComparison
 from fewround.protocol.limits import list_broken_limits
 from fewround.protocol.results import FitResult
 from fewround.results.comparison import compare_fits
+from fewround.results.deviance_test import have_same_holdout
 from fewround.results.effects import NULL, Axis, FittedModel
 from fewround.results.inference_text import describe_inference, get_drift_unit, get_interval_name
 from fewround.results.report.charts import format_number
@@ -33,9 +35,10 @@ from fewround.results.report.refit_section import (
     has_previous_fit,
 )
 from fewround.results.report.run_sections import LISTED_BLOCK_COUNT, format_bound, format_time
+from fewround.results.report.validation_section import list_validation_figures
 from fewround.results.summary_tables import (
     UNKNOWN_BLOCK_CHANGES,
-    Columns,
+    list_setting_changes,
     tabulate_changes,
     tabulate_directories,
 )
@@ -60,6 +63,7 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
             f" dispersion: {format_number(test.dispersion)},"
             f" p-value: {format_p_value(test.p_value)})."
         )
+    statements += _compare_holdouts(first, second)
     if blocks is None:
         statements.append(UNKNOWN_BLOCK_CHANGES)
     else:
@@ -95,7 +99,7 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
         _describe_effects(
             FittedModel(first), FittedModel(second), _describe_intervals(first, second)
         ),
-        _describe_coefficients(columns),
+        _describe_coefficients(entries),
         _describe_data_changes(comparison),
     ]
     subtitle = f"First: job {first.job_id} · Second: job {second.job_id}"
@@ -103,6 +107,25 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
     sections = [section for section in sections if section.cards]
     formulas = list(dict.fromkeys(formulas))
     return Page("Comparison of two fits", subtitle, verdict, formulas, figures, sections)
+
+
+def _compare_holdouts(first: FitResult, second: FitResult) -> list[str]:
+    """Return a statement of both holdout scores, if both fits have a holdout."""
+    if first.holdout is None or second.holdout is None:
+        return []
+    if not have_same_holdout(*((fit, load_model(fit)[0]) for fit in (first, second))):
+        return ["The holdouts differ in rows, response, weights or family, and are not comparable."]
+    name, old, new = "deviance", first.holdout.deviance, second.holdout.deviance
+    if first.holdout.log_likelihood is not None and second.holdout.log_likelihood is not None:
+        name, old, new = (
+            "log-likelihood",
+            first.holdout.log_likelihood,
+            second.holdout.log_likelihood,
+        )
+    return [
+        f"The holdout {name} changes by {new - old:+z,.2f}, from {old:,.2f} in the first fit"
+        f" to {new:,.2f} in the second."
+    ]
 
 
 def _describe_fits(first: FitResult, second: FitResult, comparison: FitComparison) -> Section:
@@ -117,15 +140,16 @@ def _describe_fits(first: FitResult, second: FitResult, comparison: FitCompariso
             "Parameters": format_number(len(fit.coefficients)),
             "Deviance": format_number(fit.deviance, 7),
             "AIC": format_number(fit.aic, 7),
+            **list_validation_figures(fit),
             "Drift bound": f"{drift_bound} {get_drift_unit(fit)}",
             "Merged levels": format_number(len(fit.merged_levels)),
         }
 
     cards = [Card("First", fields=list_fields(first)), Card("Second", fields=list_fields(second))]
     rows = [
-        [key, *("–" if x is None else str(x) for x in (change.first, change.second))]
-        for key, change in comparison.model_changes.items()
-        if key != "formula"
+        [name, *("–" if value is None else str(value) for value in values)]
+        for name, *values in list_setting_changes(comparison.model_changes)
+        if name != "formula"
     ]
     rows += [
         [f"reference of {entry.factor}", str(entry.first), str(entry.second)]
@@ -239,16 +263,29 @@ def _has_value(value: Any, *axes: Axis) -> bool:
     )
 
 
-def _describe_coefficients(columns: Columns) -> Section:
+def _describe_coefficients(entries: Sequence[CoefficientChange]) -> Section:
+    """Return the coefficients of both fits, by the size of their change, and then the others."""
+    shared = [entry for entry in entries if entry.first and entry.second]
+    columns = tabulate_changes(shared)
     note = "A difference is the second estimate minus the first, on common references."
     key, axis_title = "difference", "Difference"
     if "shift" in columns:
         note += " A shift is that in standard errors of the first: a scale, and not a test."
         key, axis_title = "shift", "Shift in standard errors"
-    title = f"{len(columns[key].values):,} coefficients, by {key}"
-    return Section(
-        "coefficients", "Coefficients", note, [describe_shifts(title, columns, axis_title)]
-    )
+    title = f"{len(shared):,} coefficients, by {key}"
+    cards = [describe_shifts(title, columns, axis_title)] if shared else []
+    for kind, estimates in (
+        ("Added", {entry.name: entry.second for entry in entries if not entry.first}),
+        ("Removed", {entry.name: entry.first for entry in entries if not entry.second}),
+    ):
+        rows = [
+            [name, format_number(item.estimate), format_number(item.standard_error)]
+            for name, item in estimates.items()
+            if item
+        ]
+        table = Table(["Coefficient", "Estimate", "Std. error"], rows)
+        cards += [Card(f"{kind} coefficients", table, note=f"{len(rows):,}")] if rows else []
+    return Section("coefficients", "Coefficients", note, cards)
 
 
 def _describe_data_changes(comparison: FitComparison) -> Section:

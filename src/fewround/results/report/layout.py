@@ -7,6 +7,11 @@ from fewround.results.report.charts import LevelChart, LineChart, format_number
 from fewround.results.summary_tables import Column, Columns
 
 MAXIMUM_LABEL_WIDTH = 160  # in pixels; a longer label wraps
+# The following widths, in pixels, repeat those of `templates/report.css`.
+LEVEL_CHART_WIDTH = 212
+_HALF_CARD_WIDTHS = {"wide": 539, "medium": 426}  # of its content on the widest and narrowest page
+_SCROLLBAR_WIDTH = 17
+_LONG_ROW_COUNT = 25
 
 
 @dataclass(frozen=True)
@@ -43,6 +48,21 @@ class Card:
     fields: dict[str, str] = field(default_factory=dict)
     note: str = ""
     is_wide: bool = False
+
+    @property
+    def is_long(self) -> bool:
+        return self.table is not None and len(self.table.rows) > _LONG_ROW_COUNT
+
+    def choose_width(self) -> str:
+        """Return the CSS class that keeps the table's columns side by side on a desktop, if any.
+
+        A "wide" card always has a row to itself, and a "medium" one unless the page is widest.
+        """
+        if self.is_wide or (self.level_chart and self.table and self.table.get_label_length() > 16):
+            return "wide"
+        width = self.table.compute_width() if self.table else 0
+        width += LEVEL_CHART_WIDTH * bool(self.level_chart) + _SCROLLBAR_WIDTH * self.is_long
+        return next((name for name, limit in _HALF_CARD_WIDTHS.items() if width >= limit), "")
 
 
 @dataclass(frozen=True)

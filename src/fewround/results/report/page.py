@@ -10,7 +10,7 @@ from fewround.results.report.charts import format_number
 from fewround.results.report.comparison_page import describe_comparison
 from fewround.results.report.effect_sections import describe_relativities
 from fewround.results.report.impact_section import describe_impacts
-from fewround.results.report.layout import Card, Page, Section, Table, Verdict
+from fewround.results.report.layout import LEVEL_CHART_WIDTH, Card, Page, Section, Table, Verdict
 from fewround.results.report.model_sections import (
     describe_coefficients,
     describe_evaluations,
@@ -33,7 +33,7 @@ _ENVIRONMENT = jinja2.Environment(
     trim_blocks=True,
     undefined=jinja2.StrictUndefined,
 )
-_ENVIRONMENT.globals["zip"] = zip
+_ENVIRONMENT.globals |= {"zip": zip, "level_chart_width": LEVEL_CHART_WIDTH}
 
 
 def render_report(fit: FitResult, *evaluations: EvaluationResult) -> str:

@@ -15,9 +15,9 @@ def format_score(
     return {f"{prefix}log-likelihood".capitalize(): format_number(figures.log_likelihood, 6)}
 
 
-def describe_validation(fit: FitResult) -> list[Section]:
-    """Return the section, unless the fit has neither a holdout nor folds."""
-    figures, cards = {}, []
+def list_validation_figures(fit: FitResult) -> dict[str, str]:
+    """Return the figures of the fit's holdout and folds, by title."""
+    figures = {}
     if holdout := fit.holdout:
         figures["Holdout rows"] = format_number(holdout.row_count)
         figures |= format_score("Holdout ", holdout)
@@ -25,6 +25,13 @@ def describe_validation(fit: FitResult) -> list[Section]:
         figures["Holdout Gini"] = format_number(holdout.gini)
     if validation := fit.cross_validation:
         figures |= format_score("Cross-validated ", validation)
+    return figures
+
+
+def describe_validation(fit: FitResult) -> list[Section]:
+    """Return the section, unless the fit has neither a holdout nor folds."""
+    figures, cards = list_validation_figures(fit), []
+    if validation := fit.cross_validation:
         rows = [
             [str(index), format_number(fold.row_count), f"{fold.deviance:,.2f}"]
             for index, fold in enumerate(validation.folds)
