@@ -110,9 +110,9 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
         self, batch: EncodedBatch, rows: slice, scores: FloatArray
     ) -> FloatArray:
         """Return a column for each of `TOTAL_NAMES`. `add_rows` does not read the first."""
-        response = _read_rows(batch.response, rows)
-        weights = _read_rows(batch.weights, rows) if batch.weights else 1.0
-        exposure = _read_rows(batch.exposure, rows) if batch.exposure else 1.0
+        response = read_rows(batch.response, rows)
+        weights = read_rows(batch.weights, rows) if batch.weights else 1.0
+        exposure = read_rows(batch.exposure, rows) if batch.exposure else 1.0
         totals = np.empty((len(response), len(TOTAL_NAMES)))
         np.multiply(weights, exposure, out=totals[:, 1])
         np.multiply(weights, response, out=totals[:, 2])
@@ -139,7 +139,7 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
                 bands = _assign_bands(edges, get_entries(column).astype(np.float64), dtype)
                 bands = bands.take(column.values[rows])
             else:
-                bands = _assign_bands(edges, _read_rows(column, rows).copy(), dtype)  # writable
+                bands = _assign_bands(edges, read_rows(column, rows).copy(), dtype)  # writable
             if column.nulls is not None:
                 bands[column.nulls[rows]] = len(edges) + 1
             yield bands
@@ -167,5 +167,5 @@ def _list_aliases(edges: bytes, stored_dtype: np.dtype[Any]) -> FloatArray:
     return np.array([*aliases, None, None], np.float64)
 
 
-def _read_rows(column: Column, rows: slice) -> FloatArray:
+def read_rows(column: Column, rows: slice) -> FloatArray:
     return get_float_values(Column(column.kind, column.values[rows], column.dictionary))

@@ -31,6 +31,7 @@ from fewround.passes.binding.quantiles import compile_quantiles
 from fewround.passes.histograms import compile_histograms
 from fewround.passes.inference.sketch_buckets import compile_sketch
 from fewround.passes.layouts.cells import compile_cell_order
+from fewround.passes.review.impact_loops import compile_impact_loops
 from fewround.resources import count_usable_cores
 from fewround.storage.compilation import compile_metadata_parsers, compile_page_decoders
 
@@ -50,6 +51,7 @@ _STEPS = (
     compile_duplicates,
     compile_cell_order,
     compile_sketch,
+    compile_impact_loops,
 )
 _MAXIMUM_PROCESS_COUNT = 6
 _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}  # its idle threads spin after the import

@@ -52,20 +52,22 @@ def bind_fit_baseline(
     unit, divisor = _resolve_unit(own_roles, unit)
     # A rate per unit of exposure is the prediction at an exposure of 1.
     exposure = roles.exposure if is_default_unit or unit != "exposure" else None
+    has_own_exposure = exposure == own_roles.exposure or bool(
+        exposure and is_same_input(own_roles.exposure, exposure)
+    )
+    is_like_prediction = is_default_unit and has_own_exposure
+    exposure = None if is_like_prediction else exposure  # the batch has it already
     merged_roles = yield from merge_column_types(model.design, other.design)
     design = replace(merge_terms(model.design, other.design, "baseline"), roles=merged_roles)
     inputs = [item for item in (roles.offset, exposure) if item]
     first_index = len(design.variables)
-    has_own_exposure = exposure == own_roles.exposure or bool(
-        exposure and is_same_input(own_roles.exposure, exposure)
-    )
     baseline = Baseline(
         estimate=other.estimate,
         link=other.link,
         offset_index=first_index if roles.offset else None,
         exposure_index=first_index + len(inputs) - 1 if exposure else None,
         unit=unit,
-        ranks_by_predictor=is_default_unit and has_own_exposure,
+        is_like_prediction=is_like_prediction,
     )
     is_held_out = all(_excludes_rows(source.roles, model) for source in other.sources)
     return BoundBaseline(design, _create_variables(inputs), baseline, divisor, is_held_out)

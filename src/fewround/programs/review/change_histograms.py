@@ -9,13 +9,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from fewround.passes.histograms import list_score_edges
-from fewround.passes.review.impact import CHANGE_EDGES
+from fewround.passes.review.impact_loops import CHANGE_EDGES
 from fewround.programs.review.metric_groups import LIFT_GROUP_COUNT, merge_bins
 from fewround.protocol.aggregate import FloatArray, Label, Range
 from fewround.protocol.impact import CapEffect, CapSide, ChangeQuantile, ImpactGroup
 
 QUANTILE_SHARES = (0.01, 0.05, 0.25, 0.5, 0.75, 0.95, 0.99)
-_ROW_COUNT, _EXPOSURE, _ACTUAL, _EXPECTED, _, _BASELINE, _CAPPED, _CAPPED_EXPOSURE = range(8)
+_ROW_COUNT, _EXPOSURE, _ACTUAL, _EXPECTED, _BASELINE, _CAPPED, _CAPPED_EXPOSURE = range(7)
 _GRID_SIZE = 2**52  # of the bisection in `_find_root`
 _ROUNDING = 1e-12  # relative; it covers the rounding of a bin's edges and sums
 
@@ -64,12 +64,12 @@ def describe_impact_group(
 
 def list_change_bands(totals: FloatArray, has_cap: bool) -> list[ImpactGroup]:
     """Return the bands of `CHANGE_EDGES` that have rows."""
-    edges = [-1.0, *CHANGE_EDGES.tolist()]
+    edges = [-1.0, *CHANGE_EDGES]
     labels = [f"{low:+.0%} to {high:+.0%}" for low, high in itertools.pairwise(edges)]
     labels.append(f"{edges[-1]:+.0%} or more")
     return [
         describe_impact_group([label], row, has_cap, edge)
-        for label, edge, row in zip(labels, edges, totals, strict=False)  # no change is null
+        for label, edge, row in zip(labels, edges, totals, strict=True)
         if row[_ROW_COUNT]
     ]
 

@@ -15,6 +15,7 @@ from fewround.model.average_levels import find_open_factors
 from fewround.model.design.design import Design, Roles
 from fewround.model.formula.parser import parse_factor
 from fewround.passes.group_totals import Scoring
+from fewround.passes.histograms import TOTAL_NAMES
 from fewround.passes.review.description import SchemaRequest
 from fewround.passes.review.impact import (
     ImpactRangeRequest,
@@ -22,6 +23,7 @@ from fewround.passes.review.impact import (
     ImpactRequest,
     ImpactTotals,
 )
+from fewround.passes.review.impact_loops import CAP_SIDES
 from fewround.programs.binding.binding import rebind_design
 from fewround.programs.review.baselines import (
     BoundBaseline,
@@ -107,7 +109,7 @@ def analyze_impact(
     design, baseline_design = split_terms(scored, model.design)
     baseline = bound_baseline.baseline
     baseline = replace(baseline, design=None if baseline.estimate is None else baseline_design)
-    request = ImpactRangeRequest(design, model.estimate, model.link, baseline)
+    request = ImpactRangeRequest(design, model.estimate, model.link, baseline, options.rebases)
     ranges = yield from run_exchange("scores", request)
     _check_positive_means(ranges, model.where, bound_baseline)
 
@@ -122,20 +124,19 @@ def analyze_impact(
     band_axes = range(len(design.factors), len(design.factors) + len(groupings.bandings))
     one_way = [(axis,) for axis in (*range(factor_count), *band_axes)]
     rebase_factor = ranges.expected / ranges.baseline if options.rebases else 1.0
-    is_probability = model.design.specification.family == "binomial"
     center, scale = locate_scores(ranges.log_ratios)
     totals_request = ImpactRequest(
         design,
         (*(item.edges for item in groupings.bandings), *pair_edges),
         (*one_way, *(tuple(axis.index for axis in axes) for axes in pair_axes)),
         Scoring(model.estimate, *locate_scores(ranges.scores), model.premium is not None),
+        link=model.link,
         baseline=baseline,
         baseline_bins=locate_scores(ranges.baseline_scores),
         ratio_bins=(center, max(scale, _MINIMUM_BIN_SCALE)),
         rebase_factor=rebase_factor,
         cap=options.cap,
-        has_deviance=model.premium is None
-        and not (is_probability and rebase_factor * ranges.baselines.maximum >= 1),
+        has_deviance=model.premium is None and rebase_factor * ranges.probabilities.maximum < 1,
     )
     totals = yield from run_exchange("impact", totals_request)
     assert isinstance(totals, ImpactTotals)
@@ -143,7 +144,9 @@ def analyze_impact(
     tabulated = dataclasses.replace(
         bound, design=replace(design, factors=design.factors[:factor_count])
     )
-    sums = dataclasses.replace(totals.evaluation, tables=totals.evaluation.tables[: len(one_way)])
+    sums, width = totals.evaluation, len(TOTAL_NAMES)
+    tables = tuple(table[:, :width] for table in sums.tables[: len(one_way)])
+    sums = dataclasses.replace(sums, tables=tables, scores=sums.scores[:, :width])
     result = summarize_evaluation(model, tabulated, groupings.bandings, ranges.scores, sums)
     segments = _list_segments(result, tabulated.design, groupings, pair_axes, totals, options)
     impact = _describe_impact(result, totals_request, ranges, totals, segments)
@@ -250,10 +253,7 @@ def _list_segments(
     options: ImpactOptions,
 ) -> list[SegmentTable]:
     """Return a table for each of `result.tables`, with its groups, and then the two-way tables."""
-    sums = [
-        np.hstack(pair)
-        for pair in zip(totals.evaluation.tables, totals.baseline_tables, strict=True)
-    ]
+    sums = totals.evaluation.tables
     has_cap, segments = options.cap is not None, []
     requested = {parse_factor(text).expression for text in groupings.one_way_texts}
     expressions = [factor.expression for factor in design.factors]
@@ -293,7 +293,10 @@ def _describe_impact(
     segments: list[SegmentTable],
 ) -> Impact:
     factor, cap, log_ratios = request.rebase_factor, request.cap, ranges.log_ratios.scores
-    bins = totals.ratios.join_columns()
+    bins, changes = (
+        totals.ratios,
+        totals.changes.reshape(-1, len(CAP_SIDES), totals.changes.shape[1]),
+    )
     histogram = create_ratio_histogram(bins, request.ratio_bins, log_ratios, factor)
     overall = describe_impact_group([], bins.sum(axis=0), has_cap=False)
     gini, gini_error_bound = (
@@ -310,10 +313,10 @@ def _describe_impact(
         baseline_gini_error_bound=gini_error_bound,
         rebase_factor=factor,
         quantiles=compute_quantiles(histogram),
-        distribution=list_change_bands(totals.bands.join_columns(), cap is not None),
+        distribution=list_change_bands(changes.sum(axis=1), cap is not None),
         double_lift=compute_double_lift(histogram, cap is not None),
         segments=segments,
-        cap=None if cap is None else describe_cap(cap, totals.cap_sides.join_columns(), histogram),
+        cap=None if cap is None else describe_cap(cap, changes.sum(axis=0), histogram),
     )
 
 
