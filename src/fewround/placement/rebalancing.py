@@ -70,14 +70,22 @@ def plan_rebalancing(changes: DiskChanges, zones: Zones, leaving_workers: Set[st
         visited, row_count = list[tuple[int, str]](), 0
         while sources and not row_count and not (visited and held_count >= sufficient_count):
             negative_count, source = heapq.heappop(sources)
-            row_count = next(iterate_copies(source, target), 0)
+            for copied_count in iterate_copies(source, target):  # few pairs need few calls of rsync
+                row_count += copied_count
+                if (
+                    -negative_count - row_count <= share
+                    or row_counts[target] >= share
+                    or planner.is_full
+                ):
+                    break
             visited.append((negative_count + row_count, source))
         for entry in visited:
             heapq.heappush(sources, entry)
         if row_count and row_counts[target] < share:
             heapq.heappush(targets, (row_counts[target], target))
-    is_sampled = len(changes.blocks) > _EXAMINED_BLOCK_COUNT and bool(copied)
-    return planner.create_plan(is_truncated=bool(targets) or is_sampled)
+    is_limited = planner.is_full or (len(changes.blocks) > _EXAMINED_BLOCK_COUNT and bool(copied))
+    has_deficit = any(row_counts[name] < sufficient_count for name in planner.targets)
+    return planner.create_plan(is_truncated=is_limited and has_deficit)
 
 
 def _list_keys_by_holder(changes: DiskChanges) -> dict[str, list[str]]:

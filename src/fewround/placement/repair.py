@@ -15,6 +15,10 @@ from fewround.protocol.datasets import Piece
 from fewround.protocol.placement import CopyPlan, UnplannedBlock, UnplannedCause
 from fewround.store.records import HeldBlock
 
+# A worker's files keep going to one target until that exceeds the emptiest by this share of the
+# mean. Otherwise a large cluster would need a call of rsync for nearly every file.
+_IMBALANCE_SHARE = 0.05
+
 
 def plan_repair(
     changes: DiskChanges,
@@ -50,6 +54,8 @@ class _Repair:
         self._targets = set(planner.targets)
         is_spread = self._replica_count > 1 and has_zones(planner.replicas.dataset, planner.zones)
         self._zone_count = REQUIRED_ZONE_COUNT if is_spread else 0
+        self._partners: dict[frozenset[str], str] = {}  # the last target for each set of holders
+        self._slack = _IMBALANCE_SHARE * planner.row_counts.total() / (len(planner.targets) or 1)
         # By zone, each target with its row count, in ascending order.
         self._loads: defaultdict[str | None, list[tuple[int, str]]] = defaultdict(list)
         for name in planner.targets:
@@ -77,30 +83,38 @@ class _Repair:
         if not pieces:
             return "no_holder"
         while True:
-            holders = planner.list_holders(copies, pieces) & self._targets
+            all_holders = frozenset(planner.list_holders(copies, pieces))
+            holders, partner = all_holders & self._targets, self._partners.get(all_holders)
             zones = collect_zones(holders, planner.zones)
             has_all_replicas = len(holders) >= self._replica_count
             if has_all_replicas and len(zones) >= self._zone_count:
                 return None
             cause: UnplannedCause | None = "no_target"
-            for target in self._iterate_targets(block, zones, needs_new_zone=has_all_replicas):
+            for target in self._iterate_targets(
+                block, partner, zones, needs_new_zone=has_all_replicas
+            ):
                 if target not in holders:
                     load = planner.row_counts[target], target
                     if not (cause := planner.add_copy(key, block, copies, pieces, target)):
                         loads = self._loads[planner.zones.get(target)]
                         loads.remove(load)
                         insort(loads, (planner.row_counts[target], target))
+                        self._partners[all_holders] = target
                         break
             if cause:
                 return cause
 
     def _iterate_targets(
-        self, block: HeldBlock, zones: Set[str], *, needs_new_zone: bool
+        self, block: HeldBlock, partner: str | None, zones: Set[str], *, needs_new_zone: bool
     ) -> Iterator[str]:
-        """Yield the workers outside `zones` first: the block's last holders, then the emptiest."""
+        """Yield the workers outside `zones` first: the last holders, `partner`, the emptiest."""
         new_zones = self._loads.keys() - {None, *zones}
         for group in [new_zones] if needs_new_zone else [new_zones, self._loads.keys() - new_zones]:
             for name in block.holders:
                 if name in self._targets and self._planner.zones.get(name) in group:
                     yield name
+            if partner and self._planner.zones.get(partner) in group:
+                lowest_count, _ = min(self._loads[zone][0] for zone in group)
+                if self._planner.row_counts[partner] <= lowest_count + self._slack:
+                    yield partner
             yield from (name for _, name in merge(*(self._loads[zone] for zone in group)))
