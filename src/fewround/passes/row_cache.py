@@ -9,7 +9,7 @@ from typing import ClassVar, cast
 
 from fewround.model.design.deferred_columns import list_stored_columns
 from fewround.model.design.design import Design, EncodedBatch
-from fewround.model.design.encoding import Encoder, compute_row_limit, slice_batch
+from fewround.model.design.encoding import Encoder, compute_row_limit, has_large_slices, slice_batch
 from fewround.model.design.selection import restrict_column_types
 from fewround.passes.pilot.drawn_rows import compute_seed
 from fewround.passes.pilot.sampling import Sample, Sampler, Sampling, WeightedBatch
@@ -158,7 +158,7 @@ class RowCache:
         add_batch: Callable[[EncodedBatch], None] | None,
     ) -> Sample:
         """Without `add_batch`, only the batches whose sample the shared cache lacks are read."""
-        shared = None if compute_row_limit(design) else self.shared  # it would double the sample
+        shared = None if has_large_slices(design) else self.shared  # it would double the sample
         if shared is None or add_batch:
             sampler = Sampler(design, sampling, source.row_count, shared)
             for seed, encoded in self.iterate_encoded_batches(source, design):

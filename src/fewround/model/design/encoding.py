@@ -298,6 +298,16 @@ def compute_row_limit(design: Design, checks_values: bool = False) -> int | None
     )
 
 
+def has_large_slices(design: Design) -> bool:
+    """Return whether an encoded slice stores many computed columns, instead of deferring them."""
+    if (row_limit := compute_row_limit(design)) is None:
+        return False
+    products = find_spline_products(design.variables)
+    others = tuple(item for index, item in enumerate(design.variables) if index not in products)
+    is_deferred = row_limit >= _MINIMUM_DEFERRED_ROW_COUNT
+    return not is_deferred or compute_row_limit(replace(design, variables=others)) is not None
+
+
 def slice_batch(batch: Batch, row_limit: int | None) -> Iterator[Batch]:
     if row_limit is None or batch.row_count <= row_limit:
         yield batch

@@ -16,7 +16,7 @@ from fewround.columns.memory import allocate_array
 from fewround.columns.operations import RowIndices, get_values
 from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.model.design.design import Design, EncodedBatch
-from fewround.model.design.encoding import compute_row_limit
+from fewround.model.design.encoding import has_large_slices
 from fewround.model.families.families import get_family
 from fewround.passes.contract import DesignRequest
 from fewround.passes.pilot.drawn_rows import (
@@ -107,7 +107,7 @@ class SampleRequest(DesignRequest[Result], frozen=True):
 def compute_minimum_interval(design: Design, sampling: Sampling, row_count: int) -> int:
     """Return the smallest interval at which a sample of `row_count` rows fits in memory."""
     row_bytes = 2 * len(design.factors) + 8 * (len(design.variables) + 4)
-    if compute_row_limit(design):
+    if has_large_slices(design):
         row_bytes *= _WIDE_DESIGN_FACTOR
     row_count = min(row_count, sampling.pooled_row_count)
     return max(math.ceil(row_count * row_bytes / MAXIMUM_SAMPLE_BYTES), 1)

@@ -1,0 +1,67 @@
+# Smooth terms, and one search for all strengths
+
+Splines needed every knot chosen by hand, and `credibility=auto` took 100 to 129 s for 1,751 parameters. All times are
+from 3 cores of a shared machine (load 20 to 50), with mgcv 1.8-41 from Debian and its reference BLAS.
+
+## The penalty is a weighted ridge
+
+mgcv keeps a dense penalty for each margin. That would have needed new cases in the step, the certificate and the
+recomputation. Instead a margin's columns are the eigenvectors of its roughness. The penalties S₁ ⊗ I and I ⊗ S₂
+commute, so the products of those columns diagonalize both, and a column's weight is λ₁d₁ + λ₂d₂. Each column is still
+an expression, so scoring, tables and the report needed no change, and the certificate with its rounding terms is that
+of credibility. `te` omits its constant column instead of centring. That changes the intercept, but neither the
+predictions nor the maximum of REML. mgcv scales `sp` by a norm of the design matrix, so our parameter has another name.
+
+Equally spaced knots make a piece whose cubic coefficient is rounding error. `polyroots` then missed its extreme by up
+to 0.1%, and fitted rows were outside their column's range. The roots of the lower degrees are now candidates too.
+
+## The search
+
+The old search inverted all parameters for each trial. The largest factor's block is diagonal, so it is eliminated
+once for each round, and the Schur complement is written as a sum of semidefinite terms, which cannot cancel. A trial
+takes 10 ms. That alone gave 12.3 s for the case above. Omitting Wald tests of shrunk terms, two dense inverses of
+nearly diagonal transforms and an eigendecomposition of the sample gave 7.2 s (worst 8.3), 14 times as fast as 0.5.0.
+
+## The quadratic model is not enough
+
+The plan was to maximize REML on each round's quadratic model, which was 0.023 standard errors from `gam` on
+freMTPL2freq. On 72 simulated sets (Poisson, logit, cloglog and gamma; 1,000 to 20,000 rows), half were beyond 0.05, up
+to 0.23, mostly with 0.1 to 0.2 too few degrees of freedom. The missing part is the change of log|H + S| with the estimate.
+
+| Option | Outcome |
+|---|---|
+| Differences of Hessians, one for each strength | Not built: a round's cost for each strength |
+| The gradient Σ w'(x'Cx)x on the sample | Not built: rare rows of high leverage dominate it, and the result would depend on the split |
+| That gradient on all rows | 67 of 72 within 0.016. It costs 3 rounds, once in most fits |
+
+One gamma set of 1,000 rows is at 0.055, for a cause that we did not examine. Four are 0.7 to 1.8 away at another
+maximum, and in each, mgcv's own score from other starts shows ours to be the higher. The pass is skipped beyond 2,000
+events for each degree of freedom; the error without it was 0.023 at 560, and at most 0.015 for gamma at 1,400. Models
+with credibility alone keep the estimates of 0.5.0, without the pass.
+
+On freMTPL2freq's holdout, the deviance is 42,791.66 against 42,794.58 of `gam`, which took 427 s. `gam` stops at a
+wiggly effect of density, whose score is 2.8 worse. Started at a straight one, it is within 0.003 standard errors of ours.
+
+## Speed
+
+`benchmarks/smooths.py`, 84 coefficients, median (worst) of 3:
+
+| Rows | Cluster | `bam`, discrete | Ratio; 20 was required |
+|---|---|---|---|
+| 678,013 | 0.86 (0.88) | 4.66 (5.82) | 5.4 |
+| 6.78 million | 2.22 (2.27) | 56.9 (60.0) | 26 |
+
+The cluster was timed again after a later change, so these two runs did not alternate with `bam`. Those that did
+gave 6.6 and 28. A first fit, which decodes the files, takes 1.0 and 3.2 s.
+
+A round takes about 240 ns for each row: half in the dense products of 56 lanes, and a third in computing the columns.
+Local B-splines would have 16 nonzeros instead of 47, for an estimated 80 ns; not built. The small case would still
+miss, because its other steps take more than 0.23 s.
+
+What did not help:
+
+- Repeating whole policies gave a false ratio of 56, because workers merge equal rows.
+- Smoothing the pilot 5 or 25 times as much added one or two rounds in most of six models.
+- Extending penalized steps in the line search cut a 255-column tensor of uncapped columns from 16 to 13 rounds, in more time.
+- Buffers of 2¹⁸ products instead of 2²⁰ took 1.7 times as long, in Python's overhead.
+- Encoding deferred products without slices exceeded a worker's budget by 28 to 37 MiB for 900 columns.
