@@ -65,3 +65,13 @@ What did not help:
 - Extending penalized steps in the line search cut a 255-column tensor of uncapped columns from 16 to 13 rounds, in more time.
 - Buffers of 2¹⁸ products instead of 2²⁰ took 1.7 times as long, in Python's overhead.
 - Encoding deferred products without slices exceeded a worker's budget by 28 to 37 MiB for 900 columns.
+
+## Open
+
+An independent tester (a model) found two cases.
+
+- `te(z, x)` with one x at 1,000 among values from 0 to 1 is refused as collinear, since its uncentred straight column
+  is nearly constant on the other rows. `ti`, whose margins are centred, fits. The refusal names `clip()`.
+- A gamma model with `s()` of a very skewed number ends at the straight line, where mgcv's score is 1.05 worse than at
+  its own maximum. A third, rougher start changed nothing: our criterion falls monotonically toward the line there. The
+  cause is unknown.

@@ -212,6 +212,14 @@ def test_number_with_one_dominant_value_needs_bounds():
     assert fewround.fit(rows, "claims ~ s(amount, lower_bound=1)").edf < 5
 
 
+@pytest.mark.parametrize("outlier", [1e5, 1e9])
+def test_surface_of_a_number_with_a_distant_outlier_needs_a_cap(outlier):
+    rows = ROWS[:4000].assign(value=np.r_[outlier, ROWS.value[1:4000]])
+    with pytest.raises(RefusalError, match=re.escape("clip()")):
+        fewround.fit(rows, "claims ~ te(age, value)")
+    assert fewround.fit(rows, "claims ~ te(age, clip(value, 0, 5))").verify() == []
+
+
 def test_separation_along_the_straight_line_is_refused():
     rows = ROWS.assign(has_claim=(ROWS.age > 40).astype(int))
     with pytest.raises(RefusalError) as refusal:
