@@ -315,6 +315,20 @@ def test_each_model_keeps_its_rule_for_unknown_labels():
             check_groups(evaluation.segments["area:fuel"], rows, [POLICIES.area, POLICIES.fuel])
 
 
+def test_later_period_counts_as_the_latest_one_of_each_fit():
+    frame = POLICIES.assign(year=2020 + POLICIES.policy % 5)
+    fit, other = (
+        fit_model(
+            "claims ~ period(year, format='%Y') * fuel",
+            frame[frame.year <= last],
+            exposure="exposure",
+        )
+        for last in (2023, 2021)
+    )
+    rows = create_rows(frame.exposure, frame.claims, fit.predict(frame), other.predict(frame))
+    check_impact(fewround.evaluate(fit, frame, baseline=other), rows)
+
+
 def test_named_term_does_not_replace_the_column_of_a_segment():
     fit = fit_model("claims ~ age", exposure="exposure")
     other = fit_model(
