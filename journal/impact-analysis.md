@@ -14,6 +14,10 @@ outside the cluster. The target was at most twice the time of `evaluate`, with o
 
 Two units were not enough: with both weights and an exposure, the prediction is neither per row nor per exposure.
 
+An independent tester (a model) found two wrong units. A pure premium turns a rate model's weights into its exposure, so
+a column's default had become the row; it now follows the frequency model as it was fitted. A baseline with the offset
+`log(years)`, stated per exposure, counted the years twice; that statement is now verified and refused.
+
 The literature has two off-balance factors: the ratio of the totals, which moves the limits, and the factor before the
 cap that restores the total. Both are reported. The second is the root of a piecewise linear function. Bounding each
 bin's kink by its chord and by Jensen's inequality gives an error of second order, so no further pass is needed: 2e-7 on

@@ -211,13 +211,47 @@ def test_pure_premium_against_each_kind_of_baseline(new, old, severity, rate, ho
         fewround.evaluate(new, POLICIES, severity=severity, baseline=old)
 
 
+@pytest.mark.parametrize(
+    ("options", "unit"), [({"weights": "exposure"}, "weight"), ({}, "exposure")]
+)
+def test_pure_premium_of_a_rate_model_has_the_unit_of_its_prediction(severity, options, unit):
+    frequency = fit_model("I(claims / exposure) ~ fuel", holdout=HOLDOUT, **options)
+    frame = POLICIES.assign(premium=frequency.predict(POLICIES) * severity.predict(POLICIES))
+    for baseline, expected_unit in (
+        ({"baseline": "premium"}, unit),
+        ({"baseline": "premium", "baseline_unit": unit}, unit),
+        ({"baseline": "premium * exposure", "baseline_unit": "row"}, "row"),
+        ({"baseline": frequency, "baseline_severity": severity}, "row"),
+    ):
+        impact = fewround.evaluate(frequency, frame, severity=severity, **baseline)["impact"]
+        assert [impact["minimum_change"], impact["maximum_change"]] == pytest.approx([0, 0])
+        assert impact["baseline_unit"] == expected_unit
+
+
+@pytest.mark.parametrize("offset", ["log(exposure)", "stored + discount", "log(365 * exposure)"])
+@pytest.mark.parametrize("unit", ["exposure", "weight"])
+def test_baseline_with_the_exposure_in_its_offset_is_no_rate(rate, offset, unit):
+    frame = POLICIES.assign(stored=np.log(POLICIES.exposure).round(4))
+    other = fit_model("loss ~ age", frame, family="tweedie", power=1.5, offset=offset)
+    with pytest.raises(RefusalError, match="State --baseline-unit row"):
+        fewround.evaluate(rate, frame, baseline=other, baseline_unit=unit)
+    impact = fewround.evaluate(rate, frame, baseline=other, baseline_unit="row")["impact"]
+    assert impact["baseline"] == pytest.approx(other.predict(frame.query(HOLDOUT)).sum())
+
+
+def test_rate_with_another_offset_keeps_it(new, holdout):
+    other = fit_model("I(claims / exposure) ~ age", weights="exposure", offset="discount")
+    impact = fewround.evaluate(new, POLICIES, baseline=other, baseline_unit="exposure")["impact"]
+    assert impact["baseline"] == pytest.approx(other.predict(holdout) @ holdout.exposure)
+
+
 def test_baseline_of_another_response_needs_its_unit(rate, holdout):
     amount = fit_model("loss ~ age", family="tweedie", power=1.5, exposure="exposure")
     with pytest.raises(RefusalError, match=r"predicts loss, but .*--baseline-unit"):
         fewround.evaluate(rate, POLICIES, baseline=amount)
     expected = rate.predict(holdout) * holdout.exposure
     rows = create_rows(holdout.exposure, holdout.loss, expected, amount.predict(holdout))
-    for unit in ("row", "exposure"):  # the second scores it at an exposure of 1
+    for unit in ("row", "weight", "exposure"):  # the last two score it at an exposure of 1
         check_impact(fewround.evaluate(rate, POLICIES, baseline=amount, baseline_unit=unit), rows)
 
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.conditions import are_disjoint, split_conjunction
+from fewround.expressions.nodes import list_columns, list_summands
 from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Input, Roles, Variable
 from fewround.model.formula.parser import parse_where
@@ -14,7 +15,11 @@ from fewround.passes.review.impact import Baseline
 from fewround.programs.review.leaks import check_common_types
 from fewround.programs.review.merged_designs import merge_column_types, merge_terms
 from fewround.programs.review.metrics import EvaluatedModel
-from fewround.programs.review.premium_roles import is_same_input, parse_declared_role
+from fewround.programs.review.premium_roles import (
+    is_same_input,
+    match_logarithms,
+    parse_declared_role,
+)
 from fewround.protocol.exchange import Steps
 from fewround.protocol.impact import BaselineUnit
 
@@ -24,7 +29,8 @@ class BoundBaseline:
     design: Design  # the evaluated model's, followed by any terms of the baseline
     variables: tuple[Variable, ...]  # without terms; `baseline` has their indices after `design`'s
     baseline: Baseline  # without its design, which the evaluated rows may extend
-    divisor: str | None  # see `Impact.baseline_divisor`
+    unit: BaselineUnit  # as the user knows it; see `_convert_unit`
+    divisors: list[Input]  # their product is that unit
     is_held_out: bool | None = None
 
 
@@ -36,9 +42,10 @@ def bind_column_baseline(
     selection = copy_column_types(Roles(where=parse_where(model.where)), design.roles)
     column = yield from parse_declared_role("baseline", text, selection)
     assert column is not None
-    unit, divisor = _resolve_unit(design.roles, unit)
-    baseline = Baseline(offset_index=len(design.variables), unit=unit)
-    return BoundBaseline(design, _create_variables([column]), baseline, divisor)
+    unit = unit or _get_prediction_unit(model)
+    divisors = _list_divisors(model, unit)
+    baseline = Baseline(offset_index=len(design.variables), unit=_convert_unit(model, unit))
+    return BoundBaseline(design, _create_variables([column]), baseline, unit, divisors)
 
 
 def bind_fit_baseline(
@@ -49,15 +56,21 @@ def bind_fit_baseline(
     is_default_unit = unit is None
     if is_default_unit:
         _check_response(model, other)
-    unit, divisor = _resolve_unit(own_roles, unit)
-    # A rate per unit of exposure is the prediction at an exposure of 1.
-    exposure = roles.exposure if is_default_unit or unit != "exposure" else None
+    # A fit of the same response has the unit of that response.
+    unit = unit or ("weight" if own_roles.weights else "row")
+    divisors = _list_divisors(model, unit)
+    merged_roles = yield from merge_column_types(model.design, other.design)
+    exposure = roles.exposure
+    if not is_default_unit:
+        selection = copy_column_types(Roles(where=parse_where(model.where)), merged_roles)
+        yield from _check_offset(roles.offset, divisors, selection, own_roles)
+        if unit == "exposure" or any(is_same_input(exposure, item) for item in divisors):
+            exposure = None  # a rate is the prediction at an exposure of 1
     has_own_exposure = exposure == own_roles.exposure or bool(
         exposure and is_same_input(own_roles.exposure, exposure)
     )
     is_like_prediction = is_default_unit and has_own_exposure
     exposure = None if is_like_prediction else exposure  # the batch has it already
-    merged_roles = yield from merge_column_types(model.design, other.design)
     design = replace(merge_terms(model.design, other.design, "baseline"), roles=merged_roles)
     inputs = [item for item in (roles.offset, exposure) if item]
     first_index = len(design.variables)
@@ -66,26 +79,65 @@ def bind_fit_baseline(
         link=other.link,
         offset_index=first_index if roles.offset else None,
         exposure_index=first_index + len(inputs) - 1 if exposure else None,
-        unit=unit,
+        unit=_convert_unit(model, unit),
         is_like_prediction=is_like_prediction,
     )
     is_held_out = all(_excludes_rows(source.roles, model) for source in other.sources)
-    return BoundBaseline(design, _create_variables(inputs), baseline, divisor, is_held_out)
+    return BoundBaseline(design, _create_variables(inputs), baseline, unit, divisors, is_held_out)
 
 
-def _resolve_unit(roles: Roles, unit: BaselineUnit | None) -> tuple[BaselineUnit, str | None]:
-    """Return `unit`, by default that of the prediction, and its expression."""
-    unit = unit or ("weight" if roles.weights else "row")
-    divisors = {"row": [], "weight": [roles.weights], "exposure": [roles.weights, roles.exposure]}
-    names = [item.name for item in divisors[unit] if item]
-    if unit != "row" and not names:
+def _get_prediction_unit(model: EvaluatedModel) -> BaselineUnit:
+    """Return the unit of `predict`. A pure premium has that of its frequency model."""
+    roles = model.design.roles
+    if roles.weights or _has_exposure_as_weights(model):
+        return "weight"
+    return "exposure" if roles.exposure and not model.sources[0].roles.exposure else "row"
+
+
+def _has_exposure_as_weights(model: EvaluatedModel) -> bool:
+    """Return whether a pure premium has made the weights of a rate model its exposure."""
+    roles, fitted = model.design.roles, model.sources[0].roles
+    return bool(
+        fitted.weights and not roles.weights and is_same_input(roles.exposure, fitted.weights)
+    )
+
+
+def _convert_unit(model: EvaluatedModel, unit: BaselineUnit) -> BaselineUnit:
+    """Return the equivalent of the user's `unit` in the roles of `model.design`."""
+    return "exposure" if unit == "weight" and _has_exposure_as_weights(model) else unit
+
+
+def _list_divisors(model: EvaluatedModel, unit: BaselineUnit) -> list[Input]:
+    """Return the inputs whose product is `unit`, or refuse it."""
+    roles = model.design.roles
+    inputs = {"row": [], "weight": [roles.weights], "exposure": [roles.weights, roles.exposure]}
+    divisors = [item for item in inputs[_convert_unit(model, unit)] if item]
+    if unit != "row" and not divisors:
         message = (
-            f"The baseline's unit is {unit!r}, but the evaluated model has no"
+            f"The baseline's unit is {unit!r}, but the evaluation has no"
             f" {'weights' if unit == 'weight' else 'exposure and no weights'}. State the baseline"
             " of a whole row, as in --baseline 'annual_premium * years' --baseline-unit row."
         )
         raise RefusalError("invalid_model", message, ["baseline_unit"])
-    return unit, " × ".join(names) or None
+    return divisors
+
+
+def _check_offset(
+    offset: Input | None, divisors: Sequence[Input], selection: Roles, evaluated: Roles
+) -> Steps[None]:
+    """Refuse an `offset` that reads one of `divisors`, or has a summand that is its logarithm."""
+    if offset is None:
+        return
+    names, summands = set(list_columns(offset.expression)), list_summands(offset.expression)
+    for divisor in divisors:
+        is_read = names.intersection(list_columns(divisor.expression))
+        if is_read or (yield from match_logarithms(summands, divisor, selection)):
+            unit = "weight" if evaluated.weights and divisor is evaluated.exposure else "row"
+            message = (
+                f"The baseline's offset {offset.name} depends on {divisor.name}, so it predicts no"
+                f" rate per unit of it. State --baseline-unit {unit} (baseline_unit={unit!r})."
+            )
+            raise RefusalError("invalid_model", message, ["baseline_unit"])
 
 
 def _check_response(model: EvaluatedModel, other: EvaluatedModel) -> None:

@@ -328,7 +328,8 @@ def _describe_baseline(impact: Impact, baseline: BoundBaseline, options: ImpactO
         baseline_job_id=None if isinstance(source, str) else source.job_id,
         baseline_severity_job_id=options.severity.job_id if options.severity else None,
         baseline_column=source if isinstance(source, str) else None,
-        baseline_divisor=baseline.divisor,
+        baseline_unit=baseline.unit,
+        baseline_divisor=" × ".join(item.name for item in baseline.divisors) or None,
         is_baseline_held_out=baseline.is_held_out,
         rebase_factor=impact.rebase_factor if options.rebases else None,
     )

@@ -116,7 +116,7 @@ def remove_claim_count(
     if exposure:
         logarithm = create_call("log", exposure.expression)
         if is_same_input(exposure, count) or (
-            yield from _match_count([logarithm], count, selection)
+            yield from match_logarithms([logarithm], count, selection)
         ):
             return offset
         message = (
@@ -129,7 +129,7 @@ def remove_claim_count(
         return offset
     summands = list_summands(offset.expression)
     for own_count in filter(None, (count, severity.roles.weights)):
-        if matches := (yield from _match_count(summands, own_count, selection)):
+        if matches := (yield from match_logarithms(summands, own_count, selection)):
             summands.remove(matches[0])
             add = partial(create_call, "add")
             return Input(offset.name, reduce(add, summands)) if summands else None
@@ -162,7 +162,7 @@ def _is_total(severity: Roles, amount: Input, count: Input, selection: Roles) ->
     if not has_amount or has_count or any(is_same_input(Input("", node), count) for node in others):
         return False
     logarithms = [create_call("log", divisor) for divisor in divisors]
-    return not (logarithms and (yield from _match_count(logarithms, count, selection)))
+    return not (logarithms and (yield from match_logarithms(logarithms, count, selection)))
 
 
 def check_single_claims(
@@ -196,7 +196,7 @@ def check_single_claims(
             return
 
 
-def _match_count(
+def match_logarithms(
     logarithms: list[Expression], count: Input, selection: Roles
 ) -> Steps[list[Expression]]:
     """Return those of `logarithms` that equal log(`count`) in each selected row with a claim."""
