@@ -8,6 +8,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+import fewround
 from fewround import ClientError, Fit
 from fewround.cli.main import main
 from fewround.protocol.results import EvaluationResult, FitResult, convert_to_document
@@ -44,6 +45,14 @@ for_each_fit = pytest.mark.parametrize(("directory", "name"), ALL_FITS, ids=form
 
 def run_main(*words):
     assert main(list(map(str, words))) == 0
+
+
+def test_earlier_release_asks_for_a_later_one_to_read_a_new_fit(tmp_path, monkeypatch):
+    """Release 0.5.0 reads up to format 4, and would call a fit with later fields damaged."""
+    fewround.fit(pd.DataFrame({"claims": [1, 2, 4]}), "claims ~ 1").save(tmp_path / "fit.json")
+    monkeypatch.setattr("fewround.client.documents.FORMAT_VERSION", 4)
+    with pytest.raises(ClientError, match="needs a later release"):
+        Fit.load(tmp_path / "fit.json")
 
 
 @for_each_fit
