@@ -101,7 +101,6 @@ def list_files(
             if _HIVE_TRANSACTION_NAME.fullmatch(path.rpartition("/")[2]):
                 raise ValueError(_describe_table("part of a transactional Hive"))
             visible_names, skipped_names, jobs = _list_directory(full_path, prefix, is_table_root)
-            listing.skipped_paths += [prefix + name for name in skipped_names]
             for name in visible_names:  # most paths of a rescan end in this short loop
                 on_progress()
                 child = prefix + name
@@ -109,9 +108,11 @@ def list_files(
                     listing.unchanged_paths.append(child)
                 else:
                     pending.append((child, child_ancestors))
-            listing.temporary_paths += [_escape_path(prefix + name) for name in jobs.unfinished]
-            listing.incomplete_jobs += jobs.incomplete_jobs
-            listing.vacuumed_paths += [prefix + name for name in jobs.vacuumed]
+            if jobs:
+                listing.skipped_paths += [prefix + name for name in skipped_names]
+                listing.temporary_paths += [_escape_path(prefix + name) for name in jobs.unfinished]
+                listing.incomplete_jobs += jobs.incomplete_jobs
+                listing.vacuumed_paths += [prefix + name for name in jobs.vacuumed]
             if ancestors and not visible_names:
                 listing.empty_directories.append((path, status.st_mtime))
             continue
@@ -188,14 +189,19 @@ def _escape_path(path: str) -> str:
 
 def _list_directory(
     directory: str, prefix: str, is_table_root: bool
-) -> tuple[list[str], set[str], JobFiles]:
-    """Return the names that may have the dataset's rows, the others, and the writers' markers."""
-    names = list(map(decode_path, os.listdir(directory)))  # noqa: PTH208
+) -> tuple[list[str], set[str], JobFiles | None]:
+    """Return the names that may have the dataset's rows, the others, and the writers' markers.
+
+    The markers are None if no name is hidden.
+    """
+    names = os.listdir(directory)  # noqa: PTH208
+    if not "".join(names).isascii():
+        names = list(map(decode_path, names))
     if not is_table_root and (table_format := _detect_table_format(directory, names.__contains__)):
         raise ValueError(_describe_table(table_format))
     hidden = {name for name in names if name.startswith(("_", "."))}
     if not hidden:
-        return names, set(), JobFiles(set(), set(), [])
+        return names, hidden, None
     jobs = classify_job_files(Path(directory), names, prefix)
     temporary = filter(_TEMPORARY_NAME.fullmatch, hidden)
     jobs.unfinished.update(
