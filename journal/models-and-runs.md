@@ -30,7 +30,7 @@ A hold names the deliveries that broke a limit. Its blocks are derived from the 
 
 | Case | Options | Decision |
 |---|---|---|
-| The night after a held one also breaks the limit | A second hold; none | None. It is compared with the same published result, so the first delivery explains it. A second hold would survive the revert |
+| The night after a held one also breaks the limit | A second hold; none | At first none, since the first delivery explains it. That was wrong; see the second test below |
 | Skipped or refused nights, and backlogs | Refit each missed snapshot; score each delivery's blocks alone | The latter. Missed snapshots may have lost their files, and a backlog has none. It reads the new blocks twice more, and only after a gap |
 | A compaction removes the held blocks | Release; hold every replacement; hold replacements only if other blocks left too | The last. Releasing publishes the rows. Holding all would need a person after every correction |
 | Only the held blocks are compacted, in a delivery with new rows | Trust the ratio of parts; score the largest new files alone | The latter. The ratio of parts samples 512 files, and one compacted file among 2,000 is usually not among them |
@@ -43,12 +43,24 @@ correction; a hold that a backfill found was already ended; and the history's bo
 deliveries. One rule replaced the cases: a hold is on one delivery's change, and ends only when that is accepted or undone. Removals
 count only if no limit finds the cause in the added files, since a corrected restatement never brings the old files back.
 
+A second tester published held rows in four more ways. Each came from a guess in favour of publishing, so each guess became a hold.
+
+| Case | Options | Decision |
+|---|---|---|
+| A Delta append and `OPTIMIZE` replace only the held file | Read `dataChange` from the log; hold every replacement; hold those of tables | The last. `MERGE` also keeps rows, with `dataChange` true. Holding a producer's correction too would need a person on night 27 of the 30 |
+| A second bad night breaks the rate limit behind a held one | Refit the held result, to judge the night alone; compare the two rate changes; hold each delivery | The last. The others also blame a correct night that dilutes the first, and the root mean square has no difference. The cost is one acceptance after a revert |
+| A filter excludes the held rows, and the call is repeated | End the hold for that version only; require the same specification | The latter, by a digest without `mean_bounds`, which are limits |
+| `RESTORE` brings back a compacted file after the hold has ended | Follow every later commit; check the additions of the unpublished deliveries | The latter. The former replays years of snapshots after each failover, ahead of every job |
+| A missed delivery is reverted, and the correct one after it stays held; a backlog has a correction and another restatement | Attribute the rate change; record each delivery's removals; keep the hold | Keep it. One acceptance ends it |
+
+`tests/coordinator/models/test_hold_histories.py` checks these rules on random histories, in which it knows each file's rows.
+
 After a restore, a backlog gives a delivery another snapshot id. An imported result is matched by its name and the digest of its rows.
 If the rows differ, as after a lost revert, it stays the previous result without a snapshot, which holds the next one.
 
 What remains: a producer removes exactly the held files, and writes their rows again in the same files as many correct rows. Its
 statement equals that of a correction with a new night, and the limits have their usual power against that one delivery.
-Likewise for a compaction of a bad delivery that no model has run. Running every delivery, and reverting a held one, avoids both.
+Likewise for a compaction of a bad delivery, or of restored held files, that no model has run. Running every delivery, and reverting a held one, avoids both.
 
 ## The bound on a history
 
@@ -61,6 +73,21 @@ have 464 kB of JSON each, and take 6.0 MB in the store. 50 models for five years
 | Thin out old results, such as one for each month | No: 60 months of 50 models are another 300 MB, and the output directory is the archive |
 | The latest 100 results | 500 MB for 50 such models. But one result of 2,000 coefficients has 80 MB of JSON |
 | The latest 100, within 48 MiB of JSON | Chosen. `--keep N` states another bound |
+
+A repeated call for a night that had left the history was fitted and published again, possibly under another specification.
+
+| Option | Decision |
+|---|---|
+| Refuse every delivery before the oldest result | No: it refuses a first backfill |
+| Keep each entry without its document | No: 18,000 records a year for 50 models, in memory and in every listing |
+| A blob for each expired entry, which a run reads by its key | Chosen. It is written in the transaction that deletes the entry |
+
+That made expiry final, so a backfill must not expire before its client has exported it. The history therefore also keeps the results
+that were recorded last. A grace period in seconds would depend on the leaders' clocks.
+
+A review found two writes beyond etcd's limits, each of which would have failed again under every leader: the deletion of over 128 finished
+runs after concurrent backfills, and an atomic run whose entries name hundreds of held deliveries. The first is now done in batches. For the second,
+the store moves records to overflow blobs once their sum exceeds a transaction, and defers the deletions of unused blobs.
 
 ## Stored sums
 

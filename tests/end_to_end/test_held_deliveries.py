@@ -91,9 +91,10 @@ def test_correction_of_the_whole_delivery_is_judged_anew(portfolio, held_job_id)
 
 
 def test_second_bad_delivery_is_found_after_the_first_is_removed(portfolio, held_job_id):
-    portfolio.run_delivery("3", create_rows(3, 1500, rate=0), exit_code=3)
-    result = portfolio.run_delivery("4", create_later_rows(4), remove=["2"], exit_code=3)["a"]
+    result = portfolio.run_delivery("3", create_rows(3, 1500, rate=0), exit_code=3)["a"]
     assert list(result["hold"]["deliveries"]) == ["3"]
+    result = portfolio.run_delivery("4", create_later_rows(4), remove=["2"], exit_code=3)["a"]
+    assert list_held_names(result) == ["3"]
 
 
 @pytest.mark.parametrize("compacted", [["2", "3"], ["1", "2", "3"]])
@@ -287,6 +288,69 @@ def test_only_a_restore_of_a_delta_table_undoes_its_held_rows(cluster, tmp_path)
     run_night("4")
     DeltaTable(portfolio.root).restore(0)
     run_night("5", exit_code=0)
+    DeltaTable(portfolio.root).restore(2)  # to the compacted file
+    run_night("6")
+    write_deltalake(portfolio.root, create_later_rows(7), mode="append")
+    run_night("7")
+
+
+def test_table_that_rewrites_only_the_held_files_stays_held(cluster, tmp_path):
+    def append_rows(rows, month):
+        write_deltalake(
+            portfolio.root, rows.assign(month=month), partition_by="month", mode="append"
+        )
+
+    portfolio = Portfolio(cluster, tmp_path)
+    portfolio.create_model()
+    for name, rows, exit_code in (("1", HISTORY_ROWS, 0), ("2", BAD_ROWS, 3)):
+        append_rows(rows, name)
+        portfolio.run("--name", name, exit_code=exit_code)
+    append_rows(create_later_rows(3), "2")
+    DeltaTable(portfolio.root).optimize.compact()
+    result = portfolio.run("--name", "3", "--table-version", 3, exit_code=3)["a"]
+    assert (list_held_names(result), result["hold"]) == (["2"], None)
+    portfolio.client.accept_job(result["job_id"])
+    append_rows(create_later_rows(4), "4")
+    portfolio.run("--name", "4")
+
+
+def test_repetition_ends_no_hold_of_another_specification(portfolio, held_job_id):
+    name = portfolio.get_name("a")
+    portfolio.client.update_model(name, where="record < 20000000")
+    assert list_held_names(portfolio.run("--snapshot", "2", exit_code=3)["a"]) == ["2"]
+    bounds = {"age": [18, 90]}
+    portfolio.client.update_model(name, where=None, mean_bounds=bounds, max_delivery_ratio=1e6)
+    portfolio.run("--snapshot", "2")
+
+
+@pytest.mark.parametrize("is_first_run", [True, False])
+def test_broken_rate_limit_holds_each_unpublished_delivery(portfolio, is_first_run):
+    """Delivery 3 passes the delivery ratio, so only the rate limit finds it."""
+    portfolio.client.update_model(portfolio.get_name("a"), max_rate_change=0.05)
+    portfolio.commit_delivery("2", BAD_ROWS)
+    if is_first_run:
+        portfolio.run("--snapshot", "2", exit_code=3)
+    portfolio.run_delivery("3", create_rows(3, 30_000, rate=0.84), exit_code=3)
+    portfolio.client.revert_delivery(portfolio.dataset, "2")
+    result = portfolio.run_delivery("4", create_rows(4, 300_000), exit_code=3)["a"]
+    assert (list_held_names(result), result["hold"]) == (["3"], None)
+    portfolio.client.accept_job(result["job_id"])
+    portfolio.run_delivery("5", create_rows(5))
+
+
+def test_revert_is_not_held_with_a_later_delivery(portfolio, held_job_id):
+    portfolio.client.revert_delivery(portfolio.dataset, "2")
+    result = portfolio.run_delivery("3", create_rows(3, 60_000, rate=0), exit_code=3)["a"]
+    assert list(result["hold"]["deliveries"]) == ["3"]
+
+
+def test_held_result_names_a_rescaled_column_and_the_usual_ratio(portfolio):
+    result = portfolio.run_delivery("2", create_rows(2, rate=0.15), exit_code=3)["a"]
+    portfolio.client.accept_job(result["job_id"])
+    rows = create_rows(3, rate=0.15).eval("age = age / 1000")
+    result = portfolio.run_delivery("3", rows, exit_code=3)["a"]
+    assert "values of age are in another unit" in result["message"]
+    assert "usual actual/expected" in result["message"]
 
 
 def test_import_does_not_publish_a_held_result(portfolio, held_job_id):

@@ -83,6 +83,7 @@ class Hold(Struct, frozen=True):
 
     job_id: str  # of that result
     deliveries: dict[str, str]  # the snapshot of each
+    model_digest: str = ""  # of the specification that broke the limit, without its bounds
     includes_removals: bool = False  # no limit has found the cause in their added files
 
 

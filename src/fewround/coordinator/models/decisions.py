@@ -16,6 +16,8 @@ from fewround.protocol.deliveries import DeliveryRecord
 from fewround.protocol.limits import (
     LIMIT_TITLES,
     describe_causes,
+    describe_removal,
+    describe_rescaled_columns,
     format_bound,
     format_value,
     list_broken_limits,
@@ -28,6 +30,7 @@ from fewround.store.records import DatasetRecord
 
 _UNNAMED_SEQUENCE = -1  # of a snapshot without a delivery; it precedes the snapshot's deliveries
 _IMPORTED_SEQUENCE = -2  # of a night that is no delivery, and of a snapshot that the store lacks
+_RATE_LIMITS = ("mean_rate_change", "rms_rate_change")
 _MAXIMUM_MESSAGE_LENGTH = 2000  # every result stays in memory; its job has the whole message
 
 
@@ -161,9 +164,19 @@ def describe_unsuccessful_job(model: ModelRecord, target: RunTarget, job: JobSta
     return create_result(model, target, job_id=job.job_id, **fields)
 
 
-def is_judged_again(hold: OpenHold, target: RunTarget) -> bool:
-    """Return whether a run of `target` with a previous result applies the limits to `hold` anew."""
+def compute_model_digest(model: ModelRecord) -> str:
+    specification = replace(model.model, mean_bounds=None)
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(specification))
+
+
+def is_judged_again(hold: OpenHold, model: ModelRecord, target: RunTarget) -> bool:
+    """Return whether a run of `target` with a previous result applies the limits to `hold` anew.
+
+    A changed specification may ignore the rows or the column at fault, so it ends no hold.
+    """
     holder = hold.holder
+    if holder.model == model.name and hold.model_digest != compute_model_digest(model):
+        return False
     is_correction = target.night is not None and holder.night == target.night
     return is_correction or target.delivery in (hold.delivery, holder.delivery)
 
@@ -179,7 +192,7 @@ def select_applicable_holds(
     def is_applicable(hold: OpenHold) -> bool:
         if plan.previous is None:
             return hold.holder.model == plan.model.name or plan.model.has_limits
-        if is_judged_again(hold, target):
+        if is_judged_again(hold, plan.model, target):
             return False
         is_passed = dataset.snapshots[hold.snapshot].sequence <= plan.previous.position[0]
         return hold.holder.model == plan.model.name or (plan.model.has_limits and not is_passed)
@@ -190,6 +203,11 @@ def select_applicable_holds(
 def list_blamed_paths(changes: RefitChanges) -> set[str]:
     """Return the files that break a declared bound."""
     return {mean.path for limit in list_broken_limits(changes) for mean in limit.means or ()}
+
+
+def has_broken_rate(changes: RefitChanges) -> bool:
+    """Return whether a limit on all rows is broken, which any new delivery may have caused."""
+    return any(limit.name in _RATE_LIMITS for limit in list_broken_limits(changes))
 
 
 def is_cause_in_additions(changes: RefitChanges) -> bool:
@@ -208,42 +226,38 @@ def judge_result(
     """Return the result of a verified fit.
 
     `holds` cover the target's snapshot. `causes` has the snapshot of each delivery that may have
-    broken a limit.
+    broken a limit, or that brings back held rows.
     """
     applicable = select_applicable_holds(holds, plan, target, dataset)
     held = tuple(hold.describe() for hold in applicable)
     broken = list_broken_limits(changes) if changes else []
     own = tuple(hold.delivery for hold in holds if hold.holder.model == plan.model.name)
-    if not (held or broken):
+    if not (held or broken or causes):
         fields = {"status": "published", "job_id": job_id, "accepted_deliveries": own}
         return create_result(plan.model, target, **fields)
-    sentences = [
-        f"{LIMIT_TITLES[limit.name]}: {format_value(limit)}, and the limit is"
-        f" {format_bound(limit)}."
-        + (f" Largest in {files}." if (files := describe_causes(limit)) else "")
-        for limit in broken
-    ]
-    usual_ratio = changes and changes.new_blocks and changes.new_blocks.usual_ratio
-    if usual_ratio and usual_ratio != 1 and any(item.name == "delivery_ratio" for item in broken):
+    sentences, new_hold = [], None
+    if held:
+        names = abbreviate_names(dict.fromkeys(repr(item.delivery) for item in held))
+        models = abbreviate_names(dict.fromkeys(repr(item.model) for item in held))
         sentences.append(
-            f"The delivery ratio compares actual/expected with its usual value, {usual_ratio:.2f}."
+            f"The snapshot may have the changes of delivery {names}, which {models} holds."
         )
+    held_names = {item.delivery for item in held}
+    if causes := {name: key for name, key in causes.items() if name not in held_names}:
+        includes_removals = bool(changes and broken and not is_cause_in_additions(changes))
+        new_hold = Hold(job_id, causes, compute_model_digest(plan.model), includes_removals)
+        names = abbreviate_names(map(repr, causes))
+        if not broken:
+            sentences.append(f"Delivery {names} brings back files of a held delivery.")
+        elif held or list(causes) != [target.delivery]:
+            sentences.append(f"The cause may be in {names}. Each is held until accepted or undone.")
     if plan.previous and plan.previous.snapshot not in dataset.snapshots:
         sentences.append(
             f"The store has no snapshot with the rows of the previous result "
             f"{plan.previous.delivery!r}. After a restore, look for a lost delivery or revert."
         )
-    new_hold = None
-    if held:  # a broken limit then says nothing about the later deliveries
-        names = abbreviate_names(dict.fromkeys(repr(item.delivery) for item in held))
-        models = abbreviate_names(dict.fromkeys(repr(item.model) for item in held))
-        sentences.insert(
-            0, f"The snapshot may have the changes of delivery {names}, which {models} holds."
-        )
-    elif changes and causes:
-        new_hold = Hold(job_id, causes, includes_removals=not is_cause_in_additions(changes))
-        if list(causes) != [target.delivery]:
-            sentences.append(f"The cause is in {abbreviate_names(map(repr, causes))}.")
+    if changes and broken:
+        sentences += _describe_broken_limits(changes)
     return create_result(
         plan.model,
         target,
@@ -256,6 +270,21 @@ def judge_result(
             dict.fromkeys([*own, *(new_hold.deliveries if new_hold else ())])
         ),
     )
+
+
+def _describe_broken_limits(changes: RefitChanges) -> list[str]:
+    sentences, blocks = [], changes.new_blocks
+    for limit in list_broken_limits(changes):
+        text = f"{LIMIT_TITLES[limit.name]}: {format_value(limit)}, and the limit is"
+        text += f" {format_bound(limit)}."
+        if limit.name == "delivery_ratio" and blocks and blocks.usual_ratio not in (None, 1):
+            text += f" The usual actual/expected is {blocks.usual_ratio:.2f}."
+        if files := describe_causes(limit):
+            text += f" Largest in {files}."
+        sentences.append(text)
+    parts = [blocks, *(blocks.deliveries or {}).values()] if blocks else []
+    findings = *map(describe_rescaled_columns, parts), describe_removal(changes.removed_blocks)
+    return [*sentences, *filter(None, dict.fromkeys(findings))]
 
 
 def is_final(existing: ModelResult | None, target: RunTarget) -> bool:

@@ -13,6 +13,8 @@ class Step(NamedTuple):
 
     added: Mapping[str, int]
     removed: Mapping[str, int]
+    # A table's log has removed blocks. Unlike a producer, it does not state a correction.
+    is_table_change: bool = False
 
 
 class OpenHold(NamedTuple):
@@ -22,6 +24,7 @@ class OpenHold(NamedTuple):
     delivery: str
     snapshot: str  # that the delivery made
     includes_removals: bool
+    model_digest: str
 
     def describe(self) -> HeldDelivery:
         job_id = self.holder.hold.job_id if self.holder.hold else ""
@@ -38,7 +41,7 @@ def list_open_holds(results: Sequence[ModelResult]) -> list[OpenHold]:
     holders = [result for result in results if result.hold]
     accepted = list_accepted_deliveries(results) if holders else set()
     return [
-        OpenHold(holder, delivery, snapshot, hold.includes_removals)
+        OpenHold(holder, delivery, snapshot, hold.includes_removals, hold.model_digest)
         for holder in holders
         if (hold := holder.hold)
         for delivery, snapshot in hold.deliveries.items()
@@ -80,11 +83,12 @@ class ChangeTrace:
     def apply_step(self, sequence: int, step: Step) -> None:
         """Follow a commit. Its new blocks may have the rows of any block that it removes.
 
-        Only the replacements of nothing but the delivery's own blocks are no suspects: they cannot
-        have mixed its rows with earlier ones, so the limits judge them as they judged those.
+        Only a producer's replacements of nothing but the delivery's own blocks are no suspects:
+        they are a stated correction, which the limits judge like any delivery.
         """
         removed_ids = self._present_ids.intersection(step.removed)
-        if removed_ids and not self.added_ids.issuperset(step.removed):
+        is_correction = not step.is_table_change and self.added_ids.issuperset(step.removed)
+        if removed_ids and not is_correction:
             self._suspect_ids.update(step.added.keys() - self.former_ids)
         self.former_ids.update(step.removed.keys() - self._suspect_ids)
         self._present_ids -= removed_ids
@@ -97,9 +101,12 @@ class ChangeTrace:
         """Return whether a snapshot that it has followed, or that is past its end, is held."""
         return self.end_sequence is None or sequence < self.end_sequence
 
+    def is_redone_by(self, sequence: int, step: Step) -> bool:
+        """Return whether a commit after the end brings back a block that may have the rows."""
+        return not (self.covers_snapshot(sequence) or self._suspect_ids.isdisjoint(step.added))
+
     def _record_end(self) -> None:
         if not (self._present_ids or self.missing_ids):
             self.end_sequence = self.sequence
             self.added_ids = frozenset()
-            self._suspect_ids.clear()
             self.former_ids.clear()

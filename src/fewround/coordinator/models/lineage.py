@@ -11,13 +11,19 @@ from fewround.coordinator.models.holds import (
     list_open_holds,
     select_largest_blocks,
 )
-from fewround.coordinator.models.records import find_run, list_dataset_results
+from fewround.coordinator.models.records import (
+    find_run,
+    get_model,
+    list_dataset_results,
+    list_results,
+)
 from fewround.lru import LruCache
 from fewround.protocol.api import JobStatus
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.limits import list_broken_deliveries
+from fewround.protocol.models import ModelRecord
 from fewround.protocol.results import HeldDelivery, RefitChanges
-from fewround.store.records import DatasetRecord
+from fewround.store.records import DatasetRecord, HeldBlock
 from fewround.store.repository import Repository
 
 _CACHED_BLOCK_COUNT = 2**20
@@ -85,7 +91,10 @@ class Lineage:
     async def find_causes(
         self, name: str, previous: str, snapshot_id: str, changes: RefitChanges
     ) -> dict[str, str]:
-        """Return the snapshot of each delivery since `previous` that may have broken a limit."""
+        """Return the snapshot of each delivery since `previous` that may have broken a limit.
+
+        That is every one, unless each broken limit applies to single deliveries or files.
+        """
         dataset = self._repository.datasets[name]
         deliveries = list_new_deliveries(dataset, previous, snapshot_id)
         blamed = {item.removesuffix(_LARGEST_SUFFIX) for item in list_broken_deliveries(changes)}
@@ -94,14 +103,39 @@ class Lineage:
             for delivery, ids in (await self.group_new_blocks(name, previous, snapshot_id)).items():
                 if await asyncio.to_thread(_has_any_path, snapshot, ids, paths):
                     blamed.add(delivery)
+        if decisions.has_broken_rate(changes) or blamed.isdisjoint(deliveries):
+            blamed = set(deliveries)
         includes_removals = not decisions.is_cause_in_additions(changes)
         sequence = dataset.snapshots[snapshot_id].sequence
         return {
             delivery: key
             for delivery, key in deliveries.items()
-            if (delivery in blamed or blamed.isdisjoint(deliveries))
+            if delivery in blamed
             and await self._has_change(dataset, delivery, key, includes_removals, sequence)
+            and not await self._is_return(dataset, key, previous)
         }
+
+    async def find_reinstatements(
+        self, model: ModelRecord, previous: str, snapshot: str
+    ) -> dict[str, str]:
+        """Return the snapshot of each delivery since `previous` that redoes an undone hold."""
+        dataset, found = self._repository.datasets[model.dataset], {}
+        sequence = dataset.snapshots[snapshot].sequence
+        traces = [
+            await self._follow_change(
+                dataset, hold.delivery, hold.snapshot, hold.includes_removals, sequence
+            )
+            for hold in list_open_holds(list_results(self._repository, model.name))
+        ]
+        if all(trace.covers_snapshot(sequence) for trace in traces):
+            return {}
+        for delivery, key in list_new_deliveries(dataset, previous, snapshot).items():
+            async with self._lock:
+                step = await self._load_step(dataset, key)
+            is_redone = any(x.is_redone_by(dataset.snapshots[key].sequence, step) for x in traces)
+            if is_redone and await self._has_change(dataset, delivery, key, False, sequence):
+                found[delivery] = key
+        return found
 
     async def list_holds(self, name: str, snapshot: str) -> list[OpenHold]:
         """Return the holds, of any model, whose changes `snapshot` may have."""
@@ -130,7 +164,9 @@ class Lineage:
             if not (
                 run
                 and hold.holder.model == job.model
-                and decisions.is_judged_again(hold, run.target)
+                and decisions.is_judged_again(
+                    hold, get_model(self._repository, job.model), run.target
+                )
             )
         ] or None
 
@@ -143,22 +179,45 @@ class Lineage:
         sequence: int,
     ) -> bool:
         """Return whether the change that `delivery` made in `snapshot` lasts until `sequence`."""
-        first = dataset.snapshots[snapshot].sequence
-        if sequence < first:
+        if sequence < dataset.snapshots[snapshot].sequence:
             return False
+        trace = await self._follow_change(dataset, delivery, snapshot, includes_removals, sequence)
+        return trace.covers_snapshot(sequence)
+
+    async def _follow_change(
+        self,
+        dataset: DatasetRecord,
+        delivery: str,
+        snapshot: str,
+        includes_removals: bool,
+        sequence: int,
+    ) -> ChangeTrace:
+        """Return the trace of the change, at least as far as `sequence` or its end."""
+        first = dataset.snapshots[snapshot].sequence
         key = dataset.name, first, snapshot, delivery, includes_removals
         async with self._lock:
             if (trace := self._traces.get_value(key)) is None:
                 step = await self._load_step(dataset, snapshot)
                 added_ids = _select_additions(dataset, delivery, snapshot, step)
-                missing_ids = set(step.removed if includes_removals else ())
+                missing_ids = set(step.removed if includes_removals or not added_ids else ())
                 trace = ChangeTrace(first, added_ids, missing_ids, set(step.removed))
                 self._traces.put_value(key, trace)
             is_behind = trace.end_sequence is None and trace.sequence < sequence
             for later, record in list(dataset.snapshots.items()) if is_behind else ():
                 if trace.end_sequence is None and trace.sequence < record.sequence <= sequence:
                     trace.apply_step(record.sequence, await self._load_step(dataset, later))
-        return trace.covers_snapshot(sequence)
+        return trace
+
+    async def _is_return(self, dataset: DatasetRecord, snapshot: str, previous: str) -> bool:
+        """Return whether the commit of `snapshot` only undoes changes made since `previous`."""
+        if previous not in dataset.snapshots:
+            return False
+        async with self._lock:
+            step = await self._load_step(dataset, snapshot)
+        has_block = (await self._repository.load_snapshot(dataset.name, previous)).has_block
+        return await asyncio.to_thread(
+            lambda: all(map(has_block, step.added)) and not any(map(has_block, step.removed))
+        )
 
     async def _load_step(self, dataset: DatasetRecord, snapshot_id: str) -> Step:
         if step := self._steps.get_value((dataset.name, snapshot_id)):
@@ -199,7 +258,8 @@ def _compare_snapshots(parent: Snapshot, snapshot: Snapshot) -> Step:
     )
     for renamed_id in added.keys() & removed.keys():
         del added[renamed_id], removed[renamed_id]
-    return Step(added, removed)
+    entries = parent.table.entries.create_view(HeldBlock)
+    return Step(added, removed, any(entries[block_id].table for block_id in removed))
 
 
 def _count_blocks(step: Step) -> int:

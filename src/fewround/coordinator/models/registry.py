@@ -143,6 +143,8 @@ class ModelRegistry:
                 )
                 plan = decisions.plan_fit(model, previous, is_new_fit=False)
                 judged = await self.judge_result(plan, result, result.job_id or "", changes)
+                if judged.hold and result.version != model.version:  # another specification's
+                    judged = replace(judged, hold=replace(judged.hold, model_digest=""))
                 result = replace(
                     judged, version=result.version, is_imported=True, row_digest=result.row_digest
                 )
@@ -163,10 +165,11 @@ class ModelRegistry:
         """Return a verified fit as published or held. The caller has `lock`."""
         dataset = self._repository.datasets[plan.model.dataset]
         holds = await self._lineage.list_holds(dataset.name, target.snapshot)
-        causes = {}
+        previous = plan.previous.snapshot if plan.previous else ""
+        causes = await self._lineage.find_reinstatements(plan.model, previous, target.snapshot)
         if plan.previous and changes and changes.exceeds_max_rate_change:
-            causes = await self._lineage.find_causes(
-                dataset.name, plan.previous.snapshot, target.snapshot, changes
+            causes |= await self._lineage.find_causes(
+                dataset.name, previous, target.snapshot, changes
             )
         return decisions.judge_result(plan, target, job_id, changes, holds, dataset, causes)
 
