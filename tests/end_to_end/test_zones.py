@@ -4,7 +4,7 @@ import shutil
 import urllib.request
 
 import pytest
-from deltalake import write_deltalake
+from deltalake import DeltaTable, write_deltalake
 
 from fewround import ClientError, LastCopiesError
 from fewround.cluster.local import start_cluster
@@ -44,7 +44,11 @@ def list_computing_workers(cluster, table=TABLE, **options):
     """Fit, check the estimate, and return the workers that have contributed to it."""
     fit = cluster.client.fit("claims", FORMULA, exposure="exposure", delay_timeout=20, **options)
     assert_matches_pooled_fit(fit.document, table)
-    manifest = cluster.run_json("show", fit.job_id)["manifest"]
+    return get_contributors(cluster, fit.job_id)
+
+
+def get_contributors(cluster, job_id):
+    manifest = cluster.run_json("show", job_id)["manifest"]
     return {item["worker"] for entry in manifest["rounds"] for item in entry["contributions"]}
 
 
@@ -113,6 +117,19 @@ def test_zones_and_draining_survive_a_failover(tmp_path):
         assert "draining: w2" in cluster.run_command("status").stdout
         cluster.run_command("worker", "drain", "w2", "--undo")
         assert "w2" in list_computing_workers(cluster)
+
+
+def test_a_night_is_committed_and_refitted_without_a_drained_worker(tmp_path):
+    holder_sets = [("w0", "w1"), ("w1", "w2"), ("w2", "w0")]
+    write_files(tmp_path, holder_sets, NAMES[:9])
+    with run_zones(tmp_path, zone_count=3) as cluster:
+        fit = cluster.client.fit("claims", FORMULA, exposure="exposure")
+        cluster.client.drain_worker("w1")
+        write_files(tmp_path, holder_sets)
+        document = cluster.client.refit(fit, commit=True, allow_repeats="*").document
+        assert_matches_pooled_fit(document, TABLE)
+        assert document["commit"]["single_zone_count"] == 0
+        assert get_contributors(cluster, document["job_id"]) == {"w0", "w2"}
 
 
 def test_an_added_worker_gets_its_share(tmp_path):
@@ -213,3 +230,42 @@ def test_a_delta_table_is_copied_with_its_log(tmp_path):
         cluster.kill("w0")
         cluster.kill("w1")
         assert list_computing_workers(cluster) == {"w2"}
+
+
+def test_a_table_is_not_mixed_with_the_log_of_a_replica_that_ran_its_own_vacuum(tmp_path):
+    source, replica = (tmp_path / "data" / worker / "claims" for worker in ("w0", "w1"))
+    write_deltalake(source, TABLE[:3000], partition_by=["region"])
+    DeltaTable(source).delete("region = 'east'")
+    shutil.copytree(source, replica)
+    with run_zones(tmp_path) as cluster:
+        DeltaTable(replica).vacuum(0, dry_run=False, enforce_retention_duration=False)
+        for start in (3000, 6000, 9000):
+            write_deltalake(source, TABLE[start : start + 3000], mode="append")
+        cluster.client.commit_dataset("claims", tables={"": "w0"}, allow_repeats="*")
+        plan = make_copies(cluster, "repair", exit_code=1)
+        assert (plan["copies"], {x["cause"] for x in plan["unplanned"]}) == ([], {"other_files"})
+        replica.rename(tmp_path / "outdated")
+        make_copies(cluster, "repair")
+        assert len(DeltaTable(replica).file_uris()) == len(DeltaTable(source).file_uris())
+        assert_is_repaired(cluster)
+        cluster.run_command("worker", "drain", "w0")
+
+
+@pytest.mark.parametrize("case", ["uncommitted delete", "replica without a log"])
+def test_the_last_copy_of_a_log_refuses_a_drain_until_it_is_copied(tmp_path, case):
+    source, replica = (tmp_path / "data" / worker / "claims" for worker in ("w0", "w1"))
+    write_deltalake(source, TABLE, partition_by=["region"])
+    shutil.copytree(source, replica)
+    with run_zones(tmp_path, replica_count=1) as cluster:
+        if case == "uncommitted delete":
+            DeltaTable(source).delete("region = 'east'")
+        else:
+            shutil.rmtree(replica / "_delta_log")
+        assert "_delta_log" in cluster.run_command("worker", "drain", "w0", exit_code=3).stdout
+        make_copies(cluster, "repair")
+        cluster.run_command("worker", "drain", "w0")
+        cluster.kill("w0")
+        cluster.run_command("dataset", "retire", "claims", "w0")
+        east_count = TABLE["region"].to_pylist().count("east")
+        row_count = len(TABLE) - east_count * (case == "uncommitted delete")
+        assert cluster.client.commit_dataset("claims")["row_count"] == row_count

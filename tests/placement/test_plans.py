@@ -91,6 +91,24 @@ def test_the_copy_of_an_earlier_snapshot_is_not_overwritten(dataset):
     assert list_last_copies(dataset, disks, "c", needed=[X]) == []
 
 
+def test_retained_blocks_get_a_second_zone(dataset):
+    dataset.create_and_commit({"a": [X], "b": [X]}, replica_count=2)
+    dataset.commit({"a": [RESTATED_X]}, files={X.path: RESTATED_X.block_id})
+    retained = replace(X, path="_retained/tue/x", is_live=False)
+    disks = {"a": [RESTATED_X, retained], "b": [retained], "c": [RESTATED_X]}
+    assert create_repair(dataset, disks).copies == []  # its snapshot has expired
+    plan = create_repair(dataset, disks, needed=[X])
+    assert [(copy.target, copy.path) for copy in plan.copies] == [("c", retained.path)]
+    assert create_repair(dataset, apply_plan(disks, plan), needed=[X]).copies == []
+
+
+def test_a_temporary_file_is_no_copy(dataset):
+    dataset.create_and_commit({"a": [X], "c": [Y]})
+    disks = {"a": [X], "c": [Y, replace(X, path=".tmp-copies/x", is_live=False), ".tmp-copies"]}
+    assert list_last_copies(dataset, disks, "a") == [X.path]
+    assert [copy.path for copy in create_repair(dataset, disks, {}, leaving="a").copies] == [X.path]
+
+
 def test_an_uncommitted_file_is_a_last_copy(dataset):
     dataset.create_and_commit({"a": [X], "c": [X]}, replica_count=2)
     assert list_last_copies(dataset, {"a": [X, Z], "c": [X]}, "a") == [Z.path]

@@ -24,8 +24,9 @@ _UNPLANNED_TITLES = {
         "if it is new. Otherwise move it to the same path below _retained/NAME/"
     ),
     "other_files": (
-        "A Delta table needs a directory of its own, and no worker that could take these blocks "
-        "has an empty one or an earlier version of it. Add a worker"
+        "No worker can take the Delta table of these blocks: each has other files, a damaged file "
+        "(see `dataset show`), or a log that the source's does not continue. Move an outdated "
+        "replica's directory away, or add a worker"
     ),
     "one_replica": "One replica leaves these blocks in one zone. Run `dataset alter --replicas 2`",
 }
@@ -73,7 +74,7 @@ def run_worker_drain(arguments: Namespace) -> int:
             print_notice(_format_last_copies(error.status))
         print_document(error.status, _format_last_copies(error.status), arguments.json)
         return EXIT_REFUSED
-    text = f"{name} is drained: it gets no new work, and has no last copy. You can stop it."
+    text = f"{name} is drained, and has no last copy of any declared dataset. You can stop it."
     print_document(status, text, arguments.json)
     return 0
 

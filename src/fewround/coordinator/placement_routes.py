@@ -15,7 +15,7 @@ from fewround.coordinator.middleware import create_json_response, get_submitter,
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.errors import suggest_match
-from fewround.placement.last_copies import find_last_copies, has_earlier_blocks
+from fewround.placement.last_copies import find_last_copies, iterate_earlier_keys
 from fewround.placement.rebalancing import plan_rebalancing
 from fewround.placement.repair import plan_repair
 from fewround.protocol.placement import DrainStatus, LastCopies
@@ -28,7 +28,7 @@ class _Placement:
 
     changes: DiskChanges
     leaving_workers: Set[str]  # the draining ones, and the retired ones that still answer
-    needed_ids: Set[str]  # of the unexpired snapshots; empty if no leaving worker needs them
+    needed_ids: Set[str]  # of the unexpired snapshots; empty if no worker has earlier blocks
 
     async def find_last_copies(self, worker: str) -> LastCopies:
         arguments = self.changes, worker, self.leaving_workers, self.needed_ids
@@ -69,9 +69,10 @@ async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
     worker = await _save_draining(request, leader, is_draining=True)
     last_copies = {}
     for name in sorted(leader.repository.datasets):
-        if name not in leader.repository.datasets:  # deleted during an earlier scan
-            continue
-        placement = await _scan_placement(leader, name, worker)
+        async with leader.commit_locks[name]:  # a retirement in progress may count on `worker`
+            if name not in leader.repository.datasets:  # deleted during the wait
+                continue
+            placement = await _scan_placement(leader, name)
         replicas = placement.changes.replicas
         is_holder = worker in replicas.dataset.members or worker in replicas.workers
         if is_holder and (found := await placement.find_last_copies(worker)).block_count:
@@ -108,7 +109,7 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
     query = read_query(request)
     async with leader.commit_locks[name]:
         # The scan follows the wait for `commit_locks`, during which `worker` may return.
-        placement = await _scan_placement(leader, name, worker)
+        placement = await _scan_placement(leader, name)
         replicas = placement.changes.replicas
         if worker not in (members := replicas.dataset.members):
             message = f"Worker {worker!r} is not a member of dataset {name!r}."
@@ -143,8 +144,7 @@ def _check_last_copies(found: LastCopies, worker: str, replicas: ReplicaIndex) -
     )
 
 
-async def _scan_placement(leader: Leader, name: str, *checked_workers: str) -> _Placement:
-    """Scan the dataset. `needed_ids` also covers the files of `checked_workers`."""
+async def _scan_placement(leader: Leader, name: str) -> _Placement:
     inventories = await leader.driver.scan_dataset(name)
     for worker, inventory in inventories.items():
         await leader.members.record_inventory(name, worker, inventory)
@@ -153,6 +153,6 @@ async def _scan_placement(leader: Leader, name: str, *checked_workers: str) -> _
     retired = {worker for worker in inventories if leader.members.is_retired(name, worker)}
     leaving = leader.workers.draining_workers | retired
     needed_ids: Set[str] = frozenset()
-    if await asyncio.to_thread(has_earlier_blocks, changes, {*leaving, *checked_workers}):
+    if await asyncio.to_thread(any, iterate_earlier_keys(changes)):
         needed_ids = await leader.block_states.load_needed_ids(changes.replicas.dataset)
     return _Placement(changes, leaving, needed_ids)

@@ -54,7 +54,9 @@ class CopyPlanner:
 
     def list_holders(self, copies: Copies, pieces: Iterable[Piece | None]) -> set[str]:
         """Return the holders of `pieces`, with the workers that get a holder's whole table."""
-        holders = {holder for piece in pieces for holder in copies[piece]}
+        return self.include_table_targets({holder for piece in pieces for holder in copies[piece]})
+
+    def include_table_targets(self, holders: set[str]) -> set[str]:
         return holders | {name for name, x in self._table_sources.items() if x in holders}
 
     def add_copy(
@@ -64,7 +66,7 @@ class CopyPlanner:
         cause: UnplannedCause | None = None
         for piece, source in self._iterate_sources(block, copies, pieces, target):
             if self.is_table(source):
-                cause = self._add_table(source, target)
+                cause = self.add_table(source, target)
             else:
                 file = MissingFile(copies[piece][source], block.id, source)
                 if not (cause := self._add_file(key, block, piece, file, target)):
@@ -129,7 +131,7 @@ class CopyPlanner:
         self.row_counts[target] += row_count * is_latest
         return None
 
-    def _add_table(self, source: str, target: str) -> UnplannedCause | None:
+    def add_table(self, source: str, target: str) -> UnplannedCause | None:
         is_planned = target in self._table_sources or target in self._file_targets
         if is_planned or (source, target) in self._table_conflicts:
             return "other_files"

@@ -1,20 +1,26 @@
 """The files that hold each row of a block."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.protocol.datasets import Piece
+from fewround.protocol.datasets import FileEntry, Piece
 from fewround.store.records import HeldBlock
 
 Copies = dict[Piece | None, dict[str, str]]  # by piece (None: the whole block) and holder, a path
 
 
 def list_copies(replicas: ReplicaIndex, key: str, block: HeldBlock) -> Copies:
+    """Return the block's copies, without a writer's temporary files, which anyone may delete."""
+    files = replicas.iterate_files(key)
+    return group_copies((x for x in files if not _is_temporary(replicas, x[0], x[1].path)), block)
+
+
+def group_copies(files: Iterable[tuple[str, FileEntry]], block: HeldBlock) -> Copies:
     """Return one path for each holder of each piece. `block.path` is preferred."""
     paths: defaultdict[Piece | None, dict[str, str]] = defaultdict(dict)
-    for holder, file in replicas.iterate_files(key):
+    for holder, file in files:
         if holder not in paths[file.piece] or file.path == block.path:
             paths[file.piece][holder] = file.path
     return dict(paths)
@@ -35,14 +41,20 @@ def iterate_segments(copies: Copies) -> Iterator[list[Piece | None]]:
 
 
 def list_segment_holders(replicas: ReplicaIndex, key: str) -> list[set[str]]:
-    """Return the holders of each segment of the block, without decoding any worker's files."""
-    copies: Copies = defaultdict(dict)
-    for held in (replicas.active, replicas.inactive):
-        if block := held.whole.get(key):
-            copies[None].update(dict.fromkeys(block.holders, block.path))
-        for worker, path, piece in held.pieces.get(key, ()):
-            copies[piece][worker] = path
+    """Return the holders of each segment of the block. Active files need no look-up by path."""
+    if key in replicas.inactive.whole or key in replicas.inactive.pieces:
+        copies = list_copies(replicas, key, replicas.blocks[key])
+    else:
+        whole = replicas.active.whole.get(key)
+        copies = {None: dict.fromkeys(whole.holders, whole.path)} if whole else {}
+        for worker, path, piece in replicas.active.pieces.get(key, ()):
+            copies.setdefault(piece, {})[worker] = path
     return [
         {holder for piece in pieces for holder in copies[piece]}
         for pieces in iterate_segments(copies)
     ]
+
+
+def _is_temporary(replicas: ReplicaIndex, worker: str, path: str) -> bool:
+    names = replicas.inventories[worker].temporary_paths
+    return any(f"{path}/".startswith(f"{name}/") for name in names)

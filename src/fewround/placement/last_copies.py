@@ -1,10 +1,12 @@
 """The blocks that may be lost with a worker."""
 
-from collections.abc import Iterable, Iterator, Set
+from collections.abc import Iterator, Set
+from itertools import chain
 
 from fewround.datasets.copies import get_file_identity, is_active
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.placement.holders import list_segment_holders
+from fewround.placement.table_logs import LOG_PATH, list_log_holders, list_needed_logs
 from fewround.protocol.commit import BlockLocation
 from fewround.protocol.placement import LastCopies
 from fewround.protocol.truncation import truncate_locations
@@ -20,11 +22,12 @@ def iterate_needed_keys(changes: DiskChanges, worker: str, needed_ids: Set[str])
             yield key
 
 
-def has_earlier_blocks(changes: DiskChanges, workers: Iterable[str]) -> bool:
-    """Return whether one of `workers` has a block that only earlier snapshots have."""
-    files = (file for worker in workers for file in changes.replicas.files.get(worker, ()))
-    keys = map(get_file_identity, files)
-    return any(key not in changes.blocks and key in changes.committed_ids for key in keys)
+def iterate_earlier_keys(changes: DiskChanges) -> Iterator[str]:
+    """Yield the blocks on any worker that only earlier snapshots have."""
+    inactive = changes.replicas.inactive
+    for key in chain(changes.get_keys("removed"), inactive.whole, inactive.pieces):
+        if key not in changes.blocks and key in changes.committed_ids:
+            yield key
 
 
 def find_last_copies(
@@ -32,9 +35,9 @@ def find_last_copies(
 ) -> LastCopies:
     """Return the blocks with rows that `worker` may have, and no answering worker that stays has.
 
-    They are those of unexpired snapshots, and the new files that a commit would add. The files of a
-    silent worker are unknown, so it may have any such block of the latest snapshot. An
-    unmounted disk looks empty, so another worker may have those that it had at the last commit.
+    They are those of unexpired snapshots, the new files that a commit would add, and a table's log.
+    The files of a silent worker are unknown, so it may have any such block of the latest snapshot.
+    An unmounted disk looks empty, so another worker may have those that it had at the last commit.
     """
     replicas, leaving = changes.replicas, {worker, *leaving_workers}
     if worker in replicas.workers:
@@ -54,4 +57,7 @@ def find_last_copies(
             holders = tuple(sorted(set().union(*segments)))
             if block.row_count:
                 found.add_item(BlockLocation(block.path, block.id, block.row_count, holders))
+    for log in list_needed_logs(replicas, worker):
+        if (log_holders := list_log_holders(replicas, log)) <= leaving:
+            found.add_item(BlockLocation(LOG_PATH, log.table_id, 0, tuple(sorted(log_holders))))
     return LastCopies(found.item_count, found.list_items()[:_LISTED_BLOCK_COUNT])

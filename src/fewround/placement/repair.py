@@ -9,10 +9,12 @@ from itertools import chain
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.placement.copy_planner import CopyPlanner
 from fewround.placement.holders import Copies, iterate_segments, list_copies
-from fewround.placement.last_copies import iterate_needed_keys
+from fewround.placement.last_copies import iterate_earlier_keys, iterate_needed_keys
+from fewround.placement.table_logs import LOG_PATH, list_log_holders, list_needed_logs
 from fewround.placement.zones import REQUIRED_ZONE_COUNT, Zones, collect_zones, has_zones
 from fewround.protocol.datasets import Piece
 from fewround.protocol.placement import CopyPlan, UnplannedBlock, UnplannedCause
+from fewround.protocol.tables import TableLog
 from fewround.store.records import HeldBlock
 
 # A worker's files keep going to one target until that exceeds the emptiest by this share of the
@@ -29,7 +31,7 @@ def plan_repair(
 ) -> CopyPlan:
     """Return the copies that give each row `replica_count` holders that stay, in two zones.
 
-    Of the earlier snapshots' blocks, which are in `needed_ids`, only the leaving workers' count.
+    That includes the blocks of earlier snapshots that are in `needed_ids`, and the tables' logs.
     """
     planner = CopyPlanner(changes, zones, leaving_workers)
     repair, visited = _Repair(planner, single_zone_keys), set[str]()
@@ -37,6 +39,7 @@ def plan_repair(
         *(iterate_needed_keys(changes, name, needed_ids) for name in sorted(leaving_workers)),
         changes.get_keys("degraded"),
         single_zone_keys,
+        filter(needed_ids.__contains__, iterate_earlier_keys(changes)),
     )
     for key in keys:
         if planner.is_full:
@@ -44,7 +47,28 @@ def plan_repair(
         if key not in visited:
             visited.add(key)
             repair.repair_block(key)
+    replicas = changes.replicas
+    for name in sorted(leaving_workers & replicas.workers):
+        for log in list_needed_logs(replicas, name):
+            _repair_log(planner, log, 1)
+    for table in replicas.dataset.table_state.tables.values():
+        _repair_log(planner, table.log, replicas.dataset.replica_count)
     return planner.create_plan(is_truncated=False)
+
+
+def _repair_log(planner: CopyPlanner, log: TableLog, holder_count: int) -> None:
+    """Copy the table until `holder_count` targets have `log`, first to those with its files."""
+    sources, files = list_log_holders(planner.replicas, log), planner.replicas.files
+    holders = planner.include_table_targets(sources).intersection(planner.targets)
+    for target in sorted(planner.targets, key=lambda name: not files[name]):
+        is_needed = len(holders) < holder_count and target not in holders
+        if is_needed and any(not planner.add_table(source, target) for source in sorted(sources)):
+            holders.add(target)
+    if len(holders) < holder_count:
+        has_targets = not holders.issuperset(planner.targets)
+        cause: UnplannedCause = "other_files" if has_targets else "no_target"
+        block = UnplannedBlock(LOG_PATH, log.table_id, cause if sources else "no_holder")
+        planner.unplanned += [] if block in planner.unplanned else [block]
 
 
 class _Repair:
@@ -68,13 +92,10 @@ class _Repair:
         causes = [self._repair_segment(key, block, copies, x) for x in iterate_segments(copies)]
         if self._replica_count < REQUIRED_ZONE_COUNT and key in self._single_zone_keys:
             causes.append("one_replica")
-        cause = next(filter(None, causes), None)
-        if cause and (key in planner.changes.blocks or self._is_last_copy(copies)):
+        if key not in planner.changes.blocks:  # the producer has deleted the rest of it
+            causes = [cause for cause in causes if cause != "no_holder"]
+        if cause := next(filter(None, causes), None):
             planner.unplanned.append(UnplannedBlock(block.path, block.id, cause))
-
-    def _is_last_copy(self, copies: Copies) -> bool:
-        holders = (self._planner.list_holders(copies, x) for x in iterate_segments(copies) if x)
-        return any(map(self._targets.isdisjoint, holders))
 
     def _repair_segment(
         self, key: str, block: HeldBlock, copies: Copies, pieces: list[Piece | None]

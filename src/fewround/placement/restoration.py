@@ -7,7 +7,8 @@ from functools import cached_property
 
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.disk_changes import DiskChanges
-from fewround.placement.holders import list_copies
+from fewround.placement.holders import group_copies
+from fewround.placement.table_logs import is_log_prefix
 from fewround.protocol.commit import MissingFile, MissingFiles
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.protocol.file_table import find_file
@@ -65,7 +66,7 @@ class Target:
         if not replica_count:
             yield MissingFile(block.path, block.id, None)
             return
-        paths = list_copies(replicas, key, block)
+        paths = group_copies(replicas.iterate_files(key), block)
         for piece in [None] if None in paths else paths:
             holders = sorted(paths[piece])
             if self._worker not in holders and len(holders) < replicas.dataset.replica_count:
@@ -90,7 +91,7 @@ class Target:
     def accepts_table(self, source: str) -> bool:
         """Return whether the directory of `source` only adds files, and continues any log here."""
         log, known = self._replicas.inventories[source].table_log, self._inventory.table_log
-        if not log or (known and not log.has_ancestor(known)):
+        if not log or (self._inventory.is_table and not (known and is_log_prefix(known, log))):
             return False
         if any(problem.is_content_invalid for problem in self._inventory.problems):
             return False
