@@ -137,7 +137,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Generating the same bytes on every machine, quickly](synthetic-data.md) | Current |
 | [The start-up of a command](command-start-up.md) | Current |
 | [Reported behaviour that stays](unchanged-defaults.md) | Current, except that [One declared type, and one conversion](declared-column-types.md) replaces its rule for `float32` arithmetic |
-| [zones.md](zones.md) | Failure zones, plans of copies, and draining |
+| [Zones, plans of copies, and draining](zones.md) | Current |
 
 ## Measurements and checks
 

@@ -42,8 +42,8 @@ Keeping a target until it exceeds the emptiest by 5% of the mean gives 1,882 pai
 | Pause | 3.35, 2.90, 3.10 | 60%, 62%, 68% | 104%, 107%, 110% | 4.5, 4.0, 4.2 s |
 
 No job waited for the zone. All 1,183 fits were within 0.0022 standard errors of a reference fit, one of which was recomputed by a dense pass.
-Half the throughput was back within 10 s as a rate, but two kills missed half as the mean of the first 10 s. Shares above 100% show that the workers
-are not the only limit at this size: two standbys and a third etcd member share their cores before the loss, and the machine was busy. A cluster that is bound by its workers
+Every run had over half of its throughput in the second interval, but two kills missed half in the first. Shares above 100% show that the workers
+are not the only limit at this size. The cause was not profiled: a coordinator and an etcd member also stop using the cores, and the machine was busy. A cluster that is bound by its workers
 can reach at most 67%. A first version without busy loops on the lost cores, with 6 million rows, gave 107% to 159% in the second interval, and was discarded for that reason.
 
 ## What failed
