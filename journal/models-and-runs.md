@@ -53,6 +53,9 @@ A second tester published held rows in four more ways. Each came from a guess in
 | `RESTORE` brings back a compacted file after the hold has ended | Follow every later commit; check the additions of the unpublished deliveries | The latter. The former replays years of snapshots after each failover, ahead of every job |
 | A missed delivery is reverted, and the correct one after it stays held; a backlog has a correction and another restatement | Attribute the rate change; record each delivery's removals; keep the hold | Keep it. One acceptance ends it |
 
+A change counts only as far as it differs from the published snapshot. Without that, a night behind a held one stayed held after a
+`RESTORE` of both, and a revert was held as a removal.
+
 `tests/coordinator/models/test_hold_histories.py` checks these rules on random histories, in which it knows each file's rows.
 
 After a restore, a backlog gives a delivery another snapshot id. An imported result is matched by its name and the digest of its rows.

@@ -85,6 +85,7 @@ class Hold(Struct, frozen=True):
     deliveries: dict[str, str]  # the snapshot of each
     model_digest: str = ""  # of the specification that broke the limit, without its bounds
     includes_removals: bool = False  # no limit has found the cause in their added files
+    previous_snapshot: str = ""  # of the published result; its blocks are never held
 
 
 class ModelResult(RunTarget, frozen=True, kw_only=True):

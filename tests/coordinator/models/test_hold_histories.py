@@ -1,4 +1,7 @@
-"""On random histories, no row of a held delivery is published without an acceptance."""
+"""On random histories, no row of a held delivery is published without an acceptance.
+
+A return to the published snapshot ends every hold.
+"""
 
 import asyncio
 import itertools
@@ -77,11 +80,11 @@ class History:
     def get_rows(self, block_ids):
         return {row for block_id in block_ids for row in self.block_rows[block_id]}
 
-    def commit_change(self, kind):
+    def commit_change(self, kind, index=None):
         number, blocks = len(self.states), set(self.states[-1] if self.states else ())
         chosen = set(self.generator.sample(sorted(blocks), min(len(blocks), 1 + number % 3)))
         if kind == "restore":
-            blocks = self.generator.choice(self.states)
+            blocks = self.generator.choice(self.states) if index is None else self.states[index]
         elif kind == "remove":
             blocks -= chosen
         elif kind == "rewrite" and (self.table or len(self.get_rows(chosen)) > 1):
@@ -139,6 +142,9 @@ async def check_history(seed):
         if status == "held" and generator.random() < 0.2:
             history.accept_night()
             status = "published"
+    published = decisions.find_previous_result(decisions.sort_results(history.results.values()))
+    history.commit_change("restore", int(published.snapshot))
+    assert await history.run_night(is_broken=False) == "published"
     return release_count
 
 

@@ -194,7 +194,7 @@ def select_applicable_holds(
             return hold.holder.model == plan.model.name or plan.model.has_limits
         if is_judged_again(hold, plan.model, target):
             return False
-        is_passed = dataset.snapshots[hold.snapshot].sequence <= plan.previous.position[0]
+        is_passed = dataset.snapshots[hold.change.snapshot].sequence <= plan.previous.position[0]
         return hold.holder.model == plan.model.name or (plan.model.has_limits and not is_passed)
 
     return list(filter(is_applicable, holds))
@@ -245,7 +245,11 @@ def judge_result(
     held_names = {item.delivery for item in held}
     if causes := {name: key for name, key in causes.items() if name not in held_names}:
         includes_removals = bool(changes and broken and not is_cause_in_additions(changes))
-        new_hold = Hold(job_id, causes, compute_model_digest(plan.model), includes_removals)
+        digest, previous = (
+            compute_model_digest(plan.model),
+            plan.previous and plan.previous.snapshot,
+        )
+        new_hold = Hold(job_id, causes, digest, includes_removals, previous or "")
         names = abbreviate_names(map(repr, causes))
         if not broken:
             sentences.append(f"Delivery {names} brings back files of a held delivery.")
@@ -333,7 +337,11 @@ def merge_results(
 def _merge_holds(earlier: Hold | None, later: Hold | None) -> Hold | None:
     if not (earlier and later):
         return earlier or later
-    return replace(later, deliveries=earlier.deliveries | later.deliveries)
+    return replace(
+        later,
+        deliveries=earlier.deliveries | later.deliveries,
+        includes_removals=earlier.includes_removals or later.includes_removals,
+    )
 
 
 def accept_result(result: ModelResult, submitter: str | None) -> ModelResult:

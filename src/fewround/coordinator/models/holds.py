@@ -17,14 +17,25 @@ class Step(NamedTuple):
     is_table_change: bool = False
 
 
+class Change(NamedTuple):
+    """What one delivery has changed, as far as that differs from a published snapshot."""
+
+    delivery: str
+    snapshot: str  # that the delivery made
+    previous_snapshot: str  # the published one
+    includes_removals: bool
+
+
 class OpenHold(NamedTuple):
     """One delivery that the hold of `holder` names, and that its model has not accepted."""
 
     holder: ModelResult
-    delivery: str
-    snapshot: str  # that the delivery made
-    includes_removals: bool
+    change: Change
     model_digest: str
+
+    @property
+    def delivery(self) -> str:
+        return self.change.delivery
 
     def describe(self) -> HeldDelivery:
         job_id = self.holder.hold.job_id if self.holder.hold else ""
@@ -41,7 +52,11 @@ def list_open_holds(results: Sequence[ModelResult]) -> list[OpenHold]:
     holders = [result for result in results if result.hold]
     accepted = list_accepted_deliveries(results) if holders else set()
     return [
-        OpenHold(holder, delivery, snapshot, hold.includes_removals, hold.model_digest)
+        OpenHold(
+            holder,
+            Change(delivery, snapshot, hold.previous_snapshot, hold.includes_removals),
+            hold.model_digest,
+        )
         for holder in holders
         if (hold := holder.hold)
         for delivery, snapshot in hold.deliveries.items()

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Set
 
 from fewround.coordinator.models import decisions
 from fewround.coordinator.models.holds import (
+    Change,
     ChangeTrace,
     OpenHold,
     Step,
@@ -58,7 +59,7 @@ class Lineage:
     def __init__(self, repository: Repository) -> None:
         self._repository = repository
         self._lock = asyncio.Lock()
-        self._steps = LruCache[tuple[str, str], Step](_CACHED_BLOCK_COUNT, _count_blocks)
+        self._steps = LruCache[tuple[str, str, str], Step](_CACHED_BLOCK_COUNT, _count_blocks)
         self._traces = LruCache[tuple[object, ...], ChangeTrace](_CACHED_TRACE_COUNT)
 
     async def group_new_blocks(
@@ -111,8 +112,9 @@ class Lineage:
             delivery: key
             for delivery, key in deliveries.items()
             if delivery in blamed
-            and await self._has_change(dataset, delivery, key, includes_removals, sequence)
-            and not await self._is_return(dataset, key, previous)
+            and await self._has_change(
+                dataset, Change(delivery, key, previous, includes_removals), sequence
+            )
         }
 
     async def find_reinstatements(
@@ -122,9 +124,7 @@ class Lineage:
         dataset, found = self._repository.datasets[model.dataset], {}
         sequence = dataset.snapshots[snapshot].sequence
         traces = [
-            await self._follow_change(
-                dataset, hold.delivery, hold.snapshot, hold.includes_removals, sequence
-            )
+            await self._follow_change(dataset, hold.change, sequence)
             for hold in list_open_holds(list_results(self._repository, model.name))
         ]
         if all(trace.covers_snapshot(sequence) for trace in traces):
@@ -133,7 +133,8 @@ class Lineage:
             async with self._lock:
                 step = await self._load_step(dataset, key)
             is_redone = any(x.is_redone_by(dataset.snapshots[key].sequence, step) for x in traces)
-            if is_redone and await self._has_change(dataset, delivery, key, False, sequence):
+            change = Change(delivery, key, previous, includes_removals=False)
+            if is_redone and await self._has_change(dataset, change, sequence):
                 found[delivery] = key
         return found
 
@@ -149,9 +150,7 @@ class Lineage:
         return [
             hold
             for hold in list_open_holds(results)
-            if await self._has_change(
-                dataset, hold.delivery, hold.snapshot, hold.includes_removals, sequence
-            )
+            if await self._has_change(dataset, hold.change, sequence)
         ]
 
     async def list_held_deliveries(self, job: JobStatus) -> list[HeldDelivery] | None:
@@ -170,37 +169,20 @@ class Lineage:
             )
         ] or None
 
-    async def _has_change(
-        self,
-        dataset: DatasetRecord,
-        delivery: str,
-        snapshot: str,
-        includes_removals: bool,
-        sequence: int,
-    ) -> bool:
-        """Return whether the change that `delivery` made in `snapshot` lasts until `sequence`."""
-        if sequence < dataset.snapshots[snapshot].sequence:
+    async def _has_change(self, dataset: DatasetRecord, change: Change, sequence: int) -> bool:
+        """Return whether `change` lasts until the snapshot with `sequence`."""
+        if sequence < dataset.snapshots[change.snapshot].sequence:
             return False
-        trace = await self._follow_change(dataset, delivery, snapshot, includes_removals, sequence)
-        return trace.covers_snapshot(sequence)
+        return (await self._follow_change(dataset, change, sequence)).covers_snapshot(sequence)
 
     async def _follow_change(
-        self,
-        dataset: DatasetRecord,
-        delivery: str,
-        snapshot: str,
-        includes_removals: bool,
-        sequence: int,
+        self, dataset: DatasetRecord, change: Change, sequence: int
     ) -> ChangeTrace:
-        """Return the trace of the change, at least as far as `sequence` or its end."""
-        first = dataset.snapshots[snapshot].sequence
-        key = dataset.name, first, snapshot, delivery, includes_removals
+        """Return the trace of `change`, at least as far as `sequence` or its end."""
+        key = dataset.name, dataset.snapshots[change.snapshot].sequence, change
         async with self._lock:
             if (trace := self._traces.get_value(key)) is None:
-                step = await self._load_step(dataset, snapshot)
-                added_ids = _select_additions(dataset, delivery, snapshot, step)
-                missing_ids = set(step.removed if includes_removals or not added_ids else ())
-                trace = ChangeTrace(first, added_ids, missing_ids, set(step.removed))
+                trace = await self._begin_trace(dataset, change)
                 self._traces.put_value(key, trace)
             is_behind = trace.end_sequence is None and trace.sequence < sequence
             for later, record in list(dataset.snapshots.items()) if is_behind else ():
@@ -208,27 +190,33 @@ class Lineage:
                     trace.apply_step(record.sequence, await self._load_step(dataset, later))
         return trace
 
-    async def _is_return(self, dataset: DatasetRecord, snapshot: str, previous: str) -> bool:
-        """Return whether the commit of `snapshot` only undoes changes made since `previous`."""
-        if previous not in dataset.snapshots:
-            return False
-        async with self._lock:
-            step = await self._load_step(dataset, snapshot)
-        has_block = (await self._repository.load_snapshot(dataset.name, previous)).has_block
-        return await asyncio.to_thread(
-            lambda: all(map(has_block, step.added)) and not any(map(has_block, step.removed))
+    async def _begin_trace(self, dataset: DatasetRecord, change: Change) -> ChangeTrace:
+        """A return to the published blocks is no change, so that a revert is never held."""
+        step = await self._load_step(dataset, change.snapshot)
+        total = await self._load_step(dataset, change.snapshot, change.previous_snapshot)
+        additions = _select_additions(dataset, change.delivery, change.snapshot, step)
+        added_ids = additions.intersection(total.added)
+        has_removals = step.removed and (change.includes_removals or not additions)
+        return ChangeTrace(
+            dataset.snapshots[change.snapshot].sequence,
+            added_ids,
+            missing_ids=set(total.removed if has_removals else ()),
+            former_ids={*step.removed, *total.removed},
         )
 
-    async def _load_step(self, dataset: DatasetRecord, snapshot_id: str) -> Step:
-        if step := self._steps.get_value((dataset.name, snapshot_id)):
+    async def _load_step(self, dataset: DatasetRecord, snapshot_id: str, since: str = "") -> Step:
+        """Return the difference from the snapshot `since`, or else from the preceding one."""
+        if since not in dataset.snapshots:
+            ids = ["", *dataset.snapshots]
+            since = ids[ids.index(snapshot_id) - 1]
+        if step := self._steps.get_value(key := (dataset.name, snapshot_id, since)):
             return step
-        ids = list(dataset.snapshots)
         parent = Snapshot(dataset.name, "", ())
-        if index := ids.index(snapshot_id):
-            parent = await self._repository.load_snapshot(dataset.name, ids[index - 1])
+        if since:
+            parent = await self._repository.load_snapshot(dataset.name, since)
         snapshot = await self._repository.load_snapshot(dataset.name, snapshot_id)
         step = await asyncio.to_thread(_compare_snapshots, parent, snapshot)
-        self._steps.put_value((dataset.name, snapshot_id), step)
+        self._steps.put_value(key, step)
         return step
 
 
