@@ -119,6 +119,8 @@ class History:
         name = str(len(self.states) - 1)
         self.results[name] = decisions.accept_result(self.results[name], None)
         self.unaccepted_rows -= self.get_rows(self.states[-1])
+        # A delivery is accepted whole, even if only its removals are left in the snapshot.
+        self.unaccepted_rows -= set(map(int, self.results[name].accepted_deliveries))
 
 
 async def check_history(seed):
