@@ -86,5 +86,7 @@ def test_changed_model_file_or_design_is_fitted_anew(recorded):
     )
     path = recorded.directory / "model.toml"
     path.write_text(path.read_text().replace("vehicle_age", "log(1 + vehicle_age)"))
-    result = recorded.run_night("fits", 2, **variables)
+    recorded.run_night("fits", 2, exit_code=3, **variables)  # another model ends no hold
+    job_id = json.loads(recorded.read_file("fits", ".2.json"))["job_id"]
+    result = recorded.run_night("fits", 2, ACCEPT_JOB=job_id, **variables)
     assert result["changes"]["previous_job_id"] == json.loads(recorded.first)["job_id"]

@@ -245,7 +245,7 @@ def test_history_is_bounded_and_its_jobs_are_deleted_with_it(portfolio):
     portfolio.run_delivery("3", create_rows(3, rate=0), exit_code=3)
     for night in (4, 5):
         portfolio.run_delivery(str(night), create_rows(night), exit_code=3)
-    expected = {"2": "published", "3": "held", "5": "held"}
+    expected = {"2": "published", "3": "held", "4": "refused", "5": "held"}  # 4 keeps only its hold
     wait_until(lambda: portfolio.get_history() == expected)
     wait_until(lambda: sum(job["model"] == name for job in list_jobs(portfolio)) == 3)
 

@@ -363,20 +363,21 @@ def expire_results(
     """Return the results beyond the latest `keep_count` of the sorted `history`, and the rewritten.
 
     The `keep_count` that were recorded last stay too, so that a backfill's result can be exported.
-    The latest published result, later holds and `needed_deliveries` never expire. An earlier
-    hold loses only its document, because a delayed run may still ask for its delivery.
+    The latest published result, the first later hold and `needed_deliveries` never expire.
+    Any other hold loses only its document.
     """
     orders = history, sorted(history, key=lambda result: result.recorded_at)
     latest = {item.delivery for order in orders for item in _select_latest(order, keep_count)}
     published = find_previous_result(history)
     first_later_index = history.index(published) + 1 if published else 0
     holders = {hold.holder.delivery for hold in list_open_holds(history)}
+    first_held = next((x for x in history[first_later_index:] if x.delivery in holders), None)
     expired = {
         result.delivery: result
-        for index, result in enumerate(history)
+        for result in history
         if result.delivery not in latest
         and result is not published
-        and not (result.delivery in holders and (index >= first_later_index or not result.job_id))
+        and not (result.delivery in holders and (result is first_held or not result.job_id))
         and result.delivery not in needed_deliveries
     }
     accepted = {name for _, name in list_accepted_deliveries(expired.values())}
@@ -393,6 +394,7 @@ def expire_results(
         if result.delivery in expired:
             message = "The result was held, and has expired. Its delivery is still held."
             kept = replace(kept, status="refused", job_id=None, message=message, byte_count=0)
+            kept = replace(kept, held_deliveries=(), accepted_deliveries=())
         if kept != result:
             rewritten.append(kept)
     return list(expired.values()), rewritten
