@@ -62,6 +62,8 @@ The first version took 1,321 MB for the first commit and 21 s for the full list.
 small key sets as dictionaries, and searching a resolver's glob in the workers' sorted files gave the figures above; I did not
 measure them one by one. A delivery's own glob still searches the text of every entry.
 
+These figures precede [the repair of that slowdown](commit-time.md).
+
 ## Size
 
 `datasets/` had 6,819 lines. Deleting the inference, and adding the resolvers for scans, lists and tables, left 4,734. Moving what
