@@ -51,6 +51,8 @@ can reach at most 67%. A first version without busy loops on the lost cores, wit
 An independent tester (a model) found three ways to lose data in the first version, which counted only blocks:
 
 - `has_ancestor` accepts a replica that has run its own `VACUUM`, since its live files are an earlier version's. rsync then joined two logs. A target's last version must now be in the source's log.
+  A `VACUUM` between the plan and the copy still joins them, and the last checksum alone accepted the result. So `has_ancestor` compares all versions that both logs have, and a record keeps 32 more checksums.
+  Different live files at the same last change need no such window. Requiring the log to mention each removal was not built, since tombstones expire.
 - A file in the script's temporary directory counted as a holder, and a commit then advised deleting it. Temporary files no longer count.
 - A drain passed for the only copy of a log. A log now counts like a block.
 

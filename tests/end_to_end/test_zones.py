@@ -1,6 +1,7 @@
 """Zones, plans and draining, by the procedures of docs/zones.md and with real rsync."""
 
 import shutil
+import subprocess
 import urllib.request
 
 import pytest
@@ -269,3 +270,26 @@ def test_the_last_copy_of_a_log_refuses_a_drain_until_it_is_copied(tmp_path, cas
         east_count = TABLE["region"].to_pylist().count("east")
         row_count = len(TABLE) - east_count * (case == "uncommitted delete")
         assert cluster.client.commit_dataset("claims")["row_count"] == row_count
+
+
+def test_a_log_that_a_copy_has_joined_from_two_histories_continues_neither(tmp_path):
+    source, replica = (tmp_path / "data" / worker / "claims" for worker in ("w0", "w1"))
+    write_deltalake(source, TABLE[:3000], partition_by=["region"])
+    DeltaTable(source).delete("region = 'east'")
+    shutil.copytree(source, replica)
+    with run_zones(tmp_path) as cluster:
+        for start in (3000, 5000, 7000):
+            write_deltalake(source, TABLE[start : start + 2000], mode="append")
+        cluster.client.commit_dataset("claims", allow_repeats="*")
+        DeltaTable(replica).vacuum(0, dry_run=False, enforce_retention_duration=False)
+        subprocess.run(
+            [find_program("rsync"), "-a", "--ignore-existing", f"{source}/", replica], check=True
+        )
+        assert "_delta_log" in cluster.run_command("worker", "drain", "w0", exit_code=3).stdout
+        cluster.kill("w0")
+        cluster.client.retire_worker("claims", "w0", allow_loss=True)
+        write_deltalake(replica, TABLE[9000:], mode="append")
+        assert (
+            "table_conflict"
+            in cluster.run_command("dataset", "commit", "claims", exit_code=3).stdout
+        )

@@ -284,4 +284,5 @@ def _may_precede(log: TableLog, later: TableLog) -> bool:
     if (is_known := later.has_revision(log.content_revision)) is None:  # that version has expired
         change = later.last_change or (-1, 0)
         is_known = log.content_revision[0] < change[0] or log.content_revision == change
+    is_known = is_known and later.has_same_history(log, log.content_revision[0])
     return is_template or is_known or log.has_same_files(later)

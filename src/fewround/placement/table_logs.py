@@ -36,4 +36,5 @@ def is_log_prefix(prefix: TableLog, log: TableLog) -> bool:
     A replica's own `VACUUM` changes no live file, but takes versions that the producer also uses.
     """
     revisions = ((prefix.version, checksum) for checksum in prefix.checksums[-1:])
-    return prefix.table_id == log.table_id and any(map(log.has_revision, revisions))
+    has_revision = prefix.table_id == log.table_id and any(map(log.has_revision, revisions))
+    return has_revision and log.has_same_history(prefix, prefix.version)

@@ -5,6 +5,8 @@ checksum is that of the version's log file. Iceberg's sequence number and snapsh
 """
 
 from collections.abc import Iterable
+from itertools import islice
+from operator import eq
 
 import xxhash
 from msgspec import Struct
@@ -12,6 +14,7 @@ from msgspec.structs import replace
 
 Revision = tuple[int, int]
 PATHS_DIGEST_MODULUS = 2**63
+_TRIMMED_CHECKSUM_COUNT = 32
 
 
 def compute_paths_digest(paths: Iterable[str]) -> int:
@@ -32,6 +35,8 @@ class TableLog(Struct, frozen=True, kw_only=True, omit_defaults=True):
     restore_version: int = -1  # of the last `RESTORE`
     unlisted_count: int = 0  # of the writer's data files that the log does not mention
     dropped_columns: tuple[str, ...] = ()  # those of live files that the table's schema lacks
+    # The last that `trim_history` has removed. They only reveal a log that joins two histories.
+    trimmed_checksums: tuple[int, ...] = ()
 
     @property
     def content_revision(self) -> Revision:
@@ -48,7 +53,25 @@ class TableLog(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def has_ancestor(self, other: "TableLog") -> bool:
         """Return whether the history proves that this is `other`, or a later version of it."""
         revisions = [other.content_revision, *((other.version, x) for x in other.checksums[-1:])]
-        return self.table_id == other.table_id and any(map(self.has_revision, revisions))
+        return self.table_id == other.table_id and any(
+            self.has_revision(revision) and self.has_same_history(other, revision[0])
+            for revision in revisions
+        )
+
+    def has_same_history(self, other: "TableLog", version: int) -> bool:
+        """Return False if the logs have different checksums for a version up to `version`.
+
+        Different live files at the same last change show that too, however old the difference is.
+        A copy that skips existing files can add the producer's versions to a replica's own ones.
+        """
+        digests = {self.paths_digest, other.paths_digest} - {0}  # a migrated record may have none
+        if self.last_change and self.last_change == other.last_change and len(digests) > 1:
+            return False
+        histories = (
+            islice(reversed(log.trimmed_checksums + log.checksums), log.version - version, None)
+            for log in (self, other)
+        )
+        return all(map(eq, *histories))
 
     def has_same_files(self, other: "TableLog") -> bool:
         return (self.table_id, self.paths_digest) == (other.table_id, other.paths_digest)
@@ -59,7 +82,10 @@ class TableLog(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return self.table_id == other.table_id and len(origins) <= 1
 
     def trim_history(self, version_count: int) -> "TableLog":
-        return replace(self, checksums=self.checksums[-version_count:])
+        trimmed = (self.trimmed_checksums + self.checksums[:-version_count])[
+            -_TRIMMED_CHECKSUM_COUNT:
+        ]
+        return replace(self, checksums=self.checksums[-version_count:], trimmed_checksums=trimmed)
 
 
 class TableRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
