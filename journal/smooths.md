@@ -66,12 +66,37 @@ What did not help:
 - Buffers of 2¹⁸ products instead of 2²⁰ took 1.7 times as long, in Python's overhead.
 - Encoding deferred products without slices exceeded a worker's budget by 28 to 37 MiB for 900 columns.
 
+## mgcv truncates the penalty of a skewed number
+
+An independent tester (a model) found a gamma model whose `s()` of a very skewed number ends at the straight line, and
+mgcv seemed to score that 1.05 below its own maximum. A third, rougher start changed nothing. It is neither a local
+maximum nor an early stop: mgcv maximizes another criterion.
+
+The last two knots are 19.5 and 18,655, so the smallest positive eigenvalue of the roughness is 2.0e-12 of the largest,
+below mgcv's rank tolerance of 4.7e-11. Its `totalPenaltySpace` finds 4 unpenalized dimensions instead of 3. With
+`sp=1e20` it still has 10.8 degrees of freedom, against 9.80 for a linear term, so the score that was taken for the
+straight line's was that of a curve.
+
+A dense Laplace approximation from SciPy's splines, at our dispersion and our strength of the other term, gives these
+negative scores. The last row removes the prior of one coefficient, and reproduces mgcv's difference.
+
+| Log strength | −18 | −16.6 (near mgcv's) | −14 | −10 | 0 | 7.6 (ours) |
+|---|---|---|---|---|---|---|
+| The whole penalty | 2125.13 | 2124.12 | 2123.49 | 2121.86 | 2118.15 | 2118.11 |
+| Plus half the log strength | 2116.13 | 2115.82 | 2116.49 | 2116.86 | | |
+
+The straight line is better by 6.0 under the documented penalty, so the search is unchanged.
+
 ## Open
 
-An independent tester (a model) found two cases.
+The same tester found two refusals of `te` with one outlier. Both name `clip()`, and each has an `xfail` test.
 
-- `te(z, x)` with one x at 1,000 among values from 0 to 1 is refused as collinear, since its uncentred straight column
-  is nearly constant on the other rows. `ti`, whose margins are centred, fits. The refusal names `clip()`.
-- A gamma model with `s()` of a very skewed number ends at the straight line, where mgcv's score is 1.05 worse than at
-  its own maximum. A third, rougher start changed nothing: our criterion falls monotonically toward the line there. The
-  cause is unknown.
+- `te(z, x)` with one x at 1,000 among values from 0 to 1 is refused as collinear, at a condition number of 1.6e13. Its
+  margins are centred over the knots, one of which is the outlier, so the unpenalized straight column is nearly constant
+  on the other rows. `ti`, whose margins are centred over the rows, fits. Centring those of `te` in that way would make
+  its penalty non-diagonal, so a fix needs a change of the working parameters.
+- With a mileage of 99,999,999 in a row without claims, 1 of 6 seeds has no certificate after 200 rounds. The log
+  strength of mileage is stationary at −1.1 until the outlier's predictor has nearly converged. It then falls to −32.6,
+  with 20.7 degrees of freedom instead of 6.8, where the bound on a step's change of a predictor stays near 10⁶. The
+  likely cause is that the outlier's information vanishes with its mean, so that a round's quadratic model no longer
+  describes the directions that only this row determines. We did not test that, nor find the true maximum.

@@ -220,6 +220,37 @@ def test_surface_of_a_number_with_a_distant_outlier_needs_a_cap(outlier):
     assert fewround.fit(rows, "claims ~ te(age, clip(value, 0, 5))").verify() == []
 
 
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="te() has uncentred margins")
+def test_surface_of_a_number_with_one_outlier_fits():
+    generator = np.random.default_rng(1)
+    value, age = generator.uniform(size=(2, 4000))
+    claims = generator.poisson(np.exp(0.6 * np.sin(6 * value) + 0.5 * value * age))
+    rows = pd.DataFrame({"age": age, "value": np.r_[1000, value[1:]], "claims": claims})
+    assert verify_on_frame(fewround.fit(rows, "claims ~ te(age, value)"), rows) == []
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="a strength falls toward 0")
+def test_surface_with_a_claim_free_outlier_converges():
+    generator, count = np.random.default_rng(3), 20_000
+    age, mileage = generator.integers(18, 80, count), generator.gamma(4, 3000, count).round()
+    rows = pd.DataFrame({"age": age, "mileage": mileage, "value": generator.lognormal(size=count)})
+    rows["claims"] = generator.poisson(0.3 * np.exp(np.exp((18 - age) / 10)))
+    rows.loc[0, ["mileage", "claims"]] = 99_999_999, 0
+    assert verify_on_frame(fewround.fit(rows, "claims ~ te(age, mileage)"), rows) == []
+
+
+def test_every_curve_of_a_skewed_number_is_penalized():
+    """mgcv leaves a curve unpenalized if its roughness is below 4.7e-11 of the largest."""
+    generator = np.random.default_rng(1)
+    amounts = generator.lognormal(0, 2.5, 2000)
+    rows = pd.DataFrame({"amount": amounts, "claims": generator.poisson(1, 2000)})
+    fit, line = (fewround.fit(rows, f"claims ~ {term}") for term in ("s(amount)", "amount"))
+    roughness = [term.smoothing.roughness[0] for term in load_model(fit.result)[0].terms[1:]]
+    assert 0 < roughness[1] < 4.7e-11 * roughness[-1]
+    assert fit.edf == pytest.approx(2, abs=1e-3)
+    np.testing.assert_allclose(fit.predict(rows), line.predict(rows), rtol=1e-3)
+
+
 def test_separation_along_the_straight_line_is_refused():
     rows = ROWS.assign(has_claim=(ROWS.age > 40).astype(int))
     with pytest.raises(RefusalError) as refusal:
