@@ -52,6 +52,8 @@ An independent tester (a model) found three ways to lose data in the first versi
 
 - `has_ancestor` accepts a replica that has run its own `VACUUM`, since its live files are an earlier version's. rsync then joined two logs. A target's last version must now be in the source's log.
   A `VACUUM` between the plan and the copy still joins them, and the last checksum alone accepted the result. So `has_ancestor` compares all versions that both logs have, and a record keeps 32 more checksums.
+  That window forgot the difference after 32 versions. The exact check needs none: a log that continues the committed version has every
+  later removal, so a committed file that the copy has, and that its log never mentions, refuses the commit.
   Different live files at the same last change need no such window. Requiring the log to mention each removal was not built, since tombstones expire.
 - A file in the script's temporary directory counted as a holder, and a commit then advised deleting it. Temporary files no longer count.
 - A drain passed for the only copy of a log. A log now counts like a block.

@@ -449,3 +449,28 @@ def test_vacuum_of_a_replica_is_not_the_stated_version_of_a_silent_primary(worke
     assert workers.commit_files("b", table_versions={"": 2}) == {"silent_members"}
     assert workers.commit_files("b", table_versions={"": 1}) == [2]
     assert workers.commit_files("ab", table_versions={"": 2}) == [2, 3]
+
+
+@pytest.mark.parametrize("is_stated", [False, True])
+def test_joined_log_removes_no_file_long_after_its_divergence(workers, is_stated):
+    """Only `b` answers, and the recorded checksums no longer reach the version that differs."""
+    workers.write_month(1)
+    workers.write_month(2)
+    workers.open_table().delete("month = 2")
+    workers.copy_directory("a", "b")
+    workers.vacuum_table("b")
+    own_versions = {
+        path: path.read_bytes() for path in workers.data["b"].directory.glob("_delta_log/*.json")
+    }
+    for month in range(3, 43):
+        workers.write_month(month)
+    assert workers.commit_files("a") == [1, *range(3, 43)]
+    workers.write_month(43)
+    options = {"table_versions": {"": workers.open_table().version()}} if is_stated else {}
+    workers.write_month(44)
+    workers.copy_directory("a", "b")
+    for path, content in own_versions.items():
+        path.write_bytes(content)
+    assert workers.commit_files("b", **options) == CONFLICT
+    workers.copy_directory("a", "b")
+    assert workers.commit_files("b", **options) == [1, *range(3, 45 - is_stated)]

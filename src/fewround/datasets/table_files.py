@@ -15,7 +15,7 @@ from fewround.protocol.block_table import Block, PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle, ObstacleCode
 from fewround.protocol.datasets import UNCONVERTED_PREFIX, FileEntry, Inventory, TableFiles
 from fewround.protocol.deliveries import Addition
-from fewround.protocol.file_table import FileTable, find_file
+from fewround.protocol.file_table import FileTable, find_file, is_unlogged
 from fewround.protocol.tables import PATHS_DIGEST_MODULUS, TableLog, compute_paths_digest
 
 _PLAIN = ""  # in place of a table's name
@@ -62,9 +62,10 @@ class TableBlocks:
         suspects = self._suspects[table.name].items()
         dropped = {key: path for key, path in suspects if not _find_live_file(source.files, path)}
         digest = table.record.log.paths_digest + compute_paths_digest(file.path for file in files)
-        if (
-            digest - compute_paths_digest(dropped.values())
-        ) % PATHS_DIGEST_MODULUS != log.paths_digest:
+        digest = (digest - compute_paths_digest(dropped.values())) % PATHS_DIGEST_MODULUS
+        if digest != log.paths_digest or any(
+            is_unlogged(source.files, path) for path in dropped.values()
+        ):
             return False
         self._new += [(table.name, _create_block(file)) for file in files]
         self._dropped.update(dropped)
@@ -102,11 +103,16 @@ class TableBlocks:
             if path not in fixed
             or all(file.block_id != fixed[path].id for file in _find_copies(holders, path))
         ]
+        for source in sources.values():  # a log that joins two histories omits committed files
+            changed += [
+                path for path in fixed.keys() - live.keys() if is_unlogged(source.files, path)
+            ]
         if changed:
             message = (
                 f"These live files of table {table.name} have other bytes or partition values than "
-                f"at the last commit, or on another copy: {abbreviate_names(changed)}. Restore "
-                f"them. To commit those of one copy, pass --table {table.name}=WORKER."
+                "at the last commit or on another copy, or a log omits them without removing "
+                f"them: {abbreviate_names(sorted(set(changed)))}. Restore the copy. To commit one "
+                f"copy as it is, pass --table {table.name}=WORKER."
             )
             self._refuse("table_conflict", message, changed, sources)
         if missing:

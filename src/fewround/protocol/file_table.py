@@ -125,6 +125,12 @@ def find_file(files: Sequence[FileEntry], path: str) -> FileEntry | None:
     return files[index] if index < len(files) and files[index].path == path else None
 
 
+def is_unlogged(files: Sequence[FileEntry], path: str) -> bool:
+    """Return whether a table's copy has the file `path`, which its log never mentions."""
+    file = find_file(files, path)
+    return file is not None and file.is_live is False and not file.is_removed
+
+
 def compare_files(previous: Sequence[FileEntry], files: Sequence[FileEntry]) -> FileChanges:
     """Between versions of one `FileTable`, this takes time for the changed chunks only.
 

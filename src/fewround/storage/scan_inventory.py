@@ -79,7 +79,10 @@ def create_inventory(
 def list_version_files(
     log: DeltaLog, inventory: Inventory, records: Mapping[str, ScanRecord]
 ) -> TableFiles:
-    """Return the entries of `inventory` that are live in `log`, which has an earlier version."""
+    """Return the entries of `inventory` that are live in `log`, which has an earlier version.
+
+    Those that the latest version's log never mentions are included too, and are not live.
+    """
     if log.table is None:
         return TableFiles(None, problems=(FileProblem(".", log.problem),))
     files, problems = [], []
@@ -97,6 +100,12 @@ def list_version_files(
             files.append(replace(entry, is_live=True))
             continue
         problems.append(FileProblem(path, message))
+    files += [
+        entry
+        for entry in (inventory.files if inventory.table_log else ())
+        if entry.is_live is False and not entry.is_removed and entry.path not in log.live_files
+    ]
+    files.sort(key=lambda entry: entry.path)
     return TableFiles(_describe_table(log, records), tuple(files), tuple(problems))
 
 
