@@ -48,3 +48,22 @@ Three expectations changed with the contract:
 - For a time, the list of hashes that precedes an append was not replayed without its parent, as a valid removal of a lost file.
   That hid a loss of rows, so [the rule and the replay are back](changed-tests-0.6.0.md).
 - A removed block on a disk never refuses a job, so the checker no longer excuses that refusal.
+
+## An independent check of runs under faults
+
+An independent tester (a model) listed the manual's promises about deliveries, runs, holds and history, and wrote its own load
+and checker, with dense fits of the producer's rows as the oracle. It used three coordinators and 16 kinds of fault.
+
+| Commits | Runs | Requests | Faults | Fits compared | Largest drift, SE | Finds |
+|---|---|---|---|---|---|---|
+| 6cf4fb75 to ef536bb5 | 12 | 46,513 | 672 | 5,684 | 0.0049 | Three, all fixed |
+| a96eb2ee, 24020163 | 3 | 16,138 | 221 | 2,101 | 0.0056 | None |
+| 24020163, with `tests.history` | 1 | 15,017 | 74 | 595 | 0.0024 | None |
+
+The finds were a second publication of a night that had left the history, a traceback when a client left within a request's
+body, and holds of ordinary nights after one accepted anomaly.
+
+The later runs first had six reports, which a second tester (a model) traced to the checker. It had assumed that a model's history is
+contiguous, and had not allowed for an outage of all coordinators or for an acceptance of a job that a concurrent call had replaced. The
+corrected checker read the same records again, and detects each of 16 corruptions of one. It does not cover Delta tables, scans,
+restores, zones, roles or TLS.

@@ -4,6 +4,10 @@ An independent tester (a model) ran all 335 scripts that reproduce earlier bugs:
 and as controls at 0d260101, where 308 passed. The ten scripts of the bugs that were open in 0.5.0 pass in both modes. No script of the
 unchanged set shows a wrong result; each one below stops at a refusal, or in its set-up.
 
+At 24020163, 310 passed with their triggers and 308 as controls. The others are those below, except `operator/truncated_store_gives_traceback`.
+Its coordinator refused the truncated store, but also printed a traceback, at a load average of about 80. The text was not kept, and 55
+further runs printed none, so the cause is unknown.
+
 A script that stops in its set-up proves nothing. So an adapted copy of each ran in both modes at 0d260101, with the options in the tables.
 All pass, except [one](#one-expectation-has-changed). "Control" means that only the control stops. Tests are below `tests/`, and a
 scenario is in `datasets/scenarios`.
