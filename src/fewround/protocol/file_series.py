@@ -1,0 +1,47 @@
+"""Which files probably have the same policies in successive periods, judging by their paths.
+
+The answer only decides which rows are packed together, so a wrong one costs time and memory, and
+never changes a result. See journal/segment-lifecycle.md.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Sequence
+
+# A writer's random identifier, as in Spark's `part-00003-<UUID>.c000.parquet`.
+_RANDOM_NAME = re.compile(r"[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{16,}")
+_PERIOD = re.compile(
+    r"(?<![a-z])(?:year|quarter|month|week|day)=[^/]*(?=/)"
+    r"|(?<!\d)(?:19|20)\d\d(?:[-_]?[qmw]?\d\d?|/\d\d?(?=/)){0,2}(?!\d)",
+    re.IGNORECASE,
+)
+_NUMBER = re.compile(r"\d+")
+
+
+def compute_series_key(path: str) -> str:
+    """Return `path` without its period and its random identifiers, or "" if it has no period."""
+    key, period_count = _PERIOD.subn("*", _RANDOM_NAME.sub("", path))
+    return key if period_count else ""
+
+
+def group_series(paths: Sequence[str]) -> list[list[int]]:
+    """Return the indices into `paths` of each series, in the order of its periods.
+
+    If several files of one period have the same key, the n-th of each period form a series.
+    Files without a period are one series, in the order of their paths.
+    """
+    series: dict[tuple[str, int], list[tuple[list[int], str, int]]] = {}
+    ranks: dict[str, int] = {}  # by path, which several ranges may share
+    file_counts = Counter[tuple[str, str]]()  # by key and period
+    for index in sorted(range(len(paths)), key=paths.__getitem__):
+        path = paths[index]
+        key, period = compute_series_key(path), ""
+        if key and path not in ranks:
+            period = " ".join(_PERIOD.findall(_RANDOM_NAME.sub("", path)))
+            ranks[path] = file_counts[key, period]
+            file_counts[key, period] += 1
+        members = series.setdefault((key, ranks.get(path, 0)), [])
+        is_same_file = members and members[-1][1] == path
+        numbers = members[-1][0] if is_same_file else list(map(int, _NUMBER.findall(period)))
+        members.append((numbers, path, index))
+    return [[index for _, _, index in sorted(series[key])] for key in sorted(series)]
