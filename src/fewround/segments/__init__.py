@@ -1,0 +1,1 @@
+"""Packed, merged copies of source rows that serve every formula. See journal/segments.md."""
