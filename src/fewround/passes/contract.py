@@ -3,25 +3,102 @@
 A pass never iterates, starts a thread or keeps state between requests; `passes.execution` and the
 worker do. They choose which batches share a result: those of one block, or of many. A pass that
 ends with a step on a sample is a `passes.pilot.sampling.SampleRequest`.
+
+A worker may also have some of a task's rows in packed segments. A pass that can read them
+overrides the methods of `SegmentRequest`.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import dataclass
 from functools import partial
 from typing import Generic, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
 
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.sketch import SketchKey
 from fewround.passes.shared_cache import SharedCache
 from fewround.protocol.aggregate import Aggregate, Result
 from fewround.protocol.exchange import Request
+from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.rows import Batch, RowSource
+from fewround.segments.format import Segment, SegmentHints
 from fewround.storage.disk_cache import DiskCache
 
 Rows = TypeVar("Rows")
 
 
-class BatchRequest(Request[Result], Generic[Result, Rows], frozen=True):
+@dataclass(frozen=True, slots=True, eq=False)
+class SegmentSelection:
+    """The sources of `segment` that belong to a task. At least one is selected."""
+
+    segment: Segment
+    is_selected: NDArray[np.bool_]  # by source
+    segment_id: str = ""  # equal only for segments with equal content, so it can be a cache key
+
+    @property
+    def ranges(self) -> list[RowRange]:
+        return [self.segment.sources[index] for index in np.flatnonzero(self.is_selected)]
+
+    @property
+    def row_count(self) -> int:
+        return count_rows(self.ranges)
+
+
+SegmentFilter = Callable[[SegmentSelection], bool]
+
+
+class SegmentSource:
+    """The base class of a `RowSource` that may have segments."""
+
+    __slots__ = ()
+
+    def split_rows(self, can_use: SegmentFilter) -> tuple[list[SegmentSelection], RowSource]:
+        raise NotImplementedError
+
+
+def split_rows(
+    source: RowSource, can_use: SegmentFilter
+) -> tuple[list[SegmentSelection], RowSource]:
+    """Return the selections that `can_use` accepts, and the other rows, which may be none.
+
+    Together they have each row of `source` once. Without a selection, the other rows are `source`
+    itself. Two calls may divide the rows differently, since a worker builds segments at any time.
+    """
+    return source.split_rows(can_use) if isinstance(source, SegmentSource) else ([], source)
+
+
+class SegmentRequest(Request[Result], frozen=True):
+    """A pass that may read packed segments instead of files."""
+
+    def get_segment_hints(self) -> SegmentHints | None:
+        """Return how the pass uses its columns, or None if it never calls `split_rows`.
+
+        The worker keeps each segment whole in the steps of such a task, and packs the rows of
+        which no segment has these columns.
+        """
+        return None
+
+    def can_use_segment(self, selection: SegmentSelection) -> bool:
+        """Return whether `add_segments` accepts `selection`. Otherwise its files are read."""
+        return False
+
+    def add_segments(
+        self,
+        result: Result,
+        selections: Sequence[SegmentSelection],
+        check_interrupt: Callable[[], None],
+    ) -> None:
+        """Add the rows of `selections` to the empty `result`, as `accumulate` would.
+
+        After a `RefusalError`, their files are read instead, so that the error can name one.
+        """
+        raise NotImplementedError
+
+
+class BatchRequest(SegmentRequest[Result], Generic[Result, Rows], frozen=True):
     """A pass defines `add_batch`, or `accumulate` if its batches share scratch state."""
 
     def add_batch(self, result: Result, batch: Rows) -> None:

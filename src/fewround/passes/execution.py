@@ -1,19 +1,21 @@
 """The row loop of every pass."""
 
 from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from fewround.errors import RefusalError
 from fewround.model.sketch import SketchKey
-from fewround.passes.contract import ColumnRequest, DesignRequest
+from fewround.passes.contract import ColumnRequest, DesignRequest, SegmentRequest, split_rows
 from fewround.passes.inference.cluster_sketch import read_sketch_key
 from fewround.passes.pilot.sampling import SampleRequest
 from fewround.passes.pilot.tails import list_heavy_variables
 from fewround.passes.row_cache import RowCache
 from fewround.passes.stored_results import BlockRequest, run_block_request
-from fewround.protocol.aggregate import Aggregate, DataError, pack_result
+from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates, pack_result
 from fewround.protocol.exchange import Request
 from fewround.protocol.rows import MERGED_ID_PREFIX, RowSource
 
@@ -39,10 +41,12 @@ def run_request(
                 aggregate = run_block_request(request, source)
             elif isinstance(request, ColumnRequest):
                 request = request.bind_key(get_key)
-                aggregate = _read_columns(request, source, cache, request.merges_blocks)
+                read_files = partial(_read_columns, request, merges_blocks=request.merges_blocks)
+                aggregate = _read_segments(request, source, cache, read_files)
             else:
                 assert isinstance(request, DesignRequest)
-                aggregate = _read_encoded_rows(request, source, cache)
+                read_files = partial(_read_encoded_rows, request)
+                aggregate = _read_segments(request, source, cache, read_files)
     except RefusalError as error:
         reason = error.reason
         terms = reason.terms or [""]
@@ -50,6 +54,29 @@ def run_request(
     if aggregate.errors or not aggregate.is_finite():
         return Aggregate(errors=aggregate.errors or [_OVERFLOW])
     return aggregate
+
+
+def _read_segments(
+    request: SegmentRequest[Any],
+    source: RowSource,
+    cache: RowCache,
+    read_files: Callable[[RowSource, RowCache], Aggregate],
+) -> Aggregate:
+    """Return the result of the usable segments, merged with that of the other rows' files."""
+    if request.get_segment_hints() is None:
+        return read_files(source, cache)
+    selections, others = split_rows(source, request.can_use_segment)
+    if selections:
+        with suppress(RefusalError):
+            request.add_segments(
+                result := request.create_result(), selections, source.check_interrupt
+            )
+            if not (aggregate := pack_result(result)).errors:
+                if not others.row_count:
+                    return aggregate
+                rest = read_files(others, cache.get_part_cache(others))
+                return rest if rest.errors else merge_aggregates([aggregate, rest])
+    return read_files(source, cache)
 
 
 def _read_columns(

@@ -54,6 +54,12 @@ class RowCache:
         self.sample: Sample | None = None
         self._masks: dict[tuple[str, int, int], ConditionMasks] = {}
         self._encoded_rows: dict[Hashable, _EncodedRows] = {}
+        self._part_caches: dict[Hashable, RowCache] = {}
+
+    def get_part_cache(self, part: RowSource) -> "RowCache":
+        """Return the cache of `part`, which has the rows that `split_rows` found in no segment."""
+        ranges = tuple(cast(BlockSource, part).ranges)
+        return self._part_caches.setdefault(ranges, RowCache(self.shared, self.disk_cache))
 
     def iterate_batches(
         self, source: RowSource, column_names: Sequence[str], merges_blocks: bool = True

@@ -9,10 +9,10 @@ from dataclasses import dataclass, field
 from itertools import zip_longest
 from typing import Any, Generic, Protocol, TypeVar, cast
 
+from fewround.passes.contract import SegmentRequest
 from fewround.protocol.aggregate import Aggregate, Label, Result
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.datasets import RowRange
-from fewround.protocol.exchange import Request
 from fewround.protocol.messages import count_rows
 from fewround.protocol.rows import RowSource
 from fewround.storage.block_results import BlockResults
@@ -62,7 +62,7 @@ class ReadRows:
     row_count: int = 0
 
 
-class BlockRequest(Request[Result], Generic[Result, Entry], frozen=True):
+class BlockRequest(SegmentRequest[Result], Generic[Result, Entry], frozen=True):
     """A pass that computes an entry for each segment of row ranges, and combines the entries."""
 
     @property
