@@ -43,7 +43,7 @@ async def test_hashing_of_one_file_may_outlast_the_timeout(tmp_path, monkeypatch
     """Each read takes two checks, and the file takes more reads than a stall takes checks."""
     data = DataDirectory(tmp_path)
     data.write_file("a", {"x": range(2**19)}, compression="none", use_dictionary=False)
-    checks, read_extents = threading.Semaphore(0), checksums._read_extents
+    checks, read_extents = threading.Semaphore(0), checksums._read_fully
     get_step_count = data.scanner.get_step_count
 
     def read_slowly(*arguments):
@@ -51,7 +51,7 @@ async def test_hashing_of_one_file_may_outlast_the_timeout(tmp_path, monkeypatch
         return read_extents(*arguments)
 
     monkeypatch.setattr(checksums, "READ_BYTES", 2**16)
-    monkeypatch.setattr(checksums, "_read_extents", read_slowly)
+    monkeypatch.setattr(checksums, "_read_fully", read_slowly)
     monkeypatch.setattr(inventories, "PROGRESS_CHECK_SECONDS", 0.02)
     check = Mock(side_effect=lambda dataset: checks.release() or get_step_count(dataset))
     monkeypatch.setattr(data.scanner, "get_step_count", check)

@@ -33,6 +33,7 @@ class MemberRecorder:
         dataset = self._repository.datasets.get(name)
         return (
             dataset is not None
+            and not dataset.shared  # its members are those of the last commit
             and worker not in dataset.members
             and name not in self._retired.get(worker, ())
             and self._examined.get((name, worker)) is not inventory

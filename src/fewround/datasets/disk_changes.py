@@ -191,7 +191,7 @@ def _iterate_different_keys(
         return
     pairs = zip(held.iterate_items(), blocks.entries.iterate_items(), strict=True)
     for (held_key, held_block), (key, block) in pairs:
-        if astuple(held_block)[:-1] != astuple(block)[:-1]:
+        if astuple(held_block)[:5] != astuple(block)[:5]:
             yield from (held_key, key)
 
 

@@ -81,7 +81,7 @@ class ReplicaIndex:
         self.dataset, self.inventories = dataset, inventories
         self.has_local_paths = dataset.worker_local_paths
         self.workers = {worker for worker in inventories if not inventories[worker].stall_reason}
-        self.silent_workers = sorted(set(dataset.members) - self.workers)
+        self.silent_workers = [] if dataset.shared else sorted(set(dataset.members) - self.workers)
         self.unreadable = [
             UnreadableFile(problem.path, worker, problem.message)
             for worker in sorted(inventories)

@@ -67,7 +67,8 @@ def hash_file(
     buffer = memoryview(bytearray(min(size, READ_BYTES)))
     for offset in range(0, size, READ_BYTES):
         content = buffer[: size - offset]
-        checksums += _read_extents(descriptor, content, offset)
+        _read_fully(descriptor, content, offset)
+        checksums += _hash_extents(content)
         identity.update(content)
         on_progress()
     if partitions:
@@ -75,16 +76,19 @@ def hash_file(
     return identity.hexdigest(), bytes(checksums)
 
 
-def _read_extents(descriptor: int, buffer: memoryview, offset: int) -> bytes:
-    """Fill `buffer` from the file at `offset`, and return the checksums of its extents."""
+def _read_fully(descriptor: int, buffer: memoryview, offset: int) -> None:
+    """Fill `buffer` from the file at `offset`."""
     position = 0
     while position < len(buffer):
         byte_count = os.preadv(descriptor, [buffer[position:]], offset + position)
         if not byte_count:
             raise FileChangedError
         position += byte_count
-    extents = (buffer[start : start + _EXTENT_BYTES] for start in range(0, position, _EXTENT_BYTES))
-    return b"".join(map(xxhash.xxh3_64_digest, extents))
+
+
+def _hash_extents(content: memoryview) -> bytes:
+    starts = range(0, len(content), _EXTENT_BYTES)
+    return b"".join([xxhash.xxh3_64_digest(content[n : n + _EXTENT_BYTES]) for n in starts])
 
 
 class VerifiedFile(io.RawIOBase):
@@ -116,13 +120,19 @@ class VerifiedFile(io.RawIOBase):
 
     def _load_window(self, start: int, stop: int) -> None:
         window = allocate_array(min(stop, self.size) - start, np.uint8)
-        for offset in range(0, len(window), READ_BYTES):
-            content = window.data[offset : offset + READ_BYTES]
-            checksums = _read_extents(self._descriptor, content, start + offset)
-            index = (start + offset) // _EXTENT_BYTES * _CHECKSUM_BYTES
-            if not self._checksums.startswith(checksums, index):
-                raise FileChangedError
+        self._fill_window(window.data, start)
         self._window_start, self._window = start, window
+
+    def _fill_window(self, window: memoryview, start: int) -> None:
+        for offset in range(0, len(window), READ_BYTES):
+            content = window[offset : offset + READ_BYTES]
+            _read_fully(self._descriptor, content, start + offset)
+            self._check_extents(content, start + offset)
+
+    def _check_extents(self, content: memoryview, start: int) -> None:
+        index = start // _EXTENT_BYTES * _CHECKSUM_BYTES
+        if not self._checksums.startswith(_hash_extents(content), index):
+            raise FileChangedError
 
     def readable(self) -> bool:
         return True

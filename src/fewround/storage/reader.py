@@ -1,6 +1,5 @@
 """Batches of any row range of a block, from the column cache or from its files."""
 
-import os
 import time
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -16,23 +15,22 @@ from fewround.columns.logical_types import PIECE_TIMESTAMP
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.schema import ColumnTypes, decode_schema
+from fewround.storage.block_content import check_unchanged, get_local_path, open_content
 from fewround.storage.cache import ColumnCache, compute_default_capacity
 from fewround.storage.checksums import (
     FileChangedError,
     VerifiedFile,
-    get_signature,
-    open_regular_file,
     prefetch_file,
 )
-from fewround.storage.decoder import FileDecoder, decode_small_files
+from fewround.storage.decoder import decode_small_files
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.file_index import FileIndex
 from fewround.storage.partitions import check_stored_partition, create_partition_column
-from fewround.storage.path_encoding import join_path
 from fewround.storage.records import MAXIMUM_KEPT_ROW_BYTES, MINIMUM_SEGMENT_ROWS, BlockFile
 from fewround.storage.scan_records import describe_content_error
 from fewround.storage.stored_columns import RowsKey, StoredColumns, get_cache_key
 from fewround.storage.timed_loads import TimedLoads
+from fewround.storage.views import ViewDecoder, map_common_names
 
 _MAXIMUM_PREFETCH_BYTES = 2**26
 
@@ -95,7 +93,7 @@ class BlockReader:
                     reader._stored_columns.prefetch_columns(rows, names)
                     return
             if 2 * len(names) >= len(file.column_names) and file.size <= _MAXIMUM_PREFETCH_BYTES:
-                prefetch_file(join_path(self._scanner.data_directory / dataset, file.path))
+                prefetch_file(get_local_path(self._scanner.data_directory, dataset, file))
 
     def iterate_batches(
         self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]
@@ -105,10 +103,10 @@ class BlockReader:
         while start < stop:
             file = self._find_file(dataset, block_id, start, failures)
             self._evict_removed_blocks()
-            path = join_path(self._scanner.data_directory / dataset, file.path)
+            directory = self._scanner.data_directory
             try:
                 with _FilePass(
-                    self, dataset, path, file, column_names, self._hashed_types
+                    self, dataset, directory, file, column_names, self._hashed_types
                 ) as file_pass:
                     while start < min(stop, file.stop):
                         batch = file_pass.read_batch(start, stop)
@@ -201,10 +199,9 @@ class BlockReader:
         )
 
     def _is_unchanged(self, dataset: str, file: BlockFile) -> bool:
-        with suppress(OSError):
-            # A Path would cost three times as much as the system call.
-            path = f"{self._scanner.data_directory}/{dataset}/{file.path}"
-            return get_signature(os.stat(path)) == file.signature  # noqa: PTH116
+        with suppress(OSError, FileChangedError):
+            check_unchanged(self._scanner.data_directory, dataset, file)
+            return True
         return False
 
     def find_unchanged_file(
@@ -238,15 +235,15 @@ class BlockReader:
 
         def open_files() -> Iterator[tuple[VerifiedFile, int]]:
             for file in files:
-                path = f"{self._scanner.data_directory}/{dataset}/{file.path}"
-                with open_regular_file(path) as descriptor:
-                    row_count = file.stop - file.start
-                    yield VerifiedFile(descriptor, file.size, file.checksums), row_count
+                with open_content(self._scanner.data_directory, dataset, file) as content:
+                    yield content, file.stop - file.start
 
         partition_names = {name for file in files for name, _ in file.partitions}
         names = [name for name in column_names if name not in partition_names]
+        stored_names = map_common_names(files, names)
         try:
-            return decode_small_files(open_files(), names) if names else {}
+            columns = decode_small_files(open_files(), list(stored_names)) if stored_names else {}
+            return {stored_names[name]: column for name, column in columns.items()}
         except (FileChangedError, OSError, ValueError, pa.ArrowException):
             return {}
 
@@ -302,7 +299,7 @@ class _FilePass(ExitStack):
         self,
         reader: BlockReader,
         dataset: str,
-        path: Path,
+        data_directory: Path,
         file: BlockFile,
         column_names: Sequence[str],
         hashed_types: ColumnTypes | None,
@@ -310,7 +307,7 @@ class _FilePass(ExitStack):
         super().__init__()
         self._reader = reader
         self._dataset = dataset
-        self._path = path
+        self._data_directory = data_directory
         self._file = file
         self._partitions = dict(file.partitions)
         self._stored_names = set(file.column_names)
@@ -322,12 +319,11 @@ class _FilePass(ExitStack):
             requested_names |= converted_names
             self._digested_names = self._stored_names - self._partitions.keys() - converted_names
         self._names = [name for name in self._all_names if name in requested_names]
-        self._decoder: FileDecoder | None = None
+        self._decoder: ViewDecoder | None = None
 
     def read_batch(self, start: int, stop: int) -> Batch:
         """Return the rows from `start` to `stop` or to the end of its segment."""
-        if get_signature(self._path.stat()) != self._file.signature:
-            raise FileChangedError
+        check_unchanged(self._data_directory, self._dataset, self._file)
         index = bisect_right(self._file.segment_boundaries, start)
         segment_start, segment_stop = self._file.segment_boundaries[index - 1 : index + 1]
         stop = min(stop, segment_stop)
@@ -358,10 +354,9 @@ class _FilePass(ExitStack):
     def _decode_column(self, rows: RowRange, name: str) -> Column:
         file, start_seconds = self._file, time.thread_time()
         if self._decoder is None:
-            descriptor = self.enter_context(open_regular_file(self._path))
-            verified_file = VerifiedFile(descriptor, file.size, file.checksums)
-            self._decoder = FileDecoder(verified_file, self._digested_names)
-        column = self._decoder.decode_column(name, rows[1] - file.start, rows[2] - file.start)
+            content = self.enter_context(open_content(self._data_directory, self._dataset, file))
+            self._decoder = ViewDecoder(content, file, self._digested_names)
+        column = self._decoder.decode_column(name, rows[1], rows[2])
         if name in self._partitions:
             check_stored_partition(name, self._partitions[name], column)
         self._reader.add_decoded_column(rows, name, column, time.thread_time() - start_seconds)

@@ -56,6 +56,24 @@ _TEXT_COPY_COUNT = 4  # in memory at once, while Arrow decodes text without a di
 _MAXIMUM_UNORDERED_CATEGORY_COUNT = 256
 
 
+class FileView(Struct, frozen=True, array_like=True, gc=False):
+    """How a table's block differs from its file. See `storage.views`."""
+
+    stored_names: tuple[tuple[str, str], ...] = ()  # each renamed column, and its name in the file
+    kept_rows: bytes = b""  # a compressed bit for each stored row; empty if none is deleted
+    stored_segments: tuple[tuple[int, int], ...] = ()  # with deleted rows, those of each segment
+
+
+class RemoteObject(Struct, frozen=True, array_like=True, gc=False):
+    """A file in shared storage."""
+
+    uri: str
+    etag: str
+    version_id: str
+    copy_path: str  # of the worker's copy, which exists only if its disk has room
+    allowed_locations: tuple[str, ...]  # the worker's, for its child processes
+
+
 class BlockFile(Struct, frozen=True, array_like=True, gc=False):
     """A readable file. For a piece, `block_id` and `partitions` are those of the parent."""
 
@@ -69,6 +87,8 @@ class BlockFile(Struct, frozen=True, array_like=True, gc=False):
     segment_boundaries: tuple[int, ...]
     piece: Piece | None
     schema: bytes  # an encoded `Schema`, with the partition columns
+    view: FileView | None = None  # the other fields, except for the checksums, describe its result
+    remote: RemoteObject | None = None  # `path` is then only a label
 
     @property
     def all_names(self) -> tuple[str, ...]:

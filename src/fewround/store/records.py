@@ -12,6 +12,7 @@ from fewround.protocol.commit import CommitOutcome, SnapshotSummary
 from fewround.protocol.deliveries import DeliveryRecord, RowIdentity
 from fewround.protocol.models import ModelRecord, ModelResult, RunRecord
 from fewround.protocol.schema import Schema
+from fewround.protocol.sources import SharedLocation
 from fewround.protocol.tables import TableState
 from fewround.store.table_migration import WorkerTableVersion
 
@@ -99,6 +100,7 @@ class HeldBlock(Block, frozen=True, array_like=True, gc=False):
     holders: tuple[str, ...]
     locations: tuple[str, ...] = ()  # of its whole copies; empty stands for `path` alone
     table: str = ""  # the name of the Delta table that has it, if any
+    source: bytes = b""  # an encoded `PinnedSource`, in a dataset with a shared location
 
     def get_locations(self) -> tuple[str, ...]:
         return self.locations or (self.path,)
@@ -165,6 +167,7 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     members: tuple[str, ...] = ()
     new_members: tuple[str, ...] = ()  # those that a scan has added since the last commit
     table_state: TableState = TableState()
+    shared: SharedLocation | None = None  # None if the files are on the workers' disks
     # The workers that have had files at a commit. They confirm that the store is current.
     committed_members: tuple[str, ...] | None = None
     latest_snapshot: str | None = None

@@ -18,6 +18,7 @@ from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.deliveries import DeliveryRecord, RowIdentity
 from fewround.protocol.schema import Schema
+from fewround.protocol.sources import SharedLocation
 from fewround.protocol.tables import TableState
 from fewround.store.audit_lines import audit_write
 from fewround.store.changelog import (
@@ -325,6 +326,7 @@ class Repository(JobRepository):
         deferred_comparison: DeferredComparison | None = None,
         table_state: TableState | None = None,
         committed_members: Collection[str] = (),
+        shared: SharedLocation | None = None,
     ) -> DatasetRecord:
         """Advance the dataset from `expected`, or raise `ConflictError` if it has changed.
 
@@ -352,6 +354,7 @@ class Repository(JobRepository):
             ),
             row_identity=current.row_identity or row_identity,
             table_state=table_state or current.table_state,
+            shared=shared or current.shared,
         )
         if blocks.entries == previous.entries and current.latest_snapshot and not schema:
             if deliveries or job or dataset != current:
@@ -510,7 +513,7 @@ def _compute_size(snapshot: Snapshot) -> int:
 def _get_commit_state(dataset: DatasetRecord) -> tuple[object, ...]:
     """Return what the checks of a commit have relied on."""
     settings = [getattr(dataset, name) for name in _LAYOUT_FIELDS]
-    return dataset.sequence, len(dataset.deliveries), dataset.key_version, *settings
+    return dataset.sequence, len(dataset.deliveries), dataset.key_version, dataset.shared, *settings
 
 
 async def _read_datasets(store: FencedStore) -> DatasetIndex:
