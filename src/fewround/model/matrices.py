@@ -136,6 +136,9 @@ class Decomposition:
     def solve(self, vector: FloatArray) -> FloatArray:
         return self.inverse_root @ (vector @ self.inverse_root)
 
+    def compute_inverse_diagonal(self) -> FloatArray:
+        return np.asarray(np.einsum("ij,ij->i", self.inverse_root, self.inverse_root))
+
     def find_dependent_columns(self, condition_limit: float) -> list[int]:
         """Return the columns of the combinations whose eigenvalue exceeds `condition_limit`."""
         eigenvalues, eigenvectors = np.linalg.eigh(self._matrix)

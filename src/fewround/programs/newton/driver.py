@@ -1,7 +1,8 @@
 """The one Newton iteration. Fits, pilots, refits, folds and term tests differ in three parameters.
 
     source of sums   a `SumsSource`: all rows, the sample, stored sums or folds
-    step             plain, in a subspace or penalized, as the `Objective` says
+    step             plain, in a subspace or penalized, as the `Objective` says; or that of a
+                     source with another `Curvature`, such as a wide factor's
     stop rule        a `StopRule`, which assesses each step
 
 Several iterations can run together, so that their rounds share passes over the rows.
@@ -11,8 +12,9 @@ import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from typing import Generic, NamedTuple, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
+from fewround.programs.newton.interfaces import Loss, Step, Sums
 from fewround.programs.newton.laplace_term import add_laplace_term
 from fewround.programs.newton.line_search import SAFE_CHANGE
 from fewround.programs.newton.newton_step import (
@@ -55,46 +57,85 @@ class RoundOutcome:
     drift_bound: float | None  # None if the step has no certificate
 
 
+LossType = TypeVar("LossType", bound=Loss)
+StepType = TypeVar("StepType", bound=Step)
+
+
 @dataclass(slots=True, eq=False)
-class Iteration:
-    objective: Objective
+class BaseIteration(Generic[LossType, StepType]):
+    objective: LossType
     estimate: FloatArray  # at which the next sums are requested
     # Sums with a higher deviance than this are an overshoot. Before the first step, they make
     # the null model replace the start.
     deviance_limit: float = math.inf
     state: State = State.RUNNING
-    step: NewtonStep | None = None  # of the last round that was no overshoot
+    step: StepType | None = None  # of the last round that was no overshoot
     rounds: list[RoundOutcome] = field(default_factory=list)
     is_searched: bool = False  # whether a line search proved that `estimate` is no overshoot
     stalled_count: int = 0
     needs_precision: bool = False  # whether the next sums must be precise ones
 
 
+class Iteration(BaseIteration[Objective, NewtonStep]):
+    """An iteration whose sums have a dense Hessian."""
+
+    __slots__ = ()
+
+
+AnyIteration = TypeVar("AnyIteration", bound=BaseIteration[Any, Any])
 IterationType = TypeVar("IterationType", bound=Iteration)
 StopRule = Callable[[IterationType, NewtonStep], Verdict]
 
 
-class SumsSource(Generic[IterationType]):
+class StepSource(Generic[AnyIteration, StepType]):
+    """The sums of an iteration's rounds, and the step that their form of curvature gives."""
+
     has_line_search = False
 
     def compute_sums(
-        self, iterations: Sequence[IterationType]
-    ) -> Steps[Sequence[RoundSums | Score | None]]:
+        self, iterations: Sequence[AnyIteration]
+    ) -> Steps[Sequence[Sums | Score | None]]:
         """Return the sums at each `estimate`, or at a nearby one that is cheaper or better.
 
         None stands for an overflow. A source that cannot serve an iteration sets it to FAILED.
         """
         raise NotImplementedError
 
-    def search_line(self, step: NewtonStep) -> Steps[FloatArray]:
+    def compute_step(self, iteration: AnyIteration, sums: Any) -> Steps[StepType]:
+        """Return the step of `sums`, which `compute_sums` has returned for `iteration`."""
+        raise NotImplementedError
+
+    def record_progress(self, iteration: AnyIteration, step: StepType) -> None:
+        """Update the `stalled_count` and `needs_precision` of `iteration` after `step`."""
+        raise NotImplementedError
+
+    def search_line(self, step: StepType) -> Steps[FloatArray]:
         """Return an estimate along `step` that lowers the objective, if `has_line_search`."""
         raise NotImplementedError
 
 
+class SumsSource(StepSource[IterationType, NewtonStep]):
+    """A source of `RoundSums`, or of a `Score` that corrects the last step."""
+
+    def compute_step(self, iteration: IterationType, sums: RoundSums | Score) -> Steps[NewtonStep]:
+        if isinstance(sums, Score):
+            assert iteration.step is not None
+            return correct_step(iteration.step, sums)
+        step = compute_newton_step(iteration.objective, sums)
+        step = yield from add_laplace_term(iteration.objective, step)
+        if _is_limited_by_bounds(iteration):
+            step = yield from certify_with_row_extremes(iteration.objective, step)
+        return step
+
+    def record_progress(self, iteration: IterationType, step: NewtonStep) -> None:
+        iteration.stalled_count = iteration.stalled_count + 1 if _is_stalled(step) else 0
+        iteration.needs_precision |= _is_limited_by_rounding(step, iteration.stalled_count)
+
+
 def run_newton(
-    source: SumsSource[IterationType],
-    iterations: Sequence[IterationType],
-    stop_rule: StopRule[IterationType],
+    source: StepSource[AnyIteration, StepType],
+    iterations: Sequence[AnyIteration],
+    stop_rule: Callable[[AnyIteration, StepType], Verdict],
     round_limit: int,
 ) -> Steps[None]:
     """Advance `iterations` until each has converged or failed."""
@@ -108,7 +149,7 @@ def run_newton(
                 yield from _retreat(source, iteration)
             else:
                 drift_bound = yield from _advance(source, iteration, sums, stop_rule)
-            coefficients = iteration.objective.transform @ iteration.estimate
+            coefficients = iteration.objective.compute_coefficients(iteration.estimate)
             iteration.rounds.append(RoundOutcome(coefficients, drift_bound))
             is_stalled = iteration.stalled_count >= _STALLED_ROUND_LIMIT
             is_exhausted = is_stalled or len(iteration.rounds) >= round_limit
@@ -116,17 +157,17 @@ def run_newton(
                 iteration.state = State.FAILED
 
 
-def _is_overshoot(iteration: Iteration, sums: RoundSums | Score) -> bool:
+def _is_overshoot(iteration: BaseIteration[Loss, Step], sums: Sums | Score) -> bool:
     """A short step lowers the objective, even where rounding makes the deviance rise."""
     if iteration.is_searched or isinstance(sums, Score):
         return False
     objective, origin, limit = iteration.objective, _get_origin(iteration), iteration.deviance_limit
-    if iteration.step is not None and (penalty := objective.penalty) is not None:
-        limit += 2 * (penalty.compute_value(origin) - penalty.compute_value(sums.estimate))
+    if iteration.step is not None:
+        limit += 2 * (objective.compute_penalty(origin) - objective.compute_penalty(sums.estimate))
     return sums.deviance > limit and objective.bound_change(sums.estimate - origin) > SAFE_CHANGE
 
 
-def _get_origin(iteration: Iteration) -> FloatArray:
+def _get_origin(iteration: BaseIteration[Loss, Step]) -> FloatArray:
     """Return the estimate of the last step's sums, or else that of the null model."""
     objective, step = iteration.objective, iteration.step
     if step is None:
@@ -134,7 +175,7 @@ def _get_origin(iteration: Iteration) -> FloatArray:
     return objective.convert_estimate(step.objective, step.sums.estimate)
 
 
-def _retreat(source: SumsSource[IterationType], iteration: Iteration) -> Steps[None]:
+def _retreat(source: StepSource[AnyIteration, StepType], iteration: AnyIteration) -> Steps[None]:
     origin, step = _get_origin(iteration), iteration.step
     if step is None:
         iteration.estimate, iteration.is_searched = origin, True
@@ -146,21 +187,14 @@ def _retreat(source: SumsSource[IterationType], iteration: Iteration) -> Steps[N
 
 
 def _advance(
-    source: SumsSource[IterationType],
-    iteration: IterationType,
-    sums: RoundSums | Score,
-    stop_rule: StopRule[IterationType],
+    source: StepSource[AnyIteration, StepType],
+    iteration: AnyIteration,
+    sums: Sums | Score,
+    stop_rule: Callable[[AnyIteration, StepType], Verdict],
 ) -> Steps[float | None]:
     """Take the step of `sums`, and return its drift bound."""
     previous = iteration.step
-    if isinstance(sums, Score):
-        assert previous is not None
-        step = correct_step(previous, sums)
-    else:
-        step = compute_newton_step(iteration.objective, sums)
-        step = yield from add_laplace_term(iteration.objective, step)
-        if _is_limited_by_bounds(iteration):
-            step = yield from certify_with_row_extremes(iteration.objective, step)
+    step = yield from source.compute_step(iteration, sums)
     iteration.objective, iteration.step = step.objective, step
     iteration.deviance_limit = step.sums.deviance * (1 + 1e-10)
     is_slow = previous is not None and step.decrease >= _SLOW_DECREASE_RATIO * previous.decrease
@@ -172,8 +206,7 @@ def _advance(
         iteration.estimate = yield from source.search_line(step)
     else:
         iteration.estimate = step.compute_trial_estimate()
-    iteration.stalled_count = iteration.stalled_count + 1 if _is_stalled(step) else 0
-    iteration.needs_precision |= _is_limited_by_rounding(step, iteration.stalled_count)
+    source.record_progress(iteration, step)
     return verdict.drift_bound
 
 

@@ -5,39 +5,27 @@ flat prior. The likelihood is a round's quadratic model, so the integral is exac
 """
 
 import math
-from dataclasses import dataclass
 
 import numpy as np
 
 from fewround.model.design.penalty import Penalty
 from fewround.programs.newton.bordered_information import BorderedInformation
 from fewround.programs.newton.penalized_step import PenalizedStep
+from fewround.programs.newton.strength_search import (
+    CRITERION_TOLERANCE,
+    LOG_STEP_TOLERANCE,
+    Criterion,
+    StrengthSearch,
+)
 from fewround.protocol.aggregate import FloatArray
 
 # As multiples of the mean information per unit of weight of a group's coefficients: the limits on
 # its strength, and one that shrinks almost nothing. An uncentred slope has far less information.
 _STRENGTH_RANGE, _WEAK_STRENGTH = (1e-19, 1e5), 1e-13
-_LOG_STEP_LIMIT, _LOG_STEP_TOLERANCE = 3.0, 1e-4
-_GRADIENT_TOLERANCE = 1e-8  # in degrees of freedom
-_CRITERION_TOLERANCE = 1e-6  # a smaller difference of the criterion is a tie
-_SAME_MAXIMUM_LOG_DISTANCE = 0.2  # a search that comes this near a known maximum ends
-_FLAT_CURVATURE = 0.05  # below it, a rising strength takes the longest step
-_ITERATION_LIMIT = 60
 _REFINEMENT_COUNT = 2
 
 
-@dataclass(frozen=True, slots=True)
-class _Criterion:
-    """Minus twice the log marginal likelihood, with its derivatives in the log strengths."""
-
-    logs: FloatArray
-    value: float
-    gradient: FloatArray
-    hessian: FloatArray
-    moment_logs: FloatArray  # at which each group's penalty would equal its degrees of freedom
-
-
-class MarginalLikelihood:
+class MarginalLikelihood(StrengthSearch):
     """Over the coordinates that are active in `step`, at their signs there."""
 
     def __init__(
@@ -72,10 +60,11 @@ class MarginalLikelihood:
         centers, radii = np.transpose(
             [(math.log(g.strength), g.log_change_limit) for g in previous.groups if g.is_estimated]
         )
-        self._lower, self._upper, weak = (
+        lower, upper, weak = (
             np.clip(means + math.log(share), centers - radii, centers + radii)
             for share in (*_STRENGTH_RANGE, _WEAK_STRENGTH)
         )
+        super().__init__(lower, upper, (self._weights * self._is_counted).any(axis=1))
         # Without shrinkage, the sparse corners of a tensor product would dominate its moments.
         self._is_smooth = np.array([group.is_smooth for group in groups])
         self._start = np.where(self._is_smooth, [np.median(np.log(x)) for x in ratios], weak)
@@ -83,13 +72,13 @@ class MarginalLikelihood:
     def find_strengths(self, is_global: bool) -> list[float] | None:
         """Return the strength of every group, or None if the present ones are the maximum."""
         initial = np.log([group.strength for group in self._groups])
-        if (best := self._find_local_maximum(initial)) is None:
+        if (best := self.find_local_maximum(initial)) is None:
             return None
         for start in self._list_starts() if is_global else ():
-            other = self._find_local_maximum(start, best)
-            if other and other.value < best.value - _CRITERION_TOLERANCE:
+            other = self.find_local_maximum(start, best)
+            if other and other.value < best.value - CRITERION_TOLERANCE:
                 best = other
-        if np.abs(best.logs - initial).max() < _LOG_STEP_TOLERANCE:
+        if np.abs(best.logs - initial).max() < LOG_STEP_TOLERANCE:
             return None
         estimated = iter(np.exp(best.logs).tolist())
         return [next(estimated) if g.is_estimated else g.strength for g in self._penalty.groups]
@@ -109,50 +98,7 @@ class MarginalLikelihood:
             for criterion in filter(None, map(self._evaluate_likelihood, points))
         ]
 
-    def _find_local_maximum(
-        self, logs: FloatArray, known: _Criterion | None = None
-    ) -> _Criterion | None:
-        if (criterion := self._evaluate_likelihood(logs)) is None:
-            return None
-        for _ in range(_ITERATION_LIMIT):
-            if known and np.abs(criterion.logs - known.logs).max() < _SAME_MAXIMUM_LOG_DISTANCE:
-                return known
-            if (trial := self._take_step(criterion)) is None:
-                break
-            criterion = trial
-        # The criterion is flat near a variance of 0, so the search can stop anywhere short of it.
-        has_rank = (self._weights * self._is_counted).any(axis=1)
-        for is_moved in np.diag((criterion.logs < self._upper) & has_rank):
-            if (criterion.hessian.diagonal()[is_moved] < 1).any():
-                trial = self._evaluate_likelihood(np.where(is_moved, self._upper, criterion.logs))
-                if trial is not None and trial.value < criterion.value + _CRITERION_TOLERANCE:
-                    criterion = trial
-        return criterion
-
-    def _take_step(self, criterion: _Criterion) -> _Criterion | None:
-        """Return a lower criterion along Newton's step, or None at a minimum."""
-        change, changes = self._compute_change(criterion), []
-        # Toward a variance of 0 the criterion falls like exp(-log), so Newton's step is only 1.
-        is_flat = (np.abs(change - 1) < 0.2) & (criterion.hessian.diagonal() < _FLAT_CURVATURE)
-        if is_flat.any():
-            changes.append(np.where(is_flat, _LOG_STEP_LIMIT, change))
-        while np.abs(change).max() > _LOG_STEP_TOLERANCE:
-            changes.append(change)
-            change = change / 4
-        trials = filter(None, (self._evaluate_likelihood(criterion.logs + x) for x in changes))
-        return next((trial for trial in trials if trial.value < criterion.value), None)
-
-    def _compute_change(self, criterion: _Criterion) -> FloatArray:
-        """Return Newton's step, with negative curvature reversed and limits respected."""
-        logs, gradient, change = criterion.logs, criterion.gradient, np.zeros(len(self._groups))
-        is_free = np.where(gradient > 0, logs > self._lower + 1e-9, logs < self._upper - 1e-9)
-        if (np.abs(gradient) > _GRADIENT_TOLERANCE)[is_free].any():
-            values, vectors = np.linalg.eigh(criterion.hessian[np.ix_(is_free, is_free)])
-            components = gradient[is_free] @ vectors / np.maximum(np.abs(values), 1e-12)
-            change[is_free] = -vectors @ np.clip(components, -_LOG_STEP_LIMIT, _LOG_STEP_LIMIT)
-        return change
-
-    def _evaluate_likelihood(self, logs: FloatArray) -> _Criterion | None:
+    def _evaluate_likelihood(self, logs: FloatArray) -> Criterion | None:
         logs, information = np.clip(logs, self._lower, self._upper), self._information
         parts = np.exp(logs)[:, None] * self._weights
         weights = parts.sum(axis=0) + self._fixed_weights
@@ -186,7 +132,7 @@ class MarginalLikelihood:
         gradient = squares + traces - ranks
         prior = float(np.log(weights[self._is_counted]).sum())
         determinant = inverse.log_determinant + float(self._determinant_gradient @ change)
-        return _Criterion(
+        return Criterion(
             logs,
             deviance / self._dispersion + determinant - prior,
             gradient,

@@ -74,6 +74,12 @@ class Objective:
         weight = self.totals.weight_total / self.totals.event_count
         return compute_event_information(self.family, self.totals.mean_response, weight)
 
+    def compute_coefficients(self, estimate: FloatArray) -> FloatArray:
+        return self.transform @ estimate
+
+    def compute_penalty(self, estimate: FloatArray) -> float:
+        return 0.0 if self.penalty is None else self.penalty.compute_value(estimate)
+
     def bound_change(self, step: FloatArray) -> float:
         """Bound the change of any row's log information under `step`."""
         return self.family.curvature_rate * self.bounds.bound_magnitude(step)

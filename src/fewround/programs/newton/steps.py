@@ -46,7 +46,7 @@ def adjust_step(objective: Objective, hessian: FloatArray, step: FloatArray) -> 
     if family.curvature_rate == 0 or not total > 0:
         return step
     # The shift of all rows comes first. It scales the information, and so the rest of the step.
-    lower_share, exact_limit = _get_shift_model(family, objective.totals.mean_response)
+    lower_share, exact_limit = get_shift_model(family, objective.totals.mean_response)
     newton_shift = float(np.clip(column_weights @ step / total, -exact_limit, exact_limit))
     shift = float(solve_shift(np.array(newton_shift), lower_share))
     growth = max(1 + (1 - lower_share) * newton_shift, _MINIMUM_RATIO) * math.exp(
@@ -75,7 +75,7 @@ def shorten_step(step: FloatArray, change: float) -> FloatArray:
     return step * (_LARGEST_CHANGE / max(change, _LARGEST_CHANGE))
 
 
-def _get_shift_model(family: Family, mean: float) -> tuple[float, float]:
+def get_shift_model(family: Family, mean: float) -> tuple[float, float]:
     """Return the `lower_share` of `solve_shift`, and the largest Newton step that it models."""
     power = get_variance_power(family)
     if power is not None:
