@@ -22,9 +22,13 @@ START_TIMEOUT_SECONDS = 120
 
 
 class Workers:
-    """One process for each worker of `data_root`. They share the available cores equally."""
+    """One process for each worker of `data_root`. They share the available cores equally.
 
-    def __init__(self, cluster, data_root, directory, options):
+    Each takes at most `core_count`, unless that is None.
+    """
+
+    def __init__(self, cluster, data_root, directory, core_count, options):
+        self._core_count = core_count
         self.cluster, self.processes, self._directory = cluster, [], directory
         self._names = sorted(path.parent.name for path in data_root.glob(f"*/{DATASET}"))
         layout = load_cluster(cluster.config.parent).layout
@@ -44,7 +48,8 @@ class Workers:
         """Return when the coordinator can use all of them."""
         cores = sorted(os.sched_getaffinity(0))
         for index, name in enumerate(self._names):
-            core_list = ",".join(map(str, cores[index % len(cores) :: len(self._names)]))
+            own_cores = cores[index % len(cores) :: len(self._names)]
+            core_list = ",".join(map(str, own_cores[: self._core_count]))
             command = ["taskset", "-c", core_list, sys.executable, "-m", "fewround", "worker"]
             command += ["--config", self._directory / f"{name}.toml"]
             with Path(self._directory, f"{name}.log").open("ab") as log:
@@ -69,10 +74,13 @@ class Workers:
             time.sleep(0.02)
         self.start_processes()
 
-    def commit_dataset(self, data_root):
+    def link_dataset(self, data_root):
         """The workers see the files only now, so that the commit includes their hashing."""
         for name in self._names:
             Path(self._directory, "data", name, DATASET).symlink_to(data_root / name / DATASET)
+
+    def commit_dataset(self, data_root):
+        self.link_dataset(data_root)
         self.cluster.commit_dataset(len(self._names))
 
     def _count_ready_workers(self):
@@ -92,6 +100,11 @@ class Workers:
 
     def measure_memory_bytes(self):
         return sum(process.memory_full_info().pss for process in self._list_processes())
+
+    def measure_peak_bytes(self):
+        """Return the sum of the processes' largest resident sizes, with their mapped files."""
+        texts = (Path(f"/proc/{item.pid}/status").read_text() for item in self._list_processes())
+        return 1024 * sum(int(text.partition("VmHWM:")[2].split()[0]) for text in texts)
 
     def measure_disk_bytes(self):
         byte_count = 0
@@ -114,13 +127,13 @@ class Workers:
 
 
 @contextlib.contextmanager
-def start_workers(data_root, **options):
+def start_workers(data_root, core_count=None, **options):
     """Yield running `Workers` without a dataset. `options` are those of each one's file."""
     with tempfile.TemporaryDirectory(dir=data_root.parent) as directory:
         Path(directory, "local", "unused").mkdir(parents=True)
         with start_cluster(Path(directory, "local")) as cluster:
             stop_nodes(load_cluster(cluster.config.parent).list_nodes("worker"))
-            workers = Workers(cluster, data_root, Path(directory), options)
+            workers = Workers(cluster, data_root, Path(directory), core_count, options)
             try:
                 workers.start_processes()
                 yield workers
