@@ -35,6 +35,7 @@ class TableSource:
 
     def __init__(self, table, block_id, batch_row_count):
         self.row_count = table.num_rows
+        self.column_names = table.column_names
         self.cache = RowCache()
         self.block_id = block_id
         self.sketch_key = SketchKey(b"test")

@@ -40,6 +40,7 @@ class _SparseFooter(Struct):
     sources: tuple[RowRange, ...]
     sparse_chunks: tuple[SparseChunk, ...]
     fill_columns: dict[str, Column]
+    type_columns: dict[str, Column]
 
 
 class BufferWriter:

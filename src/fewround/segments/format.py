@@ -47,6 +47,9 @@ class SegmentHints:
     numeric_names: frozenset[str] = frozenset()  # the `key_names` that no model uses as a factor
     omits_other_columns: bool = False
 
+    def list_names(self) -> frozenset[str]:
+        return self.key_names | self.measure_names | self.response_names
+
 
 @dataclass(frozen=True)
 class Entries:
@@ -128,7 +131,7 @@ class SparseChunk:
     source_indices: NDArray[np.uint32]
     row_offsets: NDArray[np.uint32]  # from the start of the source
     columns: dict[str, Column]  # every key column and entry column
-    sparse_columns: dict[str, SparseColumn]
+    sparse_columns: dict[str, SparseColumn]  # those with a row in this chunk
 
 
 @dataclass(frozen=True, eq=False)
@@ -142,6 +145,7 @@ class Segment:
     parts: tuple[Part, ...]
     sparse_chunks: tuple[SparseChunk, ...]
     fill_columns: Mapping[str, Column]  # one row with the zero or the null of each sparse column
+    type_columns: Mapping[str, Column]  # one row of each column that is not always null
 
     @property
     def row_count(self) -> int:

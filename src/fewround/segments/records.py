@@ -1,0 +1,151 @@
+"""Records: a merged row's history and key as uint32 words.
+
+A *tile* has the same words transposed, so that loops over one column are vectorized.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.columns.row_loops import prefetch_entry, view_bits
+from fewround.jit import define_kernel
+from fewround.segments.codes import Codes
+
+HISTORY_WORD_COUNT = 3  # the first words of a record
+WORD_BITS = 32
+TILE_ROW_COUNT = 2**15
+_PREFETCH_DISTANCE = 48
+_LOOKUP_COUNT = 4  # the columns that `_add_lookups` encodes at once
+
+Words = NDArray[np.uint32]
+
+
+class Field(NamedTuple):
+    """`bit_count` bits of a code from `code_shift`, which are in `word` from `word_shift`."""
+
+    word: int
+    word_shift: int
+    code_shift: int
+    bit_count: int
+
+
+class RecordLayout:
+    """A code gets more bits when it needs them. They are zero in all earlier records."""
+
+    def __init__(self) -> None:
+        self.fields = defaultdict[tuple[str, int], list[Field]](list)  # by column and code index
+        self._used_bits = [WORD_BITS] * HISTORY_WORD_COUNT + [0]  # by word
+
+    @property
+    def word_count(self) -> int:
+        return len(self._used_bits)
+
+    def allocate_bits(self, columns: Mapping[str, Sequence[Codes]]) -> None:
+        requests = [
+            (codes.bit_count, self.fields[name, index])
+            for name, column in columns.items()
+            for index, codes in enumerate(column)
+        ]
+        for bit_count, fields in sorted(requests, key=lambda request: -request[0]):
+            while (code_shift := sum(field.bit_count for field in fields)) < bit_count:
+                size = min(bit_count - code_shift, WORD_BITS)
+                if min(self._used_bits) + size > WORD_BITS:
+                    self._used_bits.append(0)
+                word = next(i for i, used in enumerate(self._used_bits) if used + size <= WORD_BITS)
+                fields.append(Field(word, self._used_bits[word], code_shift, size))
+                self._used_bits[word] += size
+
+    def extract_codes(self, tile: Words, name: str, index: int, output: NDArray[Any]) -> None:
+        """Set `output` to a code of the first rows of `tile`."""
+        fields = self.fields[name, index]
+        if not fields:
+            output[:] = 0
+        for field in fields:
+            _extract_field(tile[field.word], *field[1:], output)
+
+
+class TileEncoder:
+    """Writes the keys of one batch's rows."""
+
+    def __init__(self, layout: RecordLayout, columns: Mapping[str, Sequence[Codes]]) -> None:
+        self._plain: list[tuple[Field, NDArray[Any]]] = []
+        lookups = defaultdict[tuple[int, int], list[tuple[NDArray[Any], Words]]](list)
+        for name, column in columns.items():
+            for index, codes in enumerate(column):
+                indices = view_bits(codes.indices)
+                for field in layout.fields[name, index]:
+                    if codes.table is None:
+                        self._plain.append((field, indices))
+                        continue
+                    bits = codes.table >> field.code_shift & 2**field.bit_count - 1
+                    if bits.any():
+                        table = bits << field.word_shift
+                        lookups[field.word, indices.itemsize].append((indices, table))
+        self._lookups = []
+        for (word, _), pairs in lookups.items():
+            pairs += pairs[-1:] * (-len(pairs) % _LOOKUP_COUNT)  # setting bits twice is harmless
+            for start in range(0, len(pairs), _LOOKUP_COUNT):
+                self._lookups.append(
+                    (word, *zip(*pairs[start : start + _LOOKUP_COUNT], strict=True))
+                )
+
+    def encode_rows(self, start: int, stop: int, tile: Words) -> None:
+        tile[HISTORY_WORD_COUNT:, : stop - start] = 0
+        for field, codes in self._plain:
+            _add_field(codes[start:stop], *field[1:], tile[field.word])
+        for word, indices, tables in self._lookups:
+            _add_lookups(indices, tables, start, tile[word, : stop - start])
+
+
+@define_kernel
+def _add_field(
+    codes: NDArray[Any], word_shift: int, code_shift: int, bit_count: int, words: Words
+) -> None:
+    mask = np.uint32((1 << bit_count) - 1)
+    for row in range(len(codes)):
+        bits = np.uint32(np.uint64(codes[row]) >> np.uint64(code_shift)) & mask
+        words[row] |= bits << np.uint32(word_shift & 31)
+
+
+@define_kernel
+def _add_lookups(indices: Any, tables: Any, start: int, words: Words) -> None:
+    first, second = indices[0][start:], indices[1][start:]
+    third, fourth = indices[2][start:], indices[3][start:]
+    first_table, second_table, third_table, fourth_table = tables
+    for row in range(len(words)):
+        bits = first_table[first[row]] | second_table[second[row]]
+        words[row] |= bits | third_table[third[row]] | fourth_table[fourth[row]]
+
+
+@define_kernel
+def _extract_field(
+    words: Words, word_shift: int, code_shift: int, bit_count: int, output: NDArray[Any]
+) -> None:
+    mask, shift = np.uint32((1 << bit_count) - 1), np.uint32(word_shift & 31)
+    if code_shift == 0:
+        for row in range(len(output)):
+            output[row] = words[row] >> shift & mask
+    else:
+        for row in range(len(output)):
+            output[row] |= np.uint64(words[row] >> shift & mask) << np.uint64(code_shift)
+
+
+@define_kernel
+def gather_records(records: Words, indices: Words, tile: Words) -> None:
+    """Copy the records with these `indices` to the first rows of `tile`."""
+    word_count, words = records.shape[1], records.reshape(-1)
+    for row in range(len(indices)):
+        later = np.intp(indices[min(row + _PREFETCH_DISTANCE, len(indices) - 1)]) * word_count
+        prefetch_entry(words, later)
+        prefetch_entry(words, later + word_count - 1)
+        record = indices[row]
+        for word in range(word_count):
+            tile[word, row] = records[record, word]
+
+
+def create_tile(word_count: int) -> Words:
+    # Without the padding, the words of a row would share one set of the processor's cache.
+    return np.empty((word_count, TILE_ROW_COUNT + 16), np.uint32)

@@ -1,0 +1,183 @@
+"""Writes a segment's sparse table, from its rows or from the table that it replaces."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
+
+import numpy as np
+from msgspec import Raw
+from numpy.typing import NDArray
+
+from fewround.columns.construction import create_null_column
+from fewround.columns.operations import get_entries, mark_other_rows, select_rows
+from fewround.columns.row_loops import find_true_indices, view_bits
+from fewround.protocol.datasets import RowRange
+from fewround.protocol.messages import count_rows
+from fewround.protocol.rows import Batch, Column
+from fewround.segments.buffers import BufferWriter, OutputFile
+from fewround.segments.codes import check_types, get_value_dtype, join_columns, replace_rows
+from fewround.segments.format import (
+    SPARSE_ROLES,
+    Role,
+    Segment,
+    SegmentMismatchError,
+    SparseChunk,
+    SparseColumn,
+)
+
+_CHUNK_ROW_COUNT = 2**20
+
+
+def extract_sparse_rows(
+    batch: Batch, roles: Mapping[str, Role], first_source: int, first_offset: int
+) -> SparseChunk | None:
+    """The first row of `batch` is row `first_offset` of `first_source`."""
+    nonzero_rows, is_any = {}, np.zeros(batch.row_count, np.bool_)
+    for name, role in roles.items():
+        if role in SPARSE_ROLES and len(rows := _find_nonzero_rows(batch.columns[name], role)):
+            nonzero_rows[name], is_any[rows] = rows, True
+    if not nonzero_rows:
+        return None
+    rows = find_true_indices(is_any)
+    starts = np.cumsum([0, *(stop - start for _, start, stop in batch.list_ranges())])
+    sources = np.searchsorted(starts, rows, "right") - 1
+    starts[0] = -first_offset
+    positions = np.empty(batch.row_count, np.uint32)
+    positions[rows] = np.arange(len(rows))
+    return SparseChunk(
+        (first_source + sources).astype(np.uint32),
+        (rows - starts[sources]).astype(np.uint32),
+        {
+            name: select_rows(batch.columns[name], rows)
+            for name, role in roles.items()
+            if role not in SPARSE_ROLES
+        },
+        {
+            name: SparseColumn(positions[indices], select_rows(batch.columns[name], indices))
+            for name, indices in nonzero_rows.items()
+        },
+    )
+
+
+def _find_nonzero_rows(column: Column, role: Role) -> NDArray[np.uint32]:
+    if role == "sparse_null":
+        is_nonzero = np.ones(len(column.values), np.bool_)
+        return find_true_indices(is_nonzero if column.nulls is None else ~column.nulls)
+    # The bits distinguish -0.0.
+    bits = {"values" if column.dictionary is None else "dictionary": view_bits(get_entries(column))}
+    is_nonzero = mark_other_rows(replace(column, **bits), 0)  # type: ignore[arg-type]
+    return find_true_indices(is_nonzero if column.nulls is None else is_nonzero | column.nulls)
+
+
+def _select_sources(chunk: SparseChunk, source_indices: NDArray[np.int64]) -> SparseChunk:
+    """Return the rows of each source with its new index, unless that is negative."""
+    sources = source_indices[chunk.source_indices]
+    is_kept = sources >= 0
+    rows, positions = find_true_indices(is_kept), np.cumsum(is_kept, dtype=np.uint32) - 1
+    return SparseChunk(
+        sources[rows].astype(np.uint32),
+        chunk.row_offsets[rows],
+        {name: select_rows(column, rows) for name, column in chunk.columns.items()},
+        {
+            name: SparseColumn(positions[item.row_indices[kept]], select_rows(item.column, kept))
+            for name, item in chunk.sparse_columns.items()
+            if len(kept := np.flatnonzero(is_kept[item.row_indices]))
+        },
+    )
+
+
+class SparseBuilder:
+    def __init__(self, file: OutputFile, roles: Mapping[str, Role]) -> None:
+        self.row_count = 0
+        self._writer = BufferWriter(file)
+        self._roles = {name: role for name, role in roles.items() if role in SPARSE_ROLES}
+        self._pending: list[SparseChunk] = []
+        self._pending_row_count = 0
+        self._chunks: list[Raw] = []
+
+    def add_chunk(self, chunk: SparseChunk | None) -> None:
+        if chunk and len(chunk.row_offsets):
+            self._pending.append(chunk)
+            self.row_count += len(chunk.row_offsets)
+            self._pending_row_count += len(chunk.row_offsets)
+            if self._pending_row_count >= _CHUNK_ROW_COUNT:
+                self._write_chunk()
+
+    def add_segment(self, segment: Segment, source_indices: NDArray[np.int64]) -> None:
+        """Copy the rows of each source of `segment` to its new index, unless that is negative."""
+        for chunk in segment.sparse_chunks:
+            self.add_chunk(_select_sources(chunk, source_indices))
+
+    def finish(self, sources: Sequence[RowRange], type_columns: Mapping[str, Column]) -> None:
+        self._write_chunk()
+        fill_columns = {}
+        for name, role in self._roles.items():
+            column = type_columns.get(name, create_null_column(1))
+            values, nulls = np.zeros(1, np.uint8), np.ones(1, np.bool_)
+            fill_columns[name] = (
+                replace_rows(column, values, np.zeros(1, get_value_dtype(column)))
+                if role == "sparse"
+                else replace(column, nulls=nulls)
+            )
+        self._writer.write_footer(
+            sources=sources,
+            sparse_chunks=self._chunks,
+            fill_columns=fill_columns,
+            type_columns=type_columns,
+        )
+
+    def _write_chunk(self) -> None:
+        chunks, self._pending, self._pending_row_count = self._pending, [], 0
+        if not chunks:
+            return
+        starts = np.cumsum([0, *(len(chunk.row_offsets) for chunk in chunks)], dtype=np.uint32)
+        sparse_columns = {}
+        for name in self._roles:
+            items = [
+                (item.row_indices + start, item.column)
+                for chunk, start in zip(chunks, starts[:-1], strict=True)
+                if (item := chunk.sparse_columns.get(name))
+            ]
+            if items:
+                indices, columns = zip(*items, strict=True)
+                sparse_columns[name] = SparseColumn(np.concatenate(indices), join_columns(columns))
+        joined = SparseChunk(
+            np.concatenate([chunk.source_indices for chunk in chunks]),
+            np.concatenate([chunk.row_offsets for chunk in chunks]),
+            {name: join_columns([c.columns[name] for c in chunks]) for name in chunks[0].columns},
+            sparse_columns,
+        )
+        self._chunks.append(self._writer.write_arrays(joined))
+
+
+class SparseTableWriter:
+    """Writes a new sparse buffer for the main buffer of `segment`."""
+
+    def __init__(self, segment: Segment, file: OutputFile) -> None:
+        self._segment = segment
+        self._sources = list(segment.sources)
+        self._kept_indices = np.arange(len(segment.sources))
+        self._builder = SparseBuilder(file, segment.roles)
+        self._types = segment.type_columns
+
+    def replace_source(self, index: int, source: RowRange, batches: Iterable[Batch]) -> None:
+        """`batches` has the rows of `source`, which equal the old ones but for the sparse columns.
+
+        After an error the writer is unchanged, and the source keeps its old rows.
+        """
+        roles, types, chunks, offset = self._segment.roles, self._types, [], 0
+        for batch in batches:
+            if tuple(batch.column_names) != self._segment.column_names:
+                raise SegmentMismatchError(f"Source {source} has other columns than the segment.")
+            types = check_types(types, batch.columns, roles)
+            chunks.append(extract_sparse_rows(batch, roles, index, offset))
+            offset += batch.row_count
+        counts = {offset, count_rows([source]), count_rows([self._sources[index]])}
+        if len(counts) > 1 or self._kept_indices[index] < 0:
+            raise SegmentMismatchError(f"{offset} rows of {source} cannot replace source {index}.")
+        self._types, self._sources[index], self._kept_indices[index] = types, source, -1
+        for chunk in chunks:
+            self._builder.add_chunk(chunk)
+
+    def finish(self) -> None:
+        self._builder.add_segment(self._segment, self._kept_indices)
+        self._builder.finish(self._sources, self._types)
