@@ -228,7 +228,12 @@ def _create_lowering(
         tables: dict[tuple[int, ...], Any] = {}  # by power, cell, level and parameter
         for term in terms:
             if term.variable_index in argument.variable_indices:
-                coefficients = _expand_locally(variables[term.variable_index], argument)
+                coefficients = expand_spline(
+                    variables[term.variable_index],
+                    np.array(argument.origins),
+                    argument.degree,
+                    not argument.has_level_per_value,
+                )
                 table = coefficients[:, None, :, None] * get_rows(term)[:, None]
                 tables[term.factor_indices] = tables.get(term.factor_indices, 0.0) + table
         for factor_indices, table in tables.items():
@@ -249,16 +254,21 @@ def _create_lowering(
     )
 
 
-def _expand_locally(variable: Variable, argument: _Argument) -> FloatArray:
-    """Return the working column's coefficient of each power (row) at each origin (column)."""
-    pieces, origins = get_pieces(variable.expression), np.array(argument.origins)
+def expand_spline(
+    variable: Variable, origins: FloatArray, degree: int, has_lower_level: bool = True
+) -> FloatArray:
+    """Return the working column's coefficient of each power (row) at each origin (column).
+
+    With `has_lower_level`, the first origin has the polynomial of the values below it.
+    """
+    pieces = get_pieces(variable.expression)
     indices = np.searchsorted(pieces[1:, 0], origins, side="right")
-    if not argument.has_level_per_value:
+    if has_lower_level:
         indices[0] = 0
     shifts, coefficients = origins - pieces[indices, 0], pieces[indices, 1:].T
-    expansion = np.zeros((argument.degree + 1, len(origins)))
+    expansion = np.zeros((degree + 1, len(origins)))
     for exponent, values in enumerate(coefficients):
-        for power in range(min(exponent, argument.degree) + 1):
+        for power in range(min(exponent, degree) + 1):
             expansion[power] += math.comb(exponent, power) * values * shifts ** (exponent - power)
     expansion[0] -= variable.center
     return expansion / variable.scale

@@ -73,6 +73,46 @@ class Sums:
     null: NullSums | None  # None unless requested
 
 
+class SumsOptions(NamedTuple):
+    """The keyword arguments of `SumsAccumulator`."""
+
+    with_hessian: bool = True
+    with_expected: bool = False
+    null_intercept: float | None = None
+    is_precise: bool = False
+
+    def count_copies(self, family: Family) -> int:
+        """Return the number of information matrices that a kernel sums."""
+        return self.with_hessian * (2 if self.with_expected and not family.is_canonical else 1)
+
+
+def create_zero_sums(parameter_count: int, options: SumsOptions) -> Sums:
+    """Without `with_hessian`, the matrices are empty."""
+    hessian = np.zeros((parameter_count * options.with_hessian,) * 2)
+    expected = hessian if options.with_expected else None
+    null = None if options.null_intercept is None else NullSums(0.0, 0.0, 0.0)
+    return Sums(0, np.zeros(parameter_count), hessian, expected, 0.0, 0.0, null)
+
+
+def add_sums(left: Sums, right: Sums, sign: float = 1.0) -> Sums:
+    """Return `left + sign * right`, without what either of them lacks."""
+    null = (
+        left.null
+        and right.null
+        and NullSums(*np.add(left.null, sign * np.array(right.null)).tolist())
+    )
+    matrices = left.expected_hessian, right.expected_hessian
+    return Sums(
+        left.row_count + int(sign) * right.row_count,
+        left.gradient + sign * right.gradient,
+        left.hessian + sign * right.hessian,
+        None if matrices[0] is None or matrices[1] is None else matrices[0] + sign * matrices[1],
+        left.deviance + sign * right.deviance,
+        left.pearson + sign * right.pearson,
+        null,
+    )
+
+
 class SumsAccumulator:
     """Adds batches, of about `row_count` rows in all, to the tables of one layout.
 
@@ -100,7 +140,7 @@ class SumsAccumulator:
         self._layout = layout
         self._with_expected = with_expected
         self._row_count = 0
-        copy_count = with_hessian * (2 if with_expected and not family.is_canonical else 1)
+        copy_count = SumsOptions(with_hessian, with_expected).count_copies(family)
         options = (copy_count, null_intercept, addend_limit)
         self._state, _ = start_pass(layout, family, estimate, *options)
         self._cell_sums: dict[CellGroups, CellSums] = {}

@@ -1,9 +1,11 @@
 """Compiling NumPy expressions to vector instructions.
 
 A function without branches that is called with `Traced` values emits LLVM IR instead of computing.
-Each value spans several registers, whose independent instructions hide each other's latency.
+A value of `TRACED_LANE_COUNT` floats spans several registers, whose independent instructions hide
+each other's latency.
 """
 
+import functools
 import math
 from collections.abc import Callable
 from typing import Any
@@ -17,7 +19,6 @@ from fewround.model.families.row_math import evaluate_polynomial, multiply_lazil
 
 TRACED_LANE_COUNT = 16
 FLOATS = ir.VectorType(ir.DoubleType(), TRACED_LANE_COUNT)
-_INTEGERS = ir.VectorType(ir.IntType(64), TRACED_LANE_COUNT)
 
 _ARITHMETIC = {np.add: "fadd", np.subtract: "fsub", np.multiply: "fmul", np.divide: "fdiv"}
 _COMPARISONS = {np.less: "<", np.greater: ">", np.not_equal: "!="}
@@ -37,7 +38,10 @@ def _get_bits(value: float) -> int:
 
 
 class Traced(NDArrayOperatorsMixin):
-    """`TRACED_LANE_COUNT` floats, or the booleans of a comparison, in a function being compiled."""
+    """A vector of floats, or the booleans of a comparison, in a function being compiled.
+
+    Arithmetic with a literal 0 or 1 emits nothing, so a literal zero response removes its terms.
+    """
 
     def __init__(self, builder: Any, value: Any) -> None:
         self.builder = builder
@@ -47,13 +51,15 @@ class Traced(NDArrayOperatorsMixin):
         """Return the IR vector of a traced value or a number."""
         if isinstance(operand, Traced):
             return operand.value
-        return FLOATS(float(operand))
+        return create_splat(ir.DoubleType(), self.value.type.count, float(operand))
 
     def select(self, if_true: Any, if_false: Any) -> "Traced":
         operands = map(self.convert, (if_true, if_false))
         return Traced(self.builder, self.builder.select(self.value, *operands))
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
+        if (folded := _fold_literal(ufunc, inputs)) is not None:
+            return folded
         builder, operands = self.builder, [self.convert(operand) for operand in inputs]
         if ufunc in _ARITHMETIC:
             emit = getattr(builder, _ARITHMETIC[ufunc])
@@ -72,13 +78,33 @@ class Traced(NDArrayOperatorsMixin):
         return _trace_log(self) if ufunc is np.log else NotImplemented
 
 
+def _fold_literal(ufunc: np.ufunc, inputs: tuple[Any, ...]) -> Any:
+    """Return the result of arithmetic with a literal 0 or 1, or None if it needs an instruction."""
+    if ufunc not in _ARITHMETIC:
+        return None
+    left, right = inputs
+    if ufunc in (np.add, np.multiply) and not isinstance(left, Traced):
+        left, right = right, left
+    if isinstance(right, Traced):
+        return 0.0 if ufunc is np.divide and not isinstance(left, Traced) and left == 0 else None
+    if ufunc is np.multiply and right == 0:
+        return 0.0
+    return left if right == (0 if ufunc in (np.add, np.subtract) else 1) else None
+
+
+@functools.lru_cache(maxsize=1024)
+def create_splat(element: Any, lane_count: int, value: float) -> Any:
+    """Return a vector of equal constants. A cached one is formatted only once."""
+    return ir.VectorType(element, lane_count)(value)
+
+
 @multiply_lazily.register(Traced)
 def _trace_lazy_product(factor: Traced, compute: Callable[[], Any]) -> Traced:
     builder = factor.builder
-    product = cgutils.alloca_once_value(builder, FLOATS(0.0))
-    is_nonzero = builder.bitcast((factor != 0.0).value, ir.IntType(TRACED_LANE_COUNT))
+    product = cgutils.alloca_once_value(builder, factor.convert(0.0))
+    is_nonzero = builder.bitcast((factor != 0.0).value, ir.IntType(factor.value.type.count))
     with builder.if_then(cgutils.is_not_null(builder, is_nonzero)):
-        builder.store((factor * compute()).value, product)
+        builder.store(factor.convert(factor * compute()), product)
     return Traced(builder, builder.load(product))
 
 
@@ -90,20 +116,23 @@ def _trace_exp(argument: Traced) -> Any:
     rounded = value * (1.0 / math.log(2.0)) + _ROUNDER
     exponent = rounded - _ROUNDER
     remainder = (value - exponent * _LOG2_HIGH) - exponent * _LOG2_LOW  # at most log(2) / 2
-    bits = builder.shl(builder.bitcast(rounded.value, _INTEGERS), _INTEGERS(_MANTISSA_BITS))
-    power = Traced(builder, builder.bitcast(bits, FLOATS))
+    shift = create_splat(ir.IntType(64), argument.value.type.count, _MANTISSA_BITS)
+    bits = builder.shl(builder.bitcast(rounded.value, shift.type), shift)
+    power = Traced(builder, builder.bitcast(bits, argument.value.type))
     return evaluate_polynomial(_EXP_SERIES, remainder) * power
 
 
 def _trace_log(argument: Traced) -> Any:
     """The argument must be positive, finite and normal. The relative error is below 1e-15."""
-    builder, shift = argument.builder, _INTEGERS(_MANTISSA_BITS)
-    bits = builder.bitcast(argument.value, _INTEGERS)
-    root_distance = _INTEGERS(_get_bits(1.0) - _get_bits(math.sqrt(0.5)))
+    builder, floats = argument.builder, argument.value.type
+    create_integers = functools.partial(create_splat, ir.IntType(64), floats.count)
+    shift = create_integers(_MANTISSA_BITS)
+    bits = builder.bitcast(argument.value, shift.type)
+    root_distance = create_integers(_get_bits(1.0) - _get_bits(math.sqrt(0.5)))
     biased = builder.lshr(builder.add(bits, root_distance), shift)
-    rounded = builder.or_(biased, _INTEGERS(_get_bits(2.0**_MANTISSA_BITS)))
-    exponent = Traced(builder, builder.bitcast(rounded, FLOATS)) - _ROUNDER
-    reduced = builder.sub(bits, builder.shl(builder.sub(biased, _INTEGERS(_BIAS)), shift))
-    mantissa = Traced(builder, builder.bitcast(reduced, FLOATS))  # in [sqrt(1/2), sqrt(2))
+    rounded = builder.or_(biased, create_integers(_get_bits(2.0**_MANTISSA_BITS)))
+    exponent = Traced(builder, builder.bitcast(rounded, floats)) - _ROUNDER
+    reduced = builder.sub(bits, builder.shl(builder.sub(biased, create_integers(_BIAS)), shift))
+    mantissa = Traced(builder, builder.bitcast(reduced, floats))  # in [sqrt(1/2), sqrt(2))
     x = (mantissa - 1.0) / (mantissa + 1.0)  # log(mantissa) is 2 atanh(x)
     return exponent * math.log(2.0) + x * evaluate_polynomial(_LOG_SERIES, x * x)

@@ -3,6 +3,7 @@
 LLVM splits each vector into the registers of the machine at hand.
 """
 
+import functools
 import itertools
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -79,7 +80,12 @@ def build_vector(builder: Any, scalars: Sequence[Any]) -> Any:
 
 def shuffle_vectors(builder: Any, left: Any, right: Any, lanes: Sequence[int]) -> Any:
     """Select `lanes` of the concatenation of two vectors."""
-    return builder.shuffle_vector(left, right, ir.VectorType(_INT32, len(lanes))(list(lanes)))
+    return builder.shuffle_vector(left, right, _create_mask(tuple(lanes)))
+
+
+@functools.cache
+def _create_mask(lanes: tuple[int, ...]) -> Any:
+    return ir.VectorType(_INT32, len(lanes))(list(lanes))
 
 
 def broadcast_scalar(builder: Any, scalar: Any, width: int = LANE_COUNT) -> Any:
@@ -132,13 +138,16 @@ def add_to_memory(builder: Any, pointer: Any, vector: Any) -> None:
 
 
 def transpose_vectors(builder: Any, vectors: Sequence[Any]) -> Sequence[Any]:
-    """Transpose `LANE_COUNT` vectors by exchanging each bit of the vector and lane indices."""
-    lanes = range(LANE_COUNT)
-    for bit in (1, 2, 4):
-        low = [LANE_COUNT + (lane ^ bit) if lane & bit else lane for lane in lanes]
+    """Transpose each square of `len(vectors)` lanes, which must be a power of two.
+
+    Each step exchanges one bit of the vector's index with that bit of the lane's.
+    """
+    width, indices = vectors[0].type.count, range(len(vectors))
+    for bit in (2**exponent for exponent in range(len(vectors).bit_length() - 1)):
+        low = [width + (lane ^ bit) if lane & bit else lane for lane in range(width)]
         high = [lane + bit for lane in low]
         vectors = [
             shuffle_vectors(builder, vectors[i & ~bit], vectors[i | bit], high if i & bit else low)
-            for i in lanes
+            for i in indices
         ]
     return vectors

@@ -25,6 +25,8 @@ from fewround.kernels.compilation import (
     compile_predictor,
     compile_sums,
 )
+from fewround.kernels.fused.driver import compile_driver
+from fewround.kernels.fused.expansion import compile_expansion
 from fewround.kernels.partition import compile_partition
 from fewround.node import limit_library_threads
 from fewround.passes.binding.quantiles import compile_quantiles
@@ -43,6 +45,8 @@ _STEPS = (
     compile_metadata_parsers,
     compile_cells,
     compile_histograms,
+    compile_driver,
+    compile_expansion,
     compile_predictor,
     compile_losses,
     compile_splines,

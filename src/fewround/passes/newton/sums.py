@@ -1,6 +1,6 @@
 """The one request for the sums of Newton's method: at several estimates, each over its own rows."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Literal
@@ -10,14 +10,18 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from fewround.columns.operations import expand_entries, get_entries
+from fewround.kernels.fused.accumulator import SegmentAccumulator, can_sum_segment
 from fewround.kernels.partition import partition_rows
-from fewround.kernels.sums import SumsAccumulator
+from fewround.kernels.sums import SumsAccumulator, SumsOptions
 from fewround.model.design.design import EncodedBatch
 from fewround.model.families.families import get_family
 from fewround.model.matrices import get_triangle_shape, pack_triangle
+from fewround.passes.contract import SegmentSelection
 from fewround.passes.encoded_rows import are_finite, sum_informative_weights
 from fewround.passes.pilot.sampling import Sample, SampleRequest, WeightedBatch
+from fewround.passes.segment_hints import create_design_hints
 from fewround.protocol.aggregate import FloatArray
+from fewround.segments.format import SegmentHints
 
 
 class Thinned(Struct, frozen=True):
@@ -42,6 +46,7 @@ class QueryResult:
     pearson: float = 0.0
     overflow_count: int = 0  # if it is positive, the fields above are incomplete
     null_sums: tuple[float, float, float] = (0.0, 0.0, 0.0)  # gradient, Hessian and deviance
+    segment_count: int = 0  # if it is positive, `MERGING_FACTOR` applies to the rounding errors
 
 
 @dataclass(slots=True)
@@ -134,22 +139,45 @@ class SumsRequest(SampleRequest[SumsResult], frozen=True):
             sums = result.queries[index]
             _store_gradient(sums, sums.gradient + weight * accumulator.compute_gradient())
 
+    def get_segment_hints(self) -> SegmentHints | None:
+        """A fold depends on an identifier, which would prevent all merging."""
+        return create_design_hints(self.design) if self.fold_count == 1 else None
+
+    def can_use_segment(self, selection: SegmentSelection) -> bool:
+        is_precise = any(query.is_precise for query in self.queries)
+        return not self.sampling and can_sum_segment(self.design, selection.segment, is_precise)
+
+    def add_segments(
+        self,
+        result: SumsResult,
+        selections: Sequence[SegmentSelection],
+        check_interrupt: Callable[[], None],
+    ) -> None:
+        """A `Thinned` query gets the exact score, and one of the sample gets nothing."""
+        family = get_family(self.design.specification)
+        for query, sums in zip(self.queries, result.queries, strict=True):
+            if query.rows != "sample":
+                options = self._create_options(query)
+                accumulator = SegmentAccumulator(self.design, family, query.estimate, options)
+                for item in selections:
+                    accumulator.add_segment(item.segment, item.is_selected, check_interrupt)
+                _store_sums(sums, accumulator)
+                sums.segment_count = 0 if query.is_precise else len(selections)
+        if self.thinned_share:
+            result.thinned_row_count = sum(item.row_count for item in selections)
+
     def _count_hessians(self, query: Query) -> int:
         """Only a round over all rows gives standard errors, which need the expected information."""
         is_canonical = get_family(self.design.specification).is_canonical
         return query.has_hessian * (1 if is_canonical or query.rows == "sample" else 2)
 
     def _create_accumulator(self, query: Query, row_count: int | None) -> SumsAccumulator:
-        return SumsAccumulator(
-            self.design,
-            get_family(self.design.specification),
-            query.estimate,
-            row_count,
-            with_hessian=query.has_hessian,
-            with_expected=self._count_hessians(query) == 2,
-            null_intercept=query.null_intercept,
-            is_precise=query.is_precise,
-        )
+        family, options = get_family(self.design.specification), self._create_options(query)
+        return SumsAccumulator(self.design, family, query.estimate, row_count, **options._asdict())
+
+    def _create_options(self, query: Query) -> SumsOptions:
+        with_expected = self._count_hessians(query) == 2
+        return SumsOptions(query.has_hessian, with_expected, query.null_intercept, query.is_precise)
 
     def _split_batch(self, batch: EncodedBatch) -> Iterator[tuple[int, EncodedBatch]]:
         if self.fold_count == 1:
@@ -164,7 +192,7 @@ def find_folds(batch: EncodedBatch, fold_count: int) -> NDArray[np.uint8]:
     return expand_entries(levels, (get_entries(levels) % fold_count).astype(np.uint8))
 
 
-def _store_sums(result: QueryResult, accumulator: SumsAccumulator) -> None:
+def _store_sums(result: QueryResult, accumulator: SumsAccumulator | SegmentAccumulator) -> None:
     if not len(result.hessians):
         _store_gradient(result, accumulator.compute_gradient())
         return

@@ -27,6 +27,7 @@ class RoundSums:
     magnitude: float
     is_sampled: bool = False  # True if they are estimates, which give no certificate
     is_precise: bool = False  # see `Query`
+    is_merged: bool = False  # True if they include segments
     row_extremes: tuple[RowExtremesRequest, RowExtremes] | None = None
 
 
@@ -43,7 +44,7 @@ def convert_sums(query: Query, result: QueryResult) -> RoundSums | None:
         return None
     matrices = [unpack_triangle(triangle) for triangle in result.hessians]
     scalars = result.deviance, result.pearson, result.deviance
-    flags = query.rows == "sample", query.is_precise
+    flags = query.rows == "sample", query.is_precise, result.segment_count > 0
     return RoundSums(query.estimate, result.gradient, matrices[0], matrices[-1], *scalars, *flags)
 
 
@@ -52,7 +53,8 @@ def add_sums(first: RoundSums | None, second: RoundSums | None) -> RoundSums | N
     if first is None or second is None:
         return None
     names = ("gradient", "hessian", "expected_hessian", "deviance", "pearson", "magnitude")
-    return replace(first, **{name: getattr(first, name) + getattr(second, name) for name in names})
+    sums = {name: getattr(first, name) + getattr(second, name) for name in names}
+    return replace(first, is_merged=first.is_merged or second.is_merged, **sums)
 
 
 def compute_deviance_change(upper: float, lower: float, power: float, shift: float) -> float:
@@ -101,4 +103,5 @@ def correct_intercept(objective: Objective, sums: RoundSums | None) -> RoundSums
         sums.pearson + pearson_change,
         sums.magnitude + (upper + lower) * abs(shift) * math.exp(2 * abs(shift)),
         is_precise=sums.is_precise,
+        is_merged=sums.is_merged,
     )

@@ -17,6 +17,9 @@ from fewround.protocol.aggregate import FloatArray
 
 # The roundings of a sum outside its partial sums: in a row's terms, and in merging cells and tasks.
 _OTHER_ROUNDING_COUNT, _OTHER_PRECISE_ROUNDING_COUNT = 2048, 128
+# The slots of segments have twice the addends, and up to twice the magnitude of the result. The
+# sparse rows add and subtract up to three times that magnitude. See docs/method.md.
+MERGING_FACTOR = 8
 _NEGLIGIBLE_INFORMATION = 1e-10  # of a row, as a share of that of one event
 _LARGE_INFLATION = 1e3  # from here on, the spectral norm is worth its cost
 
@@ -25,7 +28,8 @@ def bound_relative_error(objective: Objective, sums: RoundSums) -> float:
     """Bound the error of each of `sums`, as a share of the sum of its addends' magnitudes."""
     addend_count = min(get_addend_limit(sums.is_precise), objective.totals.observation_count)
     other_count = _OTHER_PRECISE_ROUNDING_COUNT if sums.is_precise else _OTHER_ROUNDING_COUNT
-    return EPSILON / 2 * (addend_count + other_count + len(sums.estimate))
+    factor = MERGING_FACTOR if sums.is_merged else 1
+    return factor * EPSILON / 2 * (addend_count + other_count + len(sums.estimate))
 
 
 def bound_rounding(

@@ -1,0 +1,228 @@
+"""The sums of segments.
+
+The slots of a segment stand for all of its rows, as if the sparse columns were zero. The rows of
+the sparse table are then added with their true values, and subtracted with those zeros.
+"""
+
+import functools
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
+from weakref import WeakKeyDictionary
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import create_column, create_product, list_columns
+from fewround.kernels.fused.driver import is_within_addend_limit
+from fewround.kernels.fused.execution import compute_run_sums
+from fewround.kernels.fused.plan import UnsupportedModelError
+from fewround.kernels.fused.runs import Run, excludes_slots, plan_runs, split_operands
+from fewround.kernels.sums import Sums, SumsAccumulator, SumsOptions, add_sums, create_zero_sums
+from fewround.model.design.design import Design, Input
+from fewround.model.design.encoding import Encoder, slice_batch
+from fewround.model.design.selection import ColumnPlan
+from fewround.model.families.families import Family, get_family
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.codec import encode_value
+from fewround.protocol.rows import Batch, Column
+from fewround.segments.codes import repeat_row
+from fewround.segments.format import Part, Segment
+from fewround.segments.reader import iterate_merged_batches, iterate_sparse_batches
+
+# A smaller part takes less time in the plain kernel than a compilation or a plan would.
+MINIMUM_FUSED_SLOT_COUNT = 2**16
+_MULTIPLICITY = "\0multiplicity"  # the name of a column
+# The most that the sums of the slots may exceed the result by. `MERGING_FACTOR` covers it.
+_MAXIMUM_CANCELLATION = 2.0
+# The runs of each part, for the latest design and selection of a segment. None is the plain kernel.
+_PLANS: WeakKeyDictionary[Segment, tuple[bytes, dict[int, list[Run] | None]]] = WeakKeyDictionary()
+
+
+def can_sum_segment(design: Design, segment: Segment, is_precise: bool = False) -> bool:
+    """Precise sums allow no subtraction, and the bounds of a subtracted row need its predictors."""
+    inputs = [item.expression for items in (design.factors, design.variables) for item in items]
+    if not segment.roles.keys() >= set(names := ColumnPlan(design.roles, inputs).names):
+        return False
+    checked_names = names if is_precise else list_columns(*inputs)
+    if segment.fill_columns.keys().isdisjoint(checked_names):
+        return True
+    with suppress(RefusalError):
+        return excludes_slots(design, get_family(design.specification), segment.fill_columns)
+    return False
+
+
+class SegmentAccumulator:
+    """Like a `SumsAccumulator`, for the segments that `can_sum_segment` accepts.
+
+    A `RefusalError` means that the rows must be read from their files: to name the file of an
+    error, or because the subtraction of the sparse rows has cancelled too many digits.
+    """
+
+    def __init__(
+        self, design: Design, family: Family, estimate: FloatArray, options: SumsOptions
+    ) -> None:
+        self._design, self._family, self._estimate, self._options = (
+            design,
+            family,
+            estimate,
+            options,
+        )
+        self._encoder = Encoder(design, checks_values=False)
+        self._slots, self._added, self._subtracted = (
+            _Total(design, family, estimate, options) for _ in range(3)
+        )
+
+    @functools.cached_property
+    def _design_key(self) -> bytes:
+        return encode_value(self._design)
+
+    def add_segment(
+        self,
+        segment: Segment,
+        is_selected: NDArray[np.bool_],
+        check_interrupt: Callable[[], None] = lambda: None,
+    ) -> None:
+        """Add the rows of each source that `is_selected`."""
+        names = self._encoder.column_names
+        sparse_names = [name for name in names if name in segment.fill_columns]
+        if has_slots := not excludes_slots(self._design, self._family, segment.fill_columns):
+            self._add_parts(segment, is_selected, check_interrupt)
+        row_count = sum(len(chunk.row_offsets) for chunk in segment.sparse_chunks)
+        for batch in iterate_sparse_batches(segment, is_selected, names, sparse_names):
+            check_interrupt()
+            self._added.add_batch(self._encoder, batch, row_count)
+            if has_slots:
+                fills = {
+                    n: repeat_row(segment.fill_columns[n], batch.row_count) for n in sparse_names
+                }
+                zeros = replace(batch, columns={**batch.columns, **fills}, masks={})
+                self._subtracted.add_batch(self._encoder, zeros, row_count)
+
+    def _add_parts(
+        self, segment: Segment, is_selected: NDArray[np.bool_], check_interrupt: Callable[[], None]
+    ) -> None:
+        key = self._design_key + is_selected.tobytes()
+        if (item := _PLANS.get(segment)) is None or item[0] != key:
+            item = _PLANS[segment] = key, {}
+        plans = item[1]
+        for index, part in enumerate(segment.parts):
+            if index not in plans:
+                plans[index] = self._plan_part(segment, part, is_selected)
+            if not self._add_runs(part, plans[index], check_interrupt):
+                self._expand_part(replace(segment, parts=(part,)), is_selected, check_interrupt)
+
+    def _plan_part(
+        self, segment: Segment, part: Part, is_selected: NDArray[np.bool_]
+    ) -> list[Run] | None:
+        if part.slot_count < MINIMUM_FUSED_SLOT_COUNT or not is_within_addend_limit(part):
+            return None
+        names = self._encoder.column_names
+        entries = {name: item for name, item in segment.entries.columns.items() if name in names}
+        arguments = part, entries, segment.select_entries(is_selected), segment.fill_columns
+        try:
+            return plan_runs(self._design, self._family, *arguments)
+        except (UnsupportedModelError, RefusalError):
+            return None
+
+    def _add_runs(
+        self, part: Part, runs: list[Run] | None, check_interrupt: Callable[[], None]
+    ) -> bool:
+        """Return False, and add nothing, if the plain kernel must decide the sums or the error."""
+        if runs is None or self._options.is_precise:
+            return False
+        arguments = self._design, self._family, self._estimate, part
+        try:
+            results = [
+                compute_run_sums(*arguments, run, self._options, check_interrupt) for run in runs
+            ]
+        except (UnsupportedModelError, RefusalError):
+            return False
+        if not all(np.isfinite(item.gradient).all() for item in results):
+            return False
+        for item in results:
+            self._slots.add_sums(item)
+        return True
+
+    def _expand_part(
+        self, segment: Segment, is_selected: NDArray[np.bool_], check_interrupt: Callable[[], None]
+    ) -> None:
+        encoder = Encoder(_multiply_weights(self._design), checks_values=False)
+        for batch, counts in iterate_merged_batches(
+            segment, is_selected, self._encoder.column_names
+        ):
+            check_interrupt()
+            columns = {**batch.columns, _MULTIPLICITY: Column("float", counts)}
+            self._slots.add_batch(
+                encoder, replace(batch, columns=columns), segment.merged_row_count
+            )
+
+    def compute_gradient(self) -> FloatArray:
+        return self.compute_sums().gradient
+
+    def compute_sums(self) -> Sums:
+        """Return sums without a row count. Without `with_hessian`, only the gradient is valid."""
+        slots, added, subtracted = (
+            total.compute_sums() for total in (self._slots, self._added, self._subtracted)
+        )
+        sums = add_sums(slots, add_sums(added, subtracted, -1.0))
+        if self._options.with_hessian and self._subtracted.has_rows:
+            for magnitudes, results in zip(*map(_list_positive_sums, (slots, sums)), strict=True):
+                if (magnitudes > _MAXIMUM_CANCELLATION * results).any():
+                    raise RefusalError("invalid_value", "The sparse rows dominate the sums.")
+        return sums
+
+
+class _Total:
+    """Adds the sums of runs pairwise, and has one plain accumulator for batches."""
+
+    def __init__(
+        self, design: Design, family: Family, estimate: FloatArray, options: SumsOptions
+    ) -> None:
+        self._arguments, self._options = (design, family, estimate), options
+        self._plain: SumsAccumulator | None = None
+        self._pending: list[Sums] = []  # of 2**k runs each, for descending k
+        self._run_count = 0
+
+    @property
+    def has_rows(self) -> bool:
+        return bool(self._plain or self._pending)
+
+    def add_sums(self, sums: Sums) -> None:
+        self._run_count += 1
+        for _ in range((self._run_count & -self._run_count).bit_length() - 1):
+            sums = add_sums(self._pending.pop(), sums)
+        self._pending.append(sums)
+
+    def add_batch(self, encoder: Encoder, batch: Batch, expected_row_count: int) -> None:
+        for part in slice_batch(batch, encoder.row_limit):
+            if (rows := encoder.encode_valid_batch(part, keeps_zero_rows=True)).row_count:
+                self._plain = self._plain or SumsAccumulator(
+                    *self._arguments, expected_row_count, **self._options._asdict()
+                )
+                self._plain.add_batch(rows)
+
+    def compute_sums(self) -> Sums:
+        total = create_zero_sums(len(self._arguments[2]), self._options)
+        if self._plain and self._options.with_hessian:
+            total = self._plain.compute_sums()
+        elif self._plain:
+            total = replace(total, gradient=self._plain.compute_gradient())
+        return functools.reduce(add_sums, reversed(self._pending), total)
+
+
+def _list_positive_sums(sums: Sums) -> list[FloatArray]:
+    matrices = (item for item in (sums.hessian, sums.expected_hessian) if item is not None)
+    return [np.array([sums.deviance, sums.pearson]), *map(np.diagonal, matrices)]
+
+
+def _multiply_weights(design: Design) -> Design:
+    """Return `design` with the column `_MULTIPLICITY` as a factor of the weights."""
+    roles, factors = design.roles, [create_column(_MULTIPLICITY)]
+    weights = Input("weights", create_product(factors + split_operands(roles.weights, "multiply")))
+    multipliers = tuple(weights if item == roles.weights else item for item in roles.multipliers)
+    return structs.replace(
+        design, roles=structs.replace(roles, weights=weights, multipliers=multipliers)
+    )

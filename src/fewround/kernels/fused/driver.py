@@ -1,0 +1,132 @@
+"""The loop that calls a fused kernel for each partition, and empties its tables in between.
+
+No sum gets more than `ADDEND_LIMIT` addends in all of its levels. A *call* has at most
+`_CALL_STEP_COUNT` steps. The tables of the groups start at zero in each call, and those of the
+pairs after `_PAIR_ADDEND_COUNT` addends. Both are then added to totals.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.jit import define_inline, define_kernel
+from fewround.kernels.fused.domains import Terms, create_empty_terms
+from fewround.kernels.intrinsics import (
+    Pointer,
+    advance_pointer,
+    call_address,
+    get_pointer,
+)
+from fewround.protocol.aggregate import FloatArray
+from fewround.segments.format import LANE_COUNT, MAXIMUM_HEIGHT, Part
+
+_CALL_STEP_COUNT = 1536
+_PAIR_ADDEND_COUNT = 26624
+_MAXIMUM_CALL_COUNT = 16384
+# The columns of `Tables.crossings`.
+SOURCE, STRIDE, CODE_COUNT, VARIABLE, OUTPUT = range(5)
+
+
+class Tables(NamedTuple):
+    partials: FloatArray  # the tables of the groups, then those of the pairs
+    totals: FloatArray
+    first_pair: int  # its offset in both
+    lane_sums: FloatArray  # by outer moment and lane
+    outer_sums: FloatArray  # by partition and outer moment
+    # A *crossing* is a moment of a group's table, which the outer terms of `VARIABLE` multiply.
+    crossings: NDArray[np.intp]
+    cross_sums: FloatArray  # by parameter of `outer_terms`, then by crossing and code
+    outer_terms: Terms
+    buffer: FloatArray  # for the codes of one crossing
+    has_slot_pairs: bool  # whether a slot, and not only a cell, is an addend of a pair
+    pair_addend_counts: NDArray[np.int64]  # one element
+
+
+def is_within_addend_limit(part: Part) -> bool:
+    call_count = 2 * len(part.partition_codes) + part.slot_count // (LANE_COUNT * 1500)
+    return call_count <= _MAXIMUM_CALL_COUNT and part.slot_count <= 2**25
+
+
+@define_kernel
+def add_slices(
+    address: int,
+    operands: NDArray[np.int64],
+    buffers: NDArray[np.int64],
+    tables: Tables,
+    slice_starts: NDArray[np.int64],
+    heights: NDArray[np.uint8],
+    first_slice: int,
+    stop_slice: int,
+    step: int,
+) -> None:
+    partition = 0
+    while first_slice < stop_slice:
+        while slice_starts[partition + 1] <= first_slice:
+            partition += 1
+        stop, first_step = first_slice, step
+        limit = min(stop_slice, slice_starts[partition + 1])
+        while stop < limit and step <= first_step + _CALL_STEP_COUNT - MAXIMUM_HEIGHT:
+            step, stop = step + heights[stop], stop + 1
+        count = LANE_COUNT * (step - first_step if tables.has_slot_pairs else stop - first_slice)
+        if tables.pair_addend_counts[0] + count > _PAIR_ADDEND_COUNT:
+            _move_sums(tables, tables.first_pair, len(tables.partials))
+            tables.pair_addend_counts[0] = 0
+        tables.pair_addend_counts[0] += count
+        arguments = get_pointer(operands), get_pointer(buffers), partition
+        call_address(address, (*arguments, first_slice, stop, first_step))
+        _end_call(tables, partition)
+        first_slice = stop
+
+
+@define_inline
+def _move_sums(tables: Tables, start: int, stop: int) -> None:
+    partials = advance_pointer(get_pointer(tables.partials), start)
+    totals = advance_pointer(get_pointer(tables.totals), start)
+    for index in range(stop - start):
+        totals[index] += partials[index]
+        partials[index] = 0.0
+
+
+@define_inline
+def add_multiple(output: Pointer, factor: float, values: Pointer, count: int) -> None:
+    for index in range(count):
+        output[index] += factor * values[index]
+
+
+@define_inline
+def _end_call(tables: Tables, partition: int) -> None:
+    lanes, (moment_count, lane_count) = get_pointer(tables.lane_sums), tables.lane_sums.shape
+    for moment in range(moment_count):
+        total = 0.0
+        for index in range(moment * lane_count, (moment + 1) * lane_count):
+            total += lanes[index]
+            lanes[index] = 0.0
+        tables.outer_sums[partition, moment] += total
+    terms, buffer = tables.outer_terms, get_pointer(tables.buffer)
+    for crossing in tables.crossings:
+        source = advance_pointer(get_pointer(tables.partials), crossing[SOURCE])
+        count, stride = crossing[CODE_COUNT], crossing[STRIDE]
+        for code in range(count):
+            buffer[code] = source[code * stride]
+        for term in range(len(terms.variables)):
+            value = terms.values[partition, term]
+            if value != 0.0 and terms.variables[term] == crossing[VARIABLE]:
+                row = get_pointer(tables.cross_sums[terms.parameters[partition, term]])
+                add_multiple(advance_pointer(row, crossing[OUTPUT]), value, buffer, count)
+    _move_sums(tables, 0, tables.first_pair)
+
+
+def compile_driver() -> None:
+    vector, matrix, indices = np.zeros(0), np.zeros((0, 0)), np.zeros((0, 0), np.intp)
+    terms, words = create_empty_terms(), np.zeros(0, np.int64)
+    tables = Tables(vector, vector, 0, matrix, matrix, indices, matrix, terms, vector, False, words)
+    starts, heights = freeze_array(words), freeze_array(words.view(np.uint8))
+    add_slices(0, words, words, tables, starts, heights, 0, 0, 0)
+
+
+def freeze_array(array: NDArray[Any]) -> NDArray[Any]:
+    """Return a read-only view, so that mapped and allocated parts share their compiled code."""
+    view = array.view()
+    view.flags.writeable = False
+    return view

@@ -1,0 +1,261 @@
+"""The columns of a segment's entries, such as the period and the exposure, in a model.
+
+An input of those columns alone becomes part of the entries' weights, where the loss allows that.
+Otherwise the entries are divided into *classes* with equal inputs. A proportional loss sums all
+classes of the model's terms in one *run* over a part. Any other model takes a run for each class,
+in which those columns are constants.
+"""
+
+import functools
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from fewround.columns.operations import get_entries, index_column, select_rows
+from fewround.expressions.conditions import split_conjunction
+from fewround.expressions.nodes import Expression, create_constant, list_columns
+from fewround.kernels.fused.domains import BoundTerm, Domain, Terms, tabulate_terms
+from fewround.kernels.fused.plan import Plan, SlotModel, UnsupportedModelError, create_plan
+from fewround.kernels.fused.shape import pad_width
+from fewround.model.design.design import Design, Input, Roles, Term
+from fewround.model.families.families import Family
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.rows import Column
+from fewround.segments.format import Part
+
+# Every term of a zero response is a constant multiple of one power of the mean.
+_PROPORTIONAL_FAMILIES = ("poisson", "tweedie")
+_MAXIMUM_CLASS_COUNT = 40  # in one run
+# From this many runs on, the plain kernel on the rows that the classes leave is faster.
+_MAXIMUM_RUN_COUNT = 12
+
+
+@dataclass(frozen=True, slots=True)
+class Run:
+    plan: Plan
+    node_weights: FloatArray  # by node and class
+    class_terms: Terms | None = None
+
+
+def split_operands(item: Input | None, operator: str) -> list[Expression]:
+    """Return the operands of nested uses of `operator`."""
+
+    def split(node: Expression) -> list[Expression]:
+        if node.operator != operator:
+            return [node]
+        return [operand for argument in node.arguments for operand in split(argument)]
+
+    return split(item.expression) if item else []
+
+
+def is_zero(design: Design, expression: Expression, constants: Mapping[str, Column]) -> bool:
+    """Return whether `constants` make `expression` zero in every row in which it is valid."""
+    if set(list_columns(expression)) <= constants.keys():
+        return not Domain(design, 1, {}, constants).evaluate_condition(expression)[0]
+    zeros = (is_zero(design, argument, constants) for argument in expression.arguments)
+    if expression.operator == "divide":
+        return next(zeros)
+    combine = {"multiply": any, "add": all, "subtract": all}.get(expression.operator)
+    return bool(combine and combine(zeros))
+
+
+def _list_conditions(roles: Roles) -> list[Expression]:
+    return (split_conjunction(roles.where.expression) if roles.where else []) + [
+        Expression("not_equal", (item.expression, create_constant(0)))
+        for item in roles.multipliers
+        if item not in (roles.exposure, roles.weights)
+    ]
+
+
+def excludes_slots(design: Design, family: Family, constants: Mapping[str, Column]) -> bool:
+    """Return whether the model reads no row whose sparse columns equal `constants`.
+
+    That holds if they make the response invalid, since binding would have refused such a row.
+    """
+    roles = design.roles
+    requirements = [*_list_conditions(roles), *split_operands(roles.weights, "multiply")]
+    if roles.response and not family.find_valid_responses(np.zeros(1))[0]:
+        requirements.append(roles.response.expression)
+    return any(is_zero(design, item, constants) for item in requirements)
+
+
+def plan_runs(
+    design: Design,
+    family: Family,
+    part: Part,
+    entries: Mapping[str, Column],
+    is_selected: NDArray[np.bool_],
+    constants: Mapping[str, Column],
+) -> list[Run]:
+    """Return runs whose sums add up to those of the entries that are selected.
+
+    `constants` has one row of each sparse column. It may raise an `UnsupportedModelError`, or a
+    `RefusalError` whose cause is in rows that the model excludes.
+    """
+    columns = {name: column for name, column in entries.items() if not part.has_column(name)}
+    return list(_RunPlanner(design, part, columns, is_selected, constants).plan_runs(family))
+
+
+class _RunPlanner:
+    def __init__(
+        self,
+        design: Design,
+        part: Part,
+        columns: Mapping[str, Column],
+        is_selected: NDArray[np.bool_],
+        constants: Mapping[str, Column],
+    ) -> None:
+        self._design, self._part, self._columns, self._constants = design, part, columns, constants
+        self._weights = is_selected.astype(np.float64)
+        self._restrict_entries()
+
+    def _restrict_entries(self) -> None:
+        """Keep only the entries with a weight, since an input may be invalid in the others."""
+        self._indices = np.flatnonzero(self._weights)
+        columns = {name: select_rows(item, self._indices) for name, item in self._columns.items()}
+        self._domain = Domain(self._design, len(self._indices), columns, self._constants)
+
+    def _reads_only_entries(self, *expressions: Expression) -> bool:
+        return all(n in self._columns or n in self._constants for n in list_columns(*expressions))
+
+    def _reads_entries(self, *expressions: Expression) -> bool:
+        return any(name in self._columns for name in list_columns(*expressions))
+
+    def _fold_inputs(
+        self, expressions: list[Expression], evaluate: Callable[[Domain, Expression], NDArray[Any]]
+    ) -> list[Expression]:
+        """Multiply the weights by each input of the entries alone, and return the others."""
+        for expression in filter(self._reads_only_entries, expressions):
+            if len(self._indices):
+                self._weights[self._indices] *= (factors := evaluate(self._domain, expression))
+                if not factors.all():
+                    self._restrict_entries()
+        return [item for item in expressions if not self._reads_only_entries(item)]
+
+    def _fold_roles(self, family: Family) -> SlotModel:
+        design, roles = self._design, self._design.roles
+        conditions = self._fold_inputs(_list_conditions(roles), Domain.evaluate_condition)
+        weights = self._fold_inputs(
+            split_operands(roles.weights, "multiply"), Domain.evaluate_number
+        )
+        response = roles.response.expression if roles.response else None
+        response = None if response and is_zero(design, response, self._constants) else response
+        exposures, offsets = (
+            split_operands(roles.exposure, "multiply"),
+            split_operands(roles.offset, "add"),
+        )
+        if is_proportional := response is None and family.name in _PROPORTIONAL_FAMILIES:
+
+            def evaluate_exposure(domain: Domain, expression: Expression) -> FloatArray:
+                if ((values := domain.evaluate_number(expression)) < 0).any():
+                    raise UnsupportedModelError  # only the product of the factors is positive
+                return np.where(values != 0, family.evaluate_rows(0.0, 0.0, values)[2], 0.0)
+
+            def evaluate_offset(domain: Domain, expression: Expression) -> FloatArray:
+                return np.asarray(family.evaluate_rows(0.0, domain.evaluate_number(expression))[2])
+
+            exposures = self._fold_inputs(exposures, evaluate_exposure)
+            offsets = self._fold_inputs(offsets, evaluate_offset)
+        exposure, offset = _join_operands(exposures, "multiply"), _join_operands(offsets, "add")
+        return SlotModel(
+            design, family, is_proportional, conditions, weights, response, exposure, offset
+        )
+
+    def _list_expressions(self, term: Term) -> list[Expression]:
+        inputs = [self._design.factors[index].expression for index in term.factor_indices]
+        index = term.variable_index
+        return inputs if index is None else [*inputs, self._design.variables[index].expression]
+
+    def plan_runs(self, family: Family) -> Iterator[Run]:
+        model, design = self._fold_roles(family), self._design
+        if not len(self._indices):
+            return
+        terms = [
+            term for term in design.terms if self._reads_entries(*self._list_expressions(term))
+        ]
+        roles = (*model.conditions, *model.weights, model.response, model.exposure, model.offset)
+        inputs = [item for term in terms for item in self._list_expressions(term)]
+        entry_roles = [item for item in roles if item and self._reads_entries(item)]
+        classes, first_entries = self._find_classes(inputs + entry_roles)
+        is_separable = (
+            model.is_proportional and not entry_roles and self._reads_only_entries(*inputs)
+        )
+        if is_separable and 1 < len(first_entries) <= _MAXIMUM_CLASS_COUNT:
+            others = tuple(term for term in design.terms if term not in terms)
+            model = model._replace(design=structs.replace(design, terms=others))
+            if plan := create_plan(model, self._part, self._constants, len(first_entries)):
+                weights = self._sum_weights(classes, range(len(first_entries)))
+                yield Run(plan, weights, self._tabulate_classes(terms, first_entries))
+            return
+        if len(first_entries) > _MAXIMUM_RUN_COUNT:
+            raise UnsupportedModelError
+        for index, entry in enumerate(first_entries):
+            weights = self._sum_weights(classes, [index])
+            constants = {**self._constants, **self._select_entries(entry[None])}
+            if weights.any() and (plan := create_plan(model, self._part, constants, 1)):
+                yield Run(plan, weights)
+
+    def _select_entries(self, indices: NDArray[np.intp]) -> dict[str, Column]:
+        return {name: select_rows(item, indices) for name, item in self._domain.columns.items()}
+
+    def _find_classes(
+        self, expressions: list[Expression]
+    ) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """Return the class of each entry of the domain, and the first entry of each class."""
+        domain, keys = self._domain, []
+        for expression in filter(self._reads_entries, dict.fromkeys(expressions)):
+            if self._reads_only_entries(expression):
+                keys.append(_number_values(domain.evaluate_column(expression)))
+            else:
+                names = filter(self._columns.__contains__, list_columns(expression))
+                keys += [_number_values(domain.columns[name]) for name in names]
+        if not keys:
+            return np.zeros(domain.code_count, np.intp), np.zeros(1, np.intp)
+        _, first_entries, classes = np.unique(np.stack(keys, 1), True, True, axis=0)
+        return classes.ravel(), first_entries
+
+    def _sum_weights(self, classes: NDArray[np.intp], indices: Sequence[int]) -> FloatArray:
+        histories, values = self._part.histories, np.zeros(len(self._weights))
+        table = np.zeros((len(histories.parents), pad_width(len(indices))))
+        for position, index in enumerate(indices):
+            values[self._indices] = np.where(classes == index, self._weights[self._indices], 0.0)
+            table[:, position] = histories.sum_by_node(values)
+        return table
+
+    def _tabulate_classes(self, terms: list[Term], first_entries: NDArray[np.intp]) -> Terms:
+        design = self._design
+        domain = Domain(
+            design, len(first_entries), self._select_entries(first_entries), self._constants
+        )
+        bound_terms = [
+            BoundTerm(
+                term,
+                [domain.evaluate_levels(design.factors[index]) for index in term.factor_indices],
+                1.0
+                if term.variable_index is None
+                else domain.evaluate_variable(term.variable_index),
+                0,
+            )
+            for term in terms
+        ]
+        return tabulate_terms(design, domain.code_count, bound_terms)
+
+
+def _join_operands(operands: list[Expression], operator: str) -> Expression | None:
+    if not operands:
+        return None
+    return functools.reduce(lambda left, right: Expression(operator, (left, right)), operands)
+
+
+def _number_values(column: Column) -> NDArray[np.intp]:
+    """Return integers that differ for rows with different values, and mostly only for those."""
+    column = index_column(column)
+    codes, entries = column.values.astype(np.intp), get_entries(column).tolist()
+    if column.exact_texts is None:  # a function of a dictionary can repeat its entries
+        numbers = {entry: index for index, entry in enumerate(entries)}
+        codes = np.array([numbers[entry] for entry in entries])[codes]
+    return codes if column.nulls is None else np.where(column.nulls, -1, codes)

@@ -1,0 +1,198 @@
+"""The sums of segments equal the dense expression on their sources' rows."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround.kernels.fused import accumulator, execution
+from fewround.kernels.fused.accumulator import SegmentAccumulator, can_sum_segment
+from fewround.kernels.sums import SumsOptions, compute_sums
+from fewround.model.families.families import get_family
+from fewround.passes.encoded_rows import create_null_design
+from tests.support.batches import compute_dense_sums, draw_estimate
+from tests.support.designs import bind_tables, encode_tables
+from tests.support.policy_months import HINTS, create_monthly_frames, pack_frames
+
+MAIN = "C(region) + brand + C(power) + fuel + cover + value + mileage"
+POISSON = {"exposure": "exposure"}
+FAMILY_CASES = {
+    "poisson": ("claims", POISSON),
+    "poisson with slot roles": (
+        "claims",
+        {"exposure": "share", "offset": "discount", "weights": "weight"},
+    ),
+    "poisson with entry roles": (
+        "claims",
+        {"offset": "log(exposure) + discount", "weights": "exposure * weight"},
+    ),
+    "logit": ("has_claim", {"family": "binomial", "weights": "exposure"}),
+    "logit with exposure": (
+        "has_claim",
+        {"family": "binomial", "exposure": "exposure", "offset": "discount"},
+    ),
+    "probit": ("has_claim", {"family": "binomial", "link": "probit"}),
+    "cloglog": ("has_claim", {"family": "binomial", "link": "cloglog", "exposure": "exposure"}),
+    "tweedie": ("I(amount / exposure)", {"family": "tweedie", "power": 1.4, "weights": "exposure"}),
+    "tweedie with exposure": (
+        "amount",
+        {"family": "tweedie", "power": 1.7, "exposure": "exposure"},
+    ),
+    "negative binomial": ("claims", {"family": "negative_binomial", "shape": 1.5, **POISSON}),
+    "gamma of all rows": ("premium", {"family": "gamma", "weights": "weight"}),
+    "gaussian": ("log(premium)", {"family": "gaussian", "offset": "discount"}),
+    "gaussian of a sparse column": ("amount", {"family": "gaussian"}),
+}
+TERM_CASES = [
+    "1",
+    "0 + value",
+    "region * brand + fuel * cover + C(power):fuel",
+    "region:brand:fuel + cover",
+    "region * value + brand * mileage + fuel * value + cover:mileage + C(power):discount",
+    "power * value + I(power ** 2) + brand * power",
+    "C(age) + territory + region + value",
+    "territory * value + cut(age, [17, 30, 50, 99]) * brand + fuel",
+    "cut(value, [0, 5, 20, 1000]) * fuel + cut(mileage, [0, 9, 1000]) + region + mileage",
+    "log(value) + sqrt(mileage) + I(value / mileage) + abs(discount) + minimum(age, 40) + brand",
+    "poly(value, 3) + poly(age, 4) + I(mileage ** 2) + exp(discount) + floor(mileage) + region",
+    "bs(value, df=6) + cr(mileage, df=4) + discount + region + brand + fuel",
+    "bs(log(value), df=11) + bs(age, df=5) + cover",
+    "bs(age, df=4) * fuel + bs(mileage, degree=1, df=3) * cover",
+    "bs(value, df=3):bs(mileage, df=3) + brand",
+    "I(value > 10) + I(power * age) + fillna(income, 3) + C(channel, missing='none') + fuel",
+    "C(year) + region + brand + fuel + value",
+    "C(month) + region * value + C(age)",
+    "month + I(month ** 2) + brand + mileage",
+    "C(year) * brand + C(year):value + region",
+    "I(year * value) + fuel",
+]
+CONDITIONS = [
+    "month >= 3",
+    "region != 'r2' and brand != 'b0' and fuel == 'diesel'",
+    "value > 4 and age < 60 and exposure > 0.05",
+    "notnull(income) and income > 0",
+    "year == 2023 or cover == 'full'",
+    "claims < 2",
+]
+
+
+@pytest.fixture(scope="module")
+def frames():
+    return create_monthly_frames()
+
+
+@pytest.fixture(scope="module")
+def segment(frames):
+    return pack_frames(frames, HINTS)
+
+
+@pytest.fixture(autouse=True)
+def expansions(monkeypatch):
+    """Lets small parts use the fused kernel, and lists those that used the plain one."""
+    parts, expand = [], SegmentAccumulator._expand_part
+    monkeypatch.setattr(accumulator, "MINIMUM_FUSED_SLOT_COUNT", 0)
+    monkeypatch.setattr(execution, "_CHUNK_STEP_COUNT", 1000)
+    monkeypatch.setattr(
+        SegmentAccumulator, "_expand_part", lambda *items: (parts.append(items), expand(*items))
+    )
+    return parts
+
+
+def sum_segment(design, estimate, segment, is_selected=None, **options):
+    is_selected = np.ones(len(segment.sources), bool) if is_selected is None else is_selected
+    family = get_family(design.specification)
+    sums = SegmentAccumulator(design, family, estimate, SumsOptions(**options))
+    with np.errstate(all="ignore"):
+        sums.add_segment(segment, is_selected)
+        return sums.compute_sums()
+
+
+def assert_close(actual, expected):
+    np.testing.assert_allclose(actual, expected, rtol=1e-10, atol=1e-12 * np.abs(expected).max())
+
+
+def draw_plausible_estimate(design, seed=0):
+    estimate = draw_estimate(np.random.default_rng(seed), design) / 3
+    is_sparse = design.roles.response.name not in ("premium", "log(premium)")
+    if design.parameter_names[0] == "Intercept" and is_sparse:
+        estimate[0] -= 2
+    return estimate
+
+
+def assert_matches_rows(frames, segment, formula, is_selected=None, seed=0, **settings):
+    chosen = frames if is_selected is None else [frames[i] for i in np.flatnonzero(is_selected)]
+    design = bind_tables(formula, table := pd.concat(chosen), **settings).design
+    family, estimate = get_family(design.specification), draw_plausible_estimate(design, seed)
+    assert can_sum_segment(design, segment)
+    actual = sum_segment(
+        design, estimate, segment, is_selected, with_expected=True, null_intercept=-1.5
+    )
+    batches = encode_tables(design, table)
+    null = compute_sums(create_null_design(design), family, np.array([-1.5]), batches)
+    assert_close(actual.null, [null.gradient[0], null.hessian[0, 0], null.deviance])
+    if family.link in (
+        "probit",
+        "cloglog",
+    ):  # test_families.py checks these against their own oracle
+        plain = compute_sums(design, family, estimate, batches, with_expected=True)
+        expected = (
+            plain.gradient,
+            plain.hessian,
+            plain.expected_hessian,
+            plain.deviance,
+            plain.pearson,
+        )
+    else:
+        expected = compute_dense_sums(design, family, estimate, batches)
+    fields = (
+        actual.gradient,
+        actual.hessian,
+        actual.expected_hessian,
+        actual.deviance,
+        actual.pearson,
+    )
+    for value, expected_value in zip(fields, expected, strict=True):
+        assert_close(value, expected_value)
+    assert np.array_equal(actual.hessian, actual.hessian.T)
+    score = sum_segment(design, estimate, segment, is_selected, with_hessian=False)
+    assert_close(score.gradient, expected[0])
+
+
+def test_the_segment_has_every_kind_of_column(segment):
+    part = segment.parts[0]
+    assert segment.merged_row_count < segment.row_count / 3
+    assert len(part.partition_codes) > 1 and all(part.inner_groups)
+    assert {"territory", "age", "value"} <= part.columns.keys()
+    assert {"year", "month", "exposure"} <= segment.entries.columns.keys()
+    assert {"claims", "amount"} <= segment.fill_columns.keys()
+
+
+@pytest.mark.parametrize("name", FAMILY_CASES)
+def test_each_family_matches_the_oracle(frames, segment, expansions, name):
+    response, settings = FAMILY_CASES[name]
+    assert_matches_rows(frames, segment, f"{response} ~ {MAIN}", **settings)
+    assert not expansions or "exposure" in settings
+
+
+@pytest.mark.parametrize("terms", TERM_CASES)
+def test_each_kind_of_term_matches_the_oracle(frames, segment, expansions, terms):
+    assert_matches_rows(frames, segment, f"claims ~ {terms}", **POISSON)
+    assert not expansions
+
+
+@pytest.mark.parametrize("where", CONDITIONS)
+def test_each_kind_of_condition_matches_the_oracle(frames, segment, expansions, where):
+    terms = f"{MAIN} + log(income)" if "income" in where else "region + brand + C(age) + value"
+    assert_matches_rows(frames, segment, f"claims ~ {terms}", where=where, **POISSON)
+    assert not expansions
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_models_of_random_sources_match_the_oracle(frames, segment, seed):
+    generator = np.random.default_rng(seed)
+    response, settings = list(FAMILY_CASES.values())[generator.integers(len(FAMILY_CASES))]
+    is_selected = generator.random(len(frames)) < 0.7
+    is_selected[[3, -1]] = True
+    terms = generator.choice(TERM_CASES[2:])
+    where = generator.choice([None, *CONDITIONS[::2]])
+    formula = f"{response} ~ {terms}"
+    assert_matches_rows(frames, segment, formula, is_selected, seed, where=where, **settings)
