@@ -8,7 +8,7 @@ from pathlib import Path
 from tests.history import worker_state
 from tests.history.faults import FaultInjector
 
-WRITE_KINDS = ("sample", "layout", "subtotal", "sums", "columns", "hash_sample", "hash_index")
+WRITE_KINDS = ("sample", "segment", "subtotal", "sums", "columns", "hash_sample", "hash_index")
 WRITE_TIMEOUT = 30
 IDLE_SECONDS = 8
 
@@ -57,7 +57,7 @@ class CacheFaultInjector(FaultInjector):
 
     def inject_interrupted_write(self, kind):
         """Kill the writer's node, tear the file, and drop other unsynced writes."""
-        if kind == "layout":  # a worker writes one only after it has lost its last
+        if kind == "segment":  # a worker writes one only after it has lost its last
             super().run_episode([self.inject_worker_kill])
         if not (path := self.wait_for_write(kind)):
             return

@@ -5,6 +5,7 @@ import random
 import shutil
 import stat
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
@@ -13,6 +14,7 @@ import pytest
 from fewround.columns.construction import convert_column
 from fewround.protocol.rows import Column
 from fewround.storage import disk_cache
+from fewround.storage.derived_store import DerivedStore
 from fewround.storage.disk_cache import DiskCache
 from fewround.worker import disk_maintenance
 from fewround.worker.idle import IdleQueue
@@ -150,7 +152,7 @@ async def test_a_worker_without_jobs_shrinks_its_cache(tmp_path, monkeypatch):
     assert cache.save_value("block", "key", VALUE)
     monkeypatch.setattr(disk_maintenance, "_QUOTA_CHECK_SECONDS", 0.01)
     queue = IdleQueue(engine=None)
-    disk_maintenance.DiskMaintenance(queue, None, cache)
+    disk_maintenance.DiskMaintenance(queue, None, cache, DerivedStore(), Mock())
     await asyncio.sleep(0.05)
     assert cache.has_value("block", "key")
     usage = shutil.disk_usage(tmp_path)._replace(free=0)

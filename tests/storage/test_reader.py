@@ -1,9 +1,7 @@
 """A reader returns the hashed bytes or nothing, within bounded memory."""
 
-import asyncio
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -16,11 +14,9 @@ from fewround.storage import (
     directories,
     reader,
     records,
-    reservation,
     scan_records,
 )
 from fewround.storage.reader import BlockUnavailableError
-from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DataDirectory
 
 VALUES = np.random.default_rng(1).normal(size=120_000)
@@ -196,32 +192,6 @@ def test_pool_reuses_memory_only_after_its_last_view_is_deleted():
     del array, views
     pool.allocate_array(memory.REGION_BYTES, np.uint8)  # fits only if every extent has coalesced
     assert pool.mapped_bytes == memory.REGION_BYTES
-
-
-@pytest.mark.parametrize(("cache_mib", "expected_mib"), [(1024, 16), (10, 10), (0, 0)])
-def test_reservation_is_bounded_by_the_data_and_the_cache(
-    tmp_path, monkeypatch, cache_mib, expected_mib
-):
-    monkeypatch.setattr(reservation, "POOL", memory.MemoryPool())
-    monkeypatch.setattr(
-        reservation.psutil, "virtual_memory", lambda: SimpleNamespace(total=1, available=1)
-    )
-    data = DataDirectory(tmp_path, cache_mib * 2**20)
-    data.write_file("a", {"x": np.zeros(10**6)}, **LAYOUT)
-    data.scan_files()
-    for _ in range(2):
-        byte_count = reservation.estimate_decoded_bytes(data.scanner.list_files())
-        asyncio.run(TaskRunner(data.reader).reserve_memory(byte_count))
-        assert reservation.POOL.mapped_bytes == expected_mib * 2**20
-    assert data.reader.list_cached_blocks() == set()
-
-
-def test_scan_maps_no_region_that_a_reservation_would_count(data, monkeypatch):
-    pool = memory.MemoryPool()
-    monkeypatch.setattr(checksums, "allocate_array", pool.allocate_array)
-    data.write_file("a", {"x": VALUES}, **LAYOUT)
-    assert data.scan_files()["a"].row_count == len(VALUES)
-    assert pool.mapped_bytes == 0
 
 
 def test_pool_releases_only_the_pages_of_free_extents():

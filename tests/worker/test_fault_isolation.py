@@ -254,7 +254,7 @@ def test_hung_first_scan_delays_no_other_dataset_and_keeps_the_disk_cache(tmp_pa
     monkeypatch.setattr(data.scanner, "scan_dataset", lambda name: scan_dataset[name]())
     monkeypatch.setattr(first_scans, "_STALL_SECONDS", 0.05)
     scans, disk_cache = first_scans.run_first_scans(data.scanner), Mock()
-    maintenance = DiskMaintenance(Mock(), data.scanner, disk_cache, scans.done)
+    maintenance = DiskMaintenance(Mock(), data.scanner, disk_cache, Mock(), Mock(), scans.done)
     assert is_scanned.wait(60)
     maintenance._remove_entries()
     assert not disk_cache.retain_blocks.called

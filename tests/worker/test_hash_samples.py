@@ -12,11 +12,12 @@ from fewround.protocol.codec import encode_value
 from fewround.protocol.hash_samples import HASH_LIMIT, HashSettings, merge_hash_samples
 from fewround.protocol.messages import Task, Token
 from fewround.protocol.schema import decode_schema
+from fewround.storage.derived_store import DerivedStore
 from fewround.worker import tasks
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner
-from fewround.worker.warm_up import WarmUp
+from fewround.worker.segment_planner import SegmentPlanner
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.stores import run_in_event_loop
 
@@ -39,8 +40,10 @@ def list_ranges(data):
 def start_worker(data):
     """Return the service, and the list of the ranges that it is asked to read."""
     engine, read_ranges = TaskRunner(data.reader), []
-    warm_up = WarmUp(IdleQueue(engine), data.scanner, data.root / "warm-up", 0)
-    service = tasks.TaskService(engine, 1, warm_up, lambda task: read_ranges.extend(task.ranges))
+    planner = SegmentPlanner(
+        IdleQueue(engine), data.scanner, DerivedStore(), data.root / "usage", 0
+    )
+    service = tasks.TaskService(engine, 1, planner, lambda task: read_ranges.extend(task.ranges))
     return HashSampleService(data.scanner, data.root / "state", service), read_ranges
 
 

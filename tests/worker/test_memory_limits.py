@@ -16,8 +16,7 @@ from fewround.model.design import encoding
 from fewround.passes.contract import DesignRequest
 from fewround.programs.binding import variables
 from fewround.storage import records
-from fewround.worker.engine import estimate_matrix_bytes
-from fewround.worker.layout_cache import LayoutCache
+from fewround.worker.engine import EngineSettings, estimate_matrix_bytes
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.cluster import run_cluster
 
@@ -84,10 +83,8 @@ def test_segments_follow_the_decoded_size_of_prefixed_text(tmp_path, monkeypatch
     assert 1000 * np.diff(file.segment_boundaries).max() <= 2**22
 
 
-def test_layout_build_beside_a_full_cache_fits_the_allowance_of_its_core():
-    reader = Mock(cache=Mock(capacity_bytes=2**30, used_bytes=2**30))
-    reader.disk_cache.process_count = 1
-    assert 3 * LayoutCache(reader)._part_bytes < 200 * 2**20
+def test_segment_build_without_spare_memory_fits_the_allowance_of_its_core():
+    assert EngineSettings("", "", "", 2**30, spare_bytes=0).build_bytes < 100 * 2**20
 
 
 @pytest.mark.parametrize(("column_count", "matrix_mebibytes"), [(30, 0), (44, 852)])

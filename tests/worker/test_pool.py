@@ -193,13 +193,14 @@ async def test_hash_samples_equal_those_of_one_process(data):
 
 
 @run_in_event_loop
-async def test_reservation_does_not_wait_for_a_paused_child(data, monkeypatch):
+async def test_listing_of_segments_does_not_wait_for_a_paused_child(data, monkeypatch):
     monkeypatch.setattr(pool, "_TIMEOUT_SECONDS", (1000, 1000))
+    monkeypatch.setattr(pool, "_LISTING_TIMEOUT_SECONDS", 0.5)
     (engine, process_ids), task = create_pool(data), create_task(data)
     await engine.run_task(task)
     os.kill(process_ids[0], signal.SIGSTOP)
     try:
-        await asyncio.wait_for(engine.reserve_memory(2**20), 60)
+        assert await asyncio.wait_for(engine.list_segments(), 60) == []
     finally:
         os.kill(process_ids[0], signal.SIGCONT)
     await check_answer(await engine.run_task(task), data, task)

@@ -33,7 +33,6 @@ from fewround.protocol.packing import (
 )
 from fewround.store.revision_file import RevisionFile
 from fewround.worker import session
-from fewround.worker.idle import IdleQueue
 from fewround.worker.inventories import InventoryService
 from tests.support.stores import run_in_event_loop
 
@@ -42,7 +41,7 @@ from tests.support.stores import run_in_event_loop
 async def test_requests_that_wait_for_a_scan_share_the_next_one():
     scanner = MagicMock()
     scanner.scan_dataset.side_effect = lambda _: Inventory()
-    service = InventoryService(scanner, IdleQueue(AsyncMock()))
+    service = InventoryService(scanner)
     scans = [Scan(scan_id, "claims", None, None) for scan_id in range(50)]
     first, *others = await asyncio.gather(*map(service.answer_scan, scans))
     assert scanner.scan_dataset.call_count == 2
@@ -53,9 +52,7 @@ async def test_requests_that_wait_for_a_scan_share_the_next_one():
 
 @run_in_event_loop
 async def test_scan_that_raises_is_reported_as_a_problem():
-    service = InventoryService(
-        MagicMock(**{"scan_dataset.side_effect": MemoryError}), IdleQueue(AsyncMock())
-    )
+    service = InventoryService(MagicMock(**{"scan_dataset.side_effect": MemoryError}))
     reply = await service.answer_scan(Scan(1, "claims", None, None))
     assert "MemoryError" in reply.inventory.problems[0].message
 
@@ -73,9 +70,7 @@ def test_packed_ranges_take_one_bit_per_file_and_name_each_row_once():
 
 @run_in_event_loop
 async def test_task_packed_for_an_earlier_inventory_is_requested_again():
-    service = InventoryService(
-        MagicMock(**{"scan_dataset.side_effect": lambda _: Inventory()}), IdleQueue(AsyncMock())
-    )
+    service = InventoryService(MagicMock(**{"scan_dataset.side_effect": lambda _: Inventory()}))
     first = await service.answer_scan(Scan(1, "claims", None, None))
     await service.answer_scan(Scan(2, "claims", None, None))
     token, socket = Token(1, "job", 0, ""), AsyncMock()

@@ -2,12 +2,11 @@
 
 import asyncio
 import threading
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 from fewround.protocol.messages import Scan
 from fewround.storage import checksums, directories
 from fewround.worker import inventories
-from fewround.worker.idle import IdleQueue
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.stores import run_in_event_loop
 
@@ -22,7 +21,7 @@ async def test_stalled_scan_is_reported_until_it_returns(tmp_path, monkeypatch):
     blocking_list = Mock(side_effect=lambda *x: is_mounted.wait() and list_directory(*x))
     monkeypatch.setattr(directories, "_list_directory", blocking_list)
     monkeypatch.setattr(inventories, "PROGRESS_CHECK_SECONDS", 0.01)
-    service = inventories.InventoryService(data.scanner, IdleQueue(AsyncMock()))
+    service = inventories.InventoryService(data.scanner)
     scan = Mock(wraps=data.scanner.scan_dataset)
     monkeypatch.setattr(data.scanner, "scan_dataset", scan)
     try:
@@ -55,30 +54,6 @@ async def test_hashing_of_one_file_may_outlast_the_timeout(tmp_path, monkeypatch
     monkeypatch.setattr(inventories, "PROGRESS_CHECK_SECONDS", 0.02)
     check = Mock(side_effect=lambda dataset: checks.release() or get_step_count(dataset))
     monkeypatch.setattr(data.scanner, "get_step_count", check)
-    reply = await inventories.InventoryService(data.scanner, IdleQueue(AsyncMock())).answer_scan(
-        SCAN
-    )
+    reply = await inventories.InventoryService(data.scanner).answer_scan(SCAN)
     assert [file.row_count for file in reply.inventory.files] == [2**19]
     assert check.call_count > 2 * inventories.STALL_CHECK_COUNT
-
-
-@run_in_event_loop
-async def test_only_scans_without_a_job_wait_for_the_memory_reservation(tmp_path, monkeypatch):
-    data, is_reserved = DataDirectory(tmp_path), asyncio.Event()
-    data.write_file("a", {"x": [1]})
-    monkeypatch.setattr(inventories, "RESERVATION_TIMEOUT_SECONDS", 60)
-    engine = Mock(reserve_memory=lambda _: is_reserved.wait())
-    service = inventories.InventoryService(data.scanner, IdleQueue(engine))
-    try:
-        async with asyncio.timeout(30):
-            assert (await service.answer_scan(Scan(2, DATASET, None, "job"))).inventory.files
-            commit_scan = asyncio.create_task(service.answer_scan(SCAN))
-            assert not (await asyncio.wait([commit_scan], timeout=0.05))[0]
-            is_reserved.set()
-            assert (await commit_scan).inventory.files
-            is_reserved.clear()
-            monkeypatch.setattr(inventories, "RESERVATION_TIMEOUT_SECONDS", 0.01)
-            data.write_file("b", {"x": [2]})
-            assert len((await service.answer_scan(SCAN)).inventory.files) == 2
-    finally:
-        is_reserved.set()

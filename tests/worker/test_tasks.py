@@ -1,4 +1,4 @@
-"""Progress, released ranges and the warm-up, on real files."""
+"""Progress and released ranges, on real files."""
 
 import asyncio
 
@@ -11,10 +11,12 @@ from fewround.passes.binding.stored_levels import StoredLevelsRequest
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import ReleaseRequest, Task, Token
+from fewround.storage.derived_store import DerivedStore
 from fewround.storage.reader import BlockReader
-from fewround.worker import tasks, warm_up
+from fewround.worker import tasks
 from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner
+from fewround.worker.segment_planner import SegmentPlanner
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.designs import create_levels_request
 from tests.support.stores import run_in_event_loop
@@ -27,7 +29,7 @@ class Site:
     """File `i` has the value `i` in every row of `x`."""
 
     def __init__(self, directory):
-        self.data, self.path = DataDirectory(directory), directory / "warm-up"
+        self.data, self.path = DataDirectory(directory), directory / "usage"
         for index in range(FILE_COUNT):
             self.data.write_file(
                 f"{index:02d}", {"y": np.ones(ROW_COUNT), "x": np.full(ROW_COUNT, index)}
@@ -38,9 +40,10 @@ class Site:
     def start_worker(self):
         self.reader = BlockReader(self.data.scanner, 2**28)
         engine = TaskRunner(self.reader)
-        self.warm_up = warm_up.WarmUp(IdleQueue(engine), self.data.scanner, self.path, 2**28)
-        self.warm_up.resume()
-        return tasks.TaskService(engine, 1, self.warm_up)
+        planner = SegmentPlanner(
+            IdleQueue(engine), self.data.scanner, DerivedStore(), self.path, 2**28
+        )
+        return tasks.TaskService(engine, 1, planner)
 
     def create_task(self, job_id="job", submitted_at=0.0):
         return Task(
@@ -52,21 +55,15 @@ class Site:
             Raw(encode_value(REQUEST)),
         )
 
-    async def wait_for_cached_blocks(self):
-        async with asyncio.timeout(60):
-            while len(self.reader.list_cached_blocks()) < FILE_COUNT or not self.path.exists():
-                await asyncio.sleep(0.01)
-
 
 @pytest.fixture
 def site(tmp_path, monkeypatch):
     monkeypatch.setattr(tasks, "_MINIMUM_STEP_ROWS_PER_CORE", ROW_COUNT)
-    monkeypatch.setattr(warm_up, "_MINIMUM_ROW_COUNT", 1)
     return Site(tmp_path)
 
 
 @run_in_event_loop
-async def test_reply_lacks_exactly_the_released_ranges_which_are_decoded_later(site):
+async def test_reply_lacks_exactly_the_released_ranges(site):
     service, task = site.start_worker(), site.create_task()
     call = asyncio.create_task(service.run_task(task))
     await asyncio.sleep(0)
@@ -79,7 +76,6 @@ async def test_reply_lacks_exactly_the_released_ranges_which_are_decoded_later(s
     assert reply.row_count == result.selected_row_count == (FILE_COUNT - 3) * ROW_COUNT
     assert result.summaries[0].extremes.maximum == FILE_COUNT - 4
     assert service.release_ranges(ReleaseRequest(task.token, 0, site.ranges)) is None
-    await site.wait_for_cached_blocks()
 
 
 @run_in_event_loop
@@ -108,22 +104,6 @@ async def test_task_behind_another_job_reports_no_time(site):
     assert [reply.row_count for reply in await asyncio.gather(*calls)] == [
         FILE_COUNT * ROW_COUNT
     ] * 2
-
-
-@run_in_event_loop
-async def test_restarted_worker_decodes_its_rows_without_a_job(site):
-    await site.start_worker().run_task(site.create_task())
-    await site.wait_for_cached_blocks()
-    site.warm_up._writer.shutdown()  # the record is complete
-    site.start_worker()
-    await site.wait_for_cached_blocks()
-    assert site.reader.list_cached_blocks() == {block_id for block_id, _, _ in site.ranges}
-
-
-@run_in_event_loop
-async def test_damaged_warm_up_record_is_ignored(site):
-    site.path.write_bytes(b"\x92\xa1")
-    assert (await site.start_worker().run_task(site.create_task())).row_count
 
 
 @run_in_event_loop

@@ -1,8 +1,8 @@
 """The process's pool of memory for columns and decoding buffers.
 
 The first write to a page can cost more than decoding the rows that fill it, above all in a
-virtual machine. So the pool uses huge pages, keeps freed memory, and can fault pages in before
-a fit needs them. journal/column-cache.md has the measurements.
+virtual machine. So the pool uses huge pages and keeps freed memory.
+journal/column-cache.md has the measurements.
 """
 
 import mmap
@@ -40,9 +40,7 @@ class MemoryPool:
     def allocate_array(self, length: int, dtype: DTypeLike) -> NDArray[Any]:
         """Return an uninitialized array."""
         size = length * np.dtype(dtype).itemsize
-        # A scan's small reads must not map the first region: a reservation would count it, though
-        # its pages are not faulted in.
-        if size < (_MINIMUM_POOLED_BYTES if self._regions else HUGE_PAGE_BYTES):
+        if size < _MINIMUM_POOLED_BYTES:
             return np.empty(length, dtype)
         size += -size % _ALIGNMENT
         with self._lock:
@@ -58,13 +56,6 @@ class MemoryPool:
         array = np.frombuffer(self._regions[region_index], dtype, length, offset)
         weakref.finalize(array, self._released_extents.append, (start, start + size)).atexit = False
         return array
-
-    def reserve_region(self, byte_count: int) -> None:
-        """Add `byte_count` bytes whose pages are faulted in. Other threads can run meanwhile."""
-        region = _map_region(byte_count)
-        np.frombuffer(region, np.uint8)[:: mmap.PAGESIZE] = 0
-        with self._lock:
-            self._add_region(region)
 
     def release_memory(self, kept_bytes: int) -> None:
         """Return the pages of the free extents, except for the smallest `kept_bytes`."""

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -96,6 +96,13 @@ class SegmentRequest(Request[Result], frozen=True):
         After a `RefusalError`, their files are read instead, so that the error can name one.
         """
         raise NotImplementedError
+
+
+def get_segment_hints(request: Request[Any]) -> SegmentHints | None:
+    """Return None unless a worker offers segments to `request`."""
+    if isinstance(request, SegmentRequest) and request.uses_column_cache:
+        return request.get_segment_hints()
+    return None
 
 
 class BatchRequest(SegmentRequest[Result], Generic[Result, Rows], frozen=True):

@@ -24,13 +24,13 @@ from fewround.passes.inference.clusters import (
 from fewround.passes.inference.dense_sums import DenseSumsRequest
 from fewround.passes.inference.likelihood import LikelihoodRequest
 from fewround.passes.inference.score_products import RandomInformationRequest, ScoreProductsRequest
-from fewround.passes.layouts.request import LayoutRequest
 from fewround.passes.newton.determinant_gradient import DeterminantGradientRequest
 from fewround.passes.newton.diagnosis import DiagnosisRequest
 from fewround.passes.newton.row_extremes import RowExtremesRequest
 from fewround.passes.newton.separation import SeparationRequest
 from fewround.passes.newton.shape import ShapeRequest
 from fewround.passes.newton.sums import SumsRequest
+from fewround.passes.pack_request import LoadRequest, PackRequest
 from fewround.passes.pilot.local_fits import PilotRequest
 from fewround.passes.pilot.summary import SummaryRequest
 from fewround.passes.refit.column_means import ColumnMeansRequest
@@ -62,10 +62,11 @@ AnyRequest = (
     | HashRequest
     | ImpactRangeRequest
     | ImpactRequest
-    | LayoutRequest
     | LevelsRequest
     | LikelihoodRequest
+    | LoadRequest
     | MomentsRequest
+    | PackRequest
     | PilotRequest
     | RateChangeRequest
     | ResponseMatchRequest

@@ -18,8 +18,8 @@ class RemainingRows:
         self._intervals: defaultdict[str, list[tuple[int, int]]] = defaultdict(list)
         for block_id, start, stop in sorted(self._ranges):
             intervals = self._intervals[block_id]
-            if intervals and intervals[-1][1] == start:
-                start = intervals.pop()[0]
+            if intervals and intervals[-1][1] >= start:
+                start, stop = intervals[-1][0], max(intervals.pop()[1], stop)
             intervals.append((start, stop))
 
     def select_sources(self, sources: Sequence[RowRange]) -> NDArray[np.bool_]:
@@ -30,6 +30,11 @@ class RemainingRows:
                 if low <= start and stop <= high:
                     is_selected[index] = True
         return is_selected
+
+    def find_range(self, block_id: str, row: int) -> RowRange | None:
+        """Return the longest range of remaining rows that has `row`."""
+        intervals = self._intervals[block_id]
+        return next(((block_id, low, high) for low, high in intervals if low <= row < high), None)
 
     def remove_ranges(self, ranges: Iterable[RowRange]) -> None:
         for block_id, start, stop in ranges:

@@ -78,6 +78,9 @@ class Task(_Message, frozen=True):
     borrowed_block_ids: tuple[str, ...] = ()
     new_block_ids: tuple[str, ...] = ()  # those of `Exchange.new_block_ids` that `ranges` has
     is_streaming: bool = False  # set by the worker: the whole task exceeds its column cache
+    core_ranges: tuple[
+        tuple[RowRange, ...], ...
+    ] = ()  # likewise: the rows that each core must read
 
 
 class PreparationRequest(_Message, frozen=True):
@@ -171,7 +174,7 @@ class Contribution(_Message, frozen=True):
     seconds: float  # of computation, without time spent waiting for other tasks
     aggregate: Aggregate
     released_ranges: tuple[RowRange, ...] = ()  # the task's ranges that `aggregate` lacks
-    saved_row_count: int = 0  # by layouts: the work was that of `row_count` less this many rows
+    saved_row_count: int = 0  # by segments: the work was that of `row_count` less this many rows
 
     def __post_init__(self) -> None:
         numbers = (self.seconds, *self.aggregate.maxima)

@@ -4,11 +4,8 @@ A directory has the results of one request, and a cache file that of one *segmen
 ranges. A segment of level 0 was computed from rows, and any other from segments of the level below.
 """
 
-import functools
-import importlib.metadata
 import os
 import shutil
-import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
@@ -20,7 +17,6 @@ import msgspec
 import structlog
 import xxhash
 
-import fewround
 from fewround.cache_files import (
     PRIVATE_DIRECTORY_MODE,
     read_cache_file,
@@ -29,6 +25,7 @@ from fewround.cache_files import (
 )
 from fewround.protocol.datasets import RowRange
 from fewround.storage.checksums import prefetch_file
+from fewround.storage.derived_store import compute_code_version
 from fewround.storage.registered_sums import list_registered_directories
 
 _MINIMUM_FREE_BYTES = 2**28  # no segment is saved on a disk with less free space
@@ -40,7 +37,6 @@ _MAXIMUM_SPACE_SHARE = 0.25  # of the free space and the store's own
 _MAXIMUM_USED_COUNT = 256
 _MAXIMUM_UNUSED_COUNT = 64  # a fit prepares up to 3; each eviction lists the files of all
 _MAXIMUM_PURPOSE_COUNT = 4
-_LIBRARIES = ("numpy", "pyarrow", "scipy", "numba")  # Python's version covers that of Unicode
 _USED_MARKER, _PREPARED_MARKER = ".used", ".prepared"
 
 
@@ -58,16 +54,6 @@ class _SegmentName(NamedTuple):
 
 
 _decode_segment = msgspec.msgpack.Decoder(Segment).decode
-
-
-@functools.cache
-def compute_code_version() -> bytes:
-    """Return a digest of all code that a result may depend on."""
-    versions = [sys.version, *map(importlib.metadata.version, _LIBRARIES)]
-    digest = xxhash.xxh3_128(" ".join(versions).encode())
-    for path in sorted(Path(fewround.__file__).parent.rglob("*.py")):
-        digest.update(path.read_bytes())
-    return digest.digest()
 
 
 class BlockResults:

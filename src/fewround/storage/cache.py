@@ -4,9 +4,8 @@ import itertools
 import math
 import threading
 import time
-from collections.abc import Hashable, Set
+from collections.abc import Set
 from dataclasses import dataclass
-from typing import Any
 
 from fewround.columns.construction import count_column_bytes
 from fewround.lru import LruCache
@@ -14,25 +13,21 @@ from fewround.protocol.rows import Column
 from fewround.resources import read_memory_limit
 
 # A block's identity, a start and a stop row or the id of a merged batch, and a column's name.
-# Another value has the identity of one of its blocks, and a key of its own.
-CacheKey = tuple[str, int, int, str] | tuple[str, str, str] | tuple[str, Hashable]
+CacheKey = tuple[str, int, int, str] | tuple[str, str, str]
 
 _ENTRY_OVERHEAD_BYTES = 1024  # the Python objects of an entry
 _RECENT_BYTES = 2**27  # one batch of the columns of several models
 _MAXIMUM_REJECTED_KEYS = 200_000
 _WORKING_SET_SECONDS = 600.0  # a borrowed column may evict any entry that is unused for this long
-_RETENTION_SECONDS = 120.0  # after its last use, for a value that replaces many columns
-_FILL_SHARE = 0.9  # after `replace_columns`, which leaves room for a few more columns
 _WORKING_MEMORY_BYTES = 2**30  # a worker's memory apart from this cache
 
 
 @dataclass(slots=True)
 class _Entry:
-    value: Any
+    column: Column
     byte_count: int
     used_at: int  # a value of `ColumnCache._clock`
     use_time: float  # monotonic seconds
-    retention_seconds: float = 0.0  # after `use_time`, in which only an inactive entry is evicted
 
 
 class ColumnCache:
@@ -46,7 +41,7 @@ class ColumnCache:
     """
 
     def __init__(self, capacity_bytes: int) -> None:
-        self.capacity_bytes = capacity_bytes
+        self.total_bytes = self.capacity_bytes = capacity_bytes
         self._lock = threading.Lock()
         self._clock = itertools.count(1)
         self._entries = LruCache[CacheKey, _Entry](capacity_bytes, lambda entry: entry.byte_count)
@@ -63,6 +58,14 @@ class ColumnCache:
 
     def __contains__(self, key: CacheKey) -> bool:
         return key in self._entries
+
+    def reserve_bytes(self, byte_count: int) -> bool:
+        """Leave `byte_count` of `total_bytes` to segments. Return whether that evicted a column."""
+        with self._lock:
+            used_bytes, self.capacity_bytes = self.used_bytes, max(self.total_bytes - byte_count, 0)
+            while self.used_bytes > self.capacity_bytes:
+                self._entries.pop_value(self._entries.list_keys(1)[0])
+            return self.used_bytes < used_bytes
 
     def set_active_blocks(self, block_ids: Set[str]) -> None:
         with self._lock:
@@ -84,14 +87,10 @@ class ColumnCache:
             self._borrowed_block_ids |= borrowed_ids
 
     def get_column(self, key: CacheKey) -> Column | None:
-        column: Column | None = self.get_value(key)
-        return column or self._recent.get_value(key)
-
-    def get_value(self, key: CacheKey) -> Any:
         if (entry := self._entries.get_value(key)) is None:
-            return None
+            return self._recent.get_value(key)
         entry.used_at, entry.use_time = next(self._clock), time.monotonic()
-        return entry.value
+        return entry.column
 
     def put_column(self, key: CacheKey, column: Column) -> None:
         byte_count = count_column_bytes(column) + _ENTRY_OVERHEAD_BYTES
@@ -115,45 +114,6 @@ class ColumnCache:
                 self._entries.put_value(key, _Entry(column, byte_count, 0, -math.inf))
                 self._inactive_keys = None
 
-    def put_value(self, key: CacheKey, value: Any, byte_count: int) -> bool:
-        """Store a value that may replace any entry, and return whether it fits."""
-        with self._lock:
-            now = next(self._clock)
-            if byte_count > self.capacity_bytes or not self._evict_entries(byte_count, now, False):
-                return False
-            entry = _Entry(value, byte_count, now, time.monotonic(), _RETENTION_SECONDS)
-            self._entries.put_value(key, entry)
-            return True
-
-    def replace_columns(
-        self, key: CacheKey, value: Any, byte_count: int, block_ids: Set[str], names: Set[str]
-    ) -> list[CacheKey] | None:
-        """Store `value`, for which it may evict the columns `names` of `block_ids`, or unused ones.
-
-        Return the keys of the former, or None if it does not fit. The largest columns go first,
-        since they are the fastest to decode for each byte.
-        """
-        with self._lock:
-            candidates = []
-            for other in self._entries.list_keys():
-                entry = self._entries.get_value(other, counts_as_use=False)
-                if entry and (not entry.used_at or (other[0] in block_ids and other[-1] in names)):
-                    candidates.append((bool(entry.used_at), entry.byte_count, other))
-            kept_bytes = self.used_bytes - sum(size for _, size, _ in candidates)
-            if kept_bytes + byte_count > self.capacity_bytes:
-                return None
-            candidates.sort(key=lambda item: (not item[0], item[1]))
-            keys = [x for _, _, x in candidates if x[0] in block_ids and x[-1] in names]
-            while candidates and self.used_bytes + byte_count > _FILL_SHARE * self.capacity_bytes:
-                self._entries.pop_value(candidates.pop()[2])
-            entry = _Entry(value, byte_count, next(self._clock), time.monotonic())
-            self._entries.put_value(key, entry)
-            return keys
-
-    def remove_value(self, key: CacheKey) -> None:
-        with self._lock:
-            self._entries.pop_value(key)
-
     def retain_blocks(self, block_ids: set[str]) -> None:
         with self._lock:
             self._borrowed_block_ids &= block_ids
@@ -167,7 +127,6 @@ class ColumnCache:
 
     def _evict_entries(self, byte_count: int, unused_since: int, is_borrowed: bool) -> bool:
         """Free `byte_count` bytes of inactive entries or those last used before `unused_since`."""
-        retained_keys: set[CacheKey] = set()
         while self._entries.used_size + byte_count > self.capacity_bytes:
             if self._inactive_keys is None:
                 self._inactive_keys = self._list_inactive_keys()
@@ -176,13 +135,6 @@ class ColumnCache:
             if entry and key[0] not in self._borrowed_block_ids:
                 if is_borrowed and self._is_in_working_set(key):
                     return False
-                is_retained = time.monotonic() - entry.use_time < entry.retention_seconds
-                if not self._inactive_keys and is_retained:
-                    if key in retained_keys:
-                        return False
-                    retained_keys.add(key)
-                    self._entries.get_value(key)  # so that the next entry becomes the first
-                    continue
                 if not self._inactive_keys and entry.used_at > unused_since:
                     return False
             del self._inactive_keys[-1:]
@@ -205,11 +157,8 @@ class ColumnCache:
         return list(itertools.chain(*groups))[::-1]
 
     def _is_in_working_set(self, key: CacheKey) -> bool:
-        """A value with a key of its own costs much more than a column, so it counts for longer."""
         entry = self._entries.get_value(key, counts_as_use=False)
-        start_time = time.monotonic() - _WORKING_SET_SECONDS
-        if len(key) > 2:
-            start_time = max(start_time, self._working_set_start)
+        start_time = max(time.monotonic() - _WORKING_SET_SECONDS, self._working_set_start)
         return entry is not None and entry.use_time > start_time
 
 

@@ -27,11 +27,9 @@ from fewround.cache_files import (
     write_cache_file,
 )
 from fewround.columns.memory import allocate_array
-from fewround.storage.block_results import compute_code_version
 from fewround.storage.checksums import prefetch_file
+from fewround.storage.derived_store import compute_code_version
 
-TEMPORARY_PREFIX = "temporary "  # of the key of an entry that no later process can find
-_TEMPORARY_SUFFIX = "-temporary"
 _ALIGNMENT = 64
 _SIZE_BYTES = 8
 _ARRAY_EXTENSION, _LABELS_EXTENSION = 1, 2
@@ -118,16 +116,6 @@ class DiskCache:
         if self.is_enabled:
             prefetch_file(self._get_path(block_id, key))
 
-    def remove_values(self, all_keys: Iterable[tuple[str, str]]) -> None:
-        for block_id, key in all_keys if self.is_enabled else ():
-            with suppress(OSError):
-                Path(self._get_path(block_id, key)).unlink()
-
-    def remove_temporary_values(self) -> None:
-        with suppress(OSError):
-            for path in self._directory.glob(f"*{_TEMPORARY_SUFFIX}"):
-                path.unlink()
-
     def retain_blocks(self, block_ids: Set[str]) -> None:
         """Delete each entry that is derived from any other block."""
         prefixes = set(map(_hash_text, block_ids))
@@ -156,8 +144,7 @@ class DiskCache:
             self._free_bytes = free_bytes
 
     def _get_path(self, block_id: str, key: str) -> str:
-        suffix = _TEMPORARY_SUFFIX if key.startswith(TEMPORARY_PREFIX) else ""
-        return f"{self._directory}/{_hash_text(block_id)}-{_hash_text(key)}{suffix}"
+        return f"{self._directory}/{_hash_text(block_id)}-{_hash_text(key)}"
 
     def _reserve_space(self, byte_count: int, quota_share: float) -> bool:
         """Count the directory only when this process has written its allowance."""

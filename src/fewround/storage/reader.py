@@ -2,7 +2,7 @@
 
 import time
 from bisect import bisect_right
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -61,6 +61,7 @@ class BlockReader:
         A batch then also has each column that its file stores with another type.
         """
         self._hashed_types = hashed_types
+        self.exact_names: Set[str] = frozenset()
         self.cache = ColumnCache(compute_default_capacity() if cache_bytes is None else cache_bytes)
         self.disk_cache = disk_cache or DiskCache()
         self.loads = TimedLoads(self.disk_cache)
@@ -124,6 +125,21 @@ class BlockReader:
             reader._parent, reader.disk_cache = self, self.disk_cache  # it loads no column from it
         return reader
 
+    def create_packing_reader(
+        self, hashed_types: ColumnTypes, exact_names: Set[str]
+    ) -> "BlockReader":
+        """Return a commit's reader that caches no column, and digests none of `exact_names`."""
+        reader = BlockReader(self._scanner, 0, hashed_types)
+        reader.exact_names = exact_names
+        return reader
+
+    def find_files(self, dataset: str, block_id: str) -> list[BlockFile]:
+        return self._scanner.find_files(dataset, block_id)
+
+    def record_used_names(self, dataset: str, names: Iterable[str]) -> None:
+        """Have later commits leave these columns in the cache."""
+        self._used_names.setdefault(dataset, set()).update(names)
+
     def create_read_only_reader(self) -> "BlockReader":
         """Return a reader that uses this one's columns in memory and on disk, and adds none."""
         reader = BlockReader(self._scanner, 0)
@@ -155,7 +171,7 @@ class BlockReader:
         """Note that a task has used `columns`, which `read_batches` can read again as one batch."""
         columns = {name: column for name, column in columns.items() if _is_cacheable(column)}
         if self._parent is None:
-            self._used_names.setdefault(dataset, set()).update(columns)
+            self.record_used_names(dataset, columns)
             read_columns = partial(self._read_again, rows, read_batches)
             self._stored_columns.record_use(rows, columns, read_columns, merged_block_ids)
         elif self._hashed_types is not None:
@@ -318,6 +334,7 @@ class _FilePass(ExitStack):
             converted_names = _list_converted_columns(file, hashed_types)
             requested_names |= converted_names
             self._digested_names = self._stored_names - self._partitions.keys() - converted_names
+            self._digested_names -= reader.exact_names
         self._names = [name for name in self._all_names if name in requested_names]
         self._decoder: ViewDecoder | None = None
 

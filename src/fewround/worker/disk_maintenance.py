@@ -9,10 +9,12 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
+from fewround.storage.derived_store import DerivedStore
 from fewround.storage.disk_cache import DiskCache
 from fewround.storage.path_encoding import join_path
 from fewround.storage.scanner import Scanner
 from fewround.worker.idle import IdleQueue
+from fewround.worker.segment_planner import SegmentPlanner
 
 _DELAY_SECONDS = 1.0  # after the start of the latest task
 _LISTING_SECONDS = 600.0
@@ -26,6 +28,8 @@ class DiskMaintenance:
         queue: IdleQueue,
         scanner: Scanner,
         disk_cache: DiskCache,
+        store: DerivedStore,
+        segments: SegmentPlanner,
         is_scanned: Callable[[], bool] = lambda: True,
     ) -> None:
         """Until `is_scanned` returns True, `scanner` may lack blocks that the worker holds."""
@@ -33,6 +37,8 @@ class DiskMaintenance:
         self._queue = queue
         self._scanner = scanner
         self._disk_cache = disk_cache
+        self._store = store
+        self._segments = segments
         self._listed_state: tuple[int, list[str], float] | None = None
         queue.submit_work("disk-quota", self._enforce_quota, is_concurrent=True)
         queue.submit_work("disk-removals", self._follow_removals, is_concurrent=True)
@@ -41,16 +47,19 @@ class DiskMaintenance:
         self._queue.submit_work("disk-cache", self._update_cache, _DELAY_SECONDS)
 
     async def _enforce_quota(self) -> None:
-        await asyncio.to_thread(self._disk_cache.remove_temporary_values)  # of an earlier process
         while True:
             await asyncio.to_thread(self._disk_cache.shrink_to_quota)
+            if await asyncio.to_thread(self._store.shrink_to_quota):
+                await self._segments.refresh_catalog()  # a mapped file keeps its space
             await asyncio.sleep(_QUOTA_CHECK_SECONDS)
 
     async def _follow_removals(self) -> None:
         while True:
             await asyncio.sleep(_REMOVAL_CHECK_SECONDS)
             with suppress(OSError):  # the data directory is unreadable for now
-                await asyncio.to_thread(self._remove_entries)
+                segment_ids = {record.id for record in self._segments.catalog.records}
+                if (block_ids := await asyncio.to_thread(self._remove_entries)) is not None:
+                    await self._segments.retain_blocks(block_ids, segment_ids)
 
     async def _update_cache(self) -> None:
         state = self._listed_state
@@ -60,7 +69,7 @@ class DiskMaintenance:
             if state != self._listed_state:  # a block may have left before its columns were saved
                 self._listed_state = None
 
-    def _remove_entries(self) -> None:
+    def _remove_entries(self) -> set[str] | None:
         """It lists every entry, so it is repeated only after a file's removal, or after a while.
 
         It tests each path, since no job may ever scan a dataset again.
@@ -79,3 +88,5 @@ class DiskMaintenance:
             if scanner.generation == state[0]:  # otherwise a new block may already have entries
                 self._listed_state = state
                 self._disk_cache.retain_blocks(block_ids)
+                return block_ids
+        return None

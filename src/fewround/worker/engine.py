@@ -4,7 +4,7 @@
 several, by calling the same methods of a `TaskRunner` in each child process.
 """
 
-from collections.abc import Set
+from collections.abc import Sequence, Set
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol
@@ -12,13 +12,16 @@ from typing import Any, Protocol
 from fewround.passes.contract import DesignRequest
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, Task, TaskFailure
+from fewround.storage.derived_store import DIRECTORY_NAME, DerivedStore
 from fewround.storage.disk_cache import DiskCache
+from fewround.worker.segments.records import SegmentRecord
 
 IDLE_RANK = (2**31, 0.0)  # below the rank of every job
 PREPARATION_JOB_ID = "preparation"  # its tasks leave the column cache as it is
 # Measured at a pass's peak: 16 in the child, and as many in the parent for its reply.
 _MATRIX_COUNT = 32
 _ALLOWED_MATRIX_BYTES = 64 * 2**20
+_MINIMUM_BUILD_BYTES, _MAXIMUM_BUILD_BYTES = 2**26, 2**30
 ATTEMPT_COUNT = 3  # a task that ends every process must fail in the end
 IDLE_ATTEMPT_COUNT = 2  # the first end may have another cause
 CHILD_FAILURE_PREFIX = "a child process ended"
@@ -39,6 +42,20 @@ class EngineSettings:
         directory = Path(self.state_directory, "disk-cache")
         return DiskCache(directory, self.disk_cache_bytes, self.process_count)
 
+    def create_store(self) -> DerivedStore:
+        directory = Path(self.state_directory, DIRECTORY_NAME)
+        return DerivedStore(directory, self.disk_cache_bytes, self.process_count)
+
+    @property
+    def build_bytes(self) -> int:
+        """The memory of one core for building a segment, beside its cache."""
+        if self.spare_bytes is None:
+            return _MAXIMUM_BUILD_BYTES
+        return min(
+            _MINIMUM_BUILD_BYTES + self.spare_bytes // (2 * self.process_count),
+            _MAXIMUM_BUILD_BYTES,
+        )
+
     @property
     def results_directory(self) -> Path:
         return Path(self.state_directory, "sums")
@@ -56,8 +73,10 @@ class Engine(Protocol):
     async def save_columns(self) -> None:
         """Write the columns that tasks have used to the disk cache. It pauses for any task."""
 
-    async def reserve_memory(self, byte_count: int) -> None:
-        """Fault in the first `byte_count` bytes of the column cache, so that no job has to."""
+    async def list_segments(self) -> list[SegmentRecord]:
+        """Return those of the store and of each core's memory. Cores close those that are gone."""
+
+    async def remove_segments(self, segment_ids: Sequence[str]) -> None: ...
 
 
 def describe_error(error: Exception) -> str:

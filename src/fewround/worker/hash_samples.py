@@ -52,10 +52,10 @@ class HashSampleService:
         reply = Contribution(task.token, task.index, 0, 0.0, Aggregate())
         if missing and request.reads_files:
             # A large delivery is hashed in several exchanges, and a fit reads all of it.
-            is_streaming = request.worker_row_count > self._tasks.warm_up.cache_row_count
-            computed = await self._tasks.run_task(
-                replace(task, ranges=missing, is_streaming=is_streaming)
-            )
+            segments = self._tasks.segments
+            is_streaming = request.worker_row_count > segments.cache_row_count
+            part = replace(task, ranges=missing, is_streaming=is_streaming)
+            computed = await self._tasks.run_task(segments.create_commit_task(part, request))
             if isinstance(computed, TaskFailure):
                 return computed
             reply = computed

@@ -12,14 +12,11 @@ from msgspec.structs import replace
 
 from fewround.protocol.datasets import FileProblem, Inventory, TableFiles
 from fewround.protocol.messages import Scan, ScanReply
-from fewround.storage.reservation import estimate_decoded_bytes
 from fewround.storage.scanner import Scanner
-from fewround.worker.idle import IdleQueue
 
 # Checks are counted instead of seconds, so that a paused process does not report a stall.
 PROGRESS_CHECK_SECONDS = 1.0
 STALL_CHECK_COUNT = 30
-RESERVATION_TIMEOUT_SECONDS = 5.0
 _STALL_REASON = (
     f"The scan has made no progress for {STALL_CHECK_COUNT * PROGRESS_CHECK_SECONDS:g} "
     "seconds, so the worker's files are unknown. Check its volume for a hung mount."
@@ -42,12 +39,10 @@ class _ScanState:
 class InventoryService:
     """One scan answers every request that arrived before it began, so no backlog builds up."""
 
-    def __init__(self, scanner: Scanner, queue: IdleQueue) -> None:
+    def __init__(self, scanner: Scanner) -> None:
         self._scanner = scanner
-        self._queue = queue
         self._states: defaultdict[str, _ScanState] = defaultdict(_ScanState)
         self._sequence = itertools.count()
-        self._reservation: asyncio.Task[object] | None = None
 
     async def answer_scan(self, scan: Scan) -> ScanReply:
         request_sequence = next(self._sequence)
@@ -65,21 +60,11 @@ class InventoryService:
                     break
                 await asyncio.wait([state.scan], timeout=PROGRESS_CHECK_SECONDS)
                 self._count_idle_checks(scan.dataset, state)
-            if self._reservation and scan.job_id is None:
-                # A fit that follows a commit at once would otherwise compete with the reservation.
-                await asyncio.shield(self._reservation)
         changed = None if state.version == scan.known_version else state.inventory
         reply = ScanReply(scan.scan_id, scan.dataset, scan.job_id, state.version, changed)
         if scan.table_version is None:
             return reply
         return replace(reply, stated_version=await self._list_version_files(scan, state))
-
-    def reserve_memory(self, timeout: float) -> asyncio.Task[object]:
-        """Fault in the scanned files' cache memory. The returned task waits up to `timeout` s."""
-        byte_count = estimate_decoded_bytes(self._scanner.list_current_files())
-        work = partial(self._queue.engine.reserve_memory, byte_count)
-        reservation = self._queue.submit_work("reservation", work, is_concurrent=True)
-        return asyncio.create_task(asyncio.wait([reservation], timeout=timeout))
 
     def get_inventory(self, dataset: str, version: str) -> Inventory | None:
         """Return None unless `version` is the latest."""
@@ -120,4 +105,3 @@ class InventoryService:
         state.sequence = sequence
         if inventory is not state.inventory:
             state.inventory, state.version = inventory, secrets.token_hex(8)
-            self._reservation = self.reserve_memory(RESERVATION_TIMEOUT_SECONDS)

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence, Set
 from contextlib import nullcontext, suppress
 from functools import partial
-from itertools import chain
+from itertools import chain, starmap
 from typing import Any
 
 from msgspec.structs import replace
@@ -42,10 +42,12 @@ from fewround.worker.engine import (
 )
 from fewround.worker.job_attempts import JobAttempts
 from fewround.worker.read_timeout import start_daemon_thread
+from fewround.worker.segments.records import SegmentRecord
 
 # For the start, which may compile the kernels, and for silence: until a heartbeat is 10 s overdue.
 _TIMEOUT_SECONDS = 120.0, HEARTBEAT_SECONDS + 10.0
 _HINT_TIMEOUT_SECONDS = 0.5  # of a call on which no result depends
+_LISTING_TIMEOUT_SECONDS = 10.0
 _SEGMENT_GROUPS_PER_CHILD = 8
 _SMALL_RANGE_ROW_COUNT = 250_000  # below this mean, rows are a poor measure of the hashing time
 
@@ -114,6 +116,7 @@ class EnginePool:
     def balance_task(self, task: Task) -> None:
         request = inspect_request(task.request)
         if not (request.is_stored or _is_divided_on_demand(task)):
+            _, task = _take_fixed_ranges(task, len(self._children))
             self._get_assignment(task.dataset).balance_ranges(task.ranges)
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
@@ -175,20 +178,32 @@ class EnginePool:
         calls = (child.channel.call_method("save_columns") for child in self._children)
         await asyncio.gather(*calls, return_exceptions=True)
 
-    async def reserve_memory(self, byte_count: int) -> None:
-        """A commit waits for it, so a child that is slow to answer is left out."""
+    async def list_segments(self) -> list[SegmentRecord]:
+        """A child that is slow to answer is left out, with the segments in its memory."""
+        records: dict[str, SegmentRecord] = {}
 
-        async def reserve_share(child: _Child) -> None:
-            async with asyncio.timeout(_HINT_TIMEOUT_SECONDS):
-                await child.channel.call_method("reserve_memory", 0)
-            await child.channel.call_method("reserve_memory", byte_count // len(self._children))
+        async def add_records(index: int, child: _Child) -> None:
+            with suppress(ChannelClosedError, TimeoutError):
+                async with asyncio.timeout(_LISTING_TIMEOUT_SECONDS):
+                    for record in await child.channel.call_method("list_segments"):
+                        if record.core_index is not None:
+                            records[record.id] = replace(record, core_index=index)
+                        records.setdefault(record.id, record)
 
-        await asyncio.gather(*map(reserve_share, self._children), return_exceptions=True)
+        await asyncio.gather(*starmap(add_records, enumerate(self._children)))
+        return list(records.values())
+
+    async def remove_segments(self, segment_ids: Sequence[str]) -> None:
+        calls = (
+            child.channel.call_method("remove_segments", segment_ids) for child in self._children
+        )
+        await asyncio.gather(*calls, return_exceptions=True)
 
     def _divide_task(self, task: Task) -> dict[int, Iterator[Ranges]]:
         """Return the parts of each child that has any."""
         list_boundaries = partial(self._list_boundaries, task.dataset)
         request = inspect_request(task.request)
+        fixed_parts, task = _take_fixed_ranges(task, len(self._children))
         if _is_divided_on_demand(task):
             group_count = _SEGMENT_GROUPS_PER_CHILD * len(self._children)
             groups = iter(group_segments(task.ranges, group_count, list_boundaries))
@@ -201,11 +216,8 @@ class EnginePool:
             parts = divide_segments(assignment, task.ranges, list_boundaries)
         else:
             parts = assignment.divide_ranges(task.ranges)
-        return {
-            index: iter([part])
-            for index, part in enumerate(parts)
-            if part or not (index or task.ranges)
-        }
+        parts = [fixed + part for fixed, part in zip(fixed_parts, parts, strict=True)]
+        return {index: iter([part]) for index, part in enumerate(parts) if part} or {0: iter([()])}
 
     def _adopt_child(self, index: int, process: ChildProcess) -> _Child:
         """Pin `process` to core `index`, since the scheduler often runs two children on one."""
@@ -219,7 +231,7 @@ class EnginePool:
     ) -> Contribution | TaskFailure:
         replies = []
         for part in parts:
-            reply = await self._run_part(index, replace(task, ranges=part))
+            reply = await self._run_part(index, replace(task, ranges=part, core_ranges=()))
             if isinstance(reply, TaskFailure):
                 return reply
             replies.append(reply)
@@ -275,6 +287,16 @@ class EnginePool:
                 assignment.retain_blocks(block_ids)
             for child in self._children:
                 child.refresh_files()
+
+
+def _take_fixed_ranges(task: Task, child_count: int) -> tuple[list[Ranges], Task]:
+    """Return each child's rows of `task.core_ranges`, and a task with the other rows."""
+    if not task.core_ranges:
+        return [()] * child_count, task
+    ranges = set(task.ranges)
+    parts = [tuple(filter(ranges.__contains__, part)) for part in task.core_ranges]
+    ranges.difference_update(*parts)
+    return parts, replace(task, ranges=tuple(filter(ranges.__contains__, task.ranges)))
 
 
 def _is_divided_on_demand(task: Task) -> bool:

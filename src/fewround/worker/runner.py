@@ -1,38 +1,41 @@
 """The `Engine` of one core. Tasks run in threads, one at a time, off the event loop."""
 
 import asyncio
-import math
 import os
+import shutil
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence, Set
+from collections.abc import Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import structlog
 
+from fewround.passes.contract import get_segment_hints
 from fewround.passes.execution import run_request
 from fewround.passes.inference.cluster_sketch import read_sketch_key
+from fewround.passes.pack_request import LoadRequest, PackRequest
 from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.row_cache import RowCache
 from fewround.passes.shared_cache import SharedCache
 from fewround.passes.zone_rules import add_zone_rules
-from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.aggregate import Aggregate, pack_result
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
-from fewround.protocol.rows import Batch
-from fewround.storage.block_results import BlockResults
-from fewround.storage.merging import iterate_block_batches, iterate_merged_batches
 from fewround.storage.reader import BlockReader, BlockUnavailableError
-from fewround.storage.reservation import extend_reservation
-from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID, describe_error
-from fewround.worker.layout_cache import LayoutCache
+from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID, EngineSettings, describe_error
 from fewround.worker.priority import CoreQueue, QueueEntry, ScanProgress
 from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
+from fewround.worker.segment_packer import SegmentPacker
+from fewround.worker.segments.cache import SegmentCache
+from fewround.worker.segments.records import SegmentRecord
+from fewround.worker.segments.task_segments import TaskSegments
+from fewround.worker.task_rows import TaskRows
 
 # A job's core stays idle this long for its next task, if only jobs of lower priority wait. A batch
 # of theirs cannot be interrupted, so it would delay every exchange. See journal/priority.md.
@@ -46,64 +49,21 @@ _QUIET_RANK = (IDLE_RANK[0] - 1, 0.0)
 logger = structlog.get_logger()
 
 
-@dataclass(frozen=True, slots=True)
-class _TaskRows:
-    """The `BlockSource` of one task."""
-
-    reader: BlockReader
-    dataset: str
-    ranges: Sequence[RowRange]
-    row_count: int
-    entry: QueueEntry
-    check_interrupt: Callable[[], None]
-    advance_scan: Callable[[int], None]
-    results_directory: Path
-    borrowed_block_ids: Sequence[str]
-    new_block_ids: Sequence[str]
-    next_range: RowRange | None = None
-
-    def select_ranges(self, ranges: Sequence[RowRange], next_range: RowRange | None) -> "_TaskRows":
-        return replace(self, ranges=ranges, row_count=count_rows(ranges), next_range=next_range)
-
-    def open_results(self, purpose: bytes, key: bytes) -> BlockResults:
-        is_held = partial(self.reader.has_unchanged_rows, self.dataset)
-        return BlockResults(
-            self.results_directory, self.dataset.encode() + purpose, key, lambda x: is_held(*x)
-        )
-
-    def start_read(self) -> None:
-        self.entry.reading_since = math.inf
-        self.check_interrupt()
-        self.entry.reading_since = time.monotonic()
-
-    def iterate_batches(self, column_names: Sequence[str], merges_blocks: bool) -> Iterator[Batch]:
-        self.entry.reading_since = time.monotonic()
-        if self.next_range:
-            self.reader.prefetch_rows(self.dataset, *self.next_range, column_names)
-        iterate = iterate_merged_batches if merges_blocks else iterate_block_batches
-        for batch in iterate(self.reader, self.dataset, self.ranges, column_names):
-            self.entry.reading_since = math.inf
-            yield batch
-            if column_names:
-                self.advance_scan(batch.row_count)
-            self.check_interrupt()
-            self.entry.reading_since = time.monotonic()
-        self.entry.reading_since = math.inf
-
-
 class TaskRunner:
     def __init__(
         self,
         reader: BlockReader,
         results_directory: Path = Path(os.devnull),
-        sketch_key_file: str | None = None,
+        settings: EngineSettings | None = None,
     ) -> None:
-        """The default `results_directory` stores nothing."""
+        """The defaults store nothing on disk."""
+        settings = settings or EngineSettings("", "", os.devnull, 0)
         self._results_directory = results_directory
-        self._get_key = partial(read_sketch_key, sketch_key_file)
+        self._get_key = partial(read_sketch_key, settings.sketch_key_file)
         self._reader = reader
         self._shared_cache = SharedCache()
-        self._layouts = LayoutCache(reader)
+        self._segments = SegmentCache(reader, settings.create_store())
+        self._packer = SegmentPacker(self._segments, settings.build_bytes)
         self._queue = CoreQueue()
         # Paused tasks keep their threads, so with a limit the first entry could have none.
         self._executor = ThreadPoolExecutor(sys.maxsize)
@@ -140,17 +100,19 @@ class TaskRunner:
         entry = self._queue.add_entry(IDLE_RANK)
         try:
             check_interrupt = partial(self._queue.wait_for_core, entry)
-            await asyncio.to_thread(self._layouts.remove_outdated_layouts)
             await asyncio.wrap_future(
                 self._executor.submit(self._reader.save_columns, check_interrupt)
             )
         finally:
             self._queue.release_entry(entry)
 
-    async def reserve_memory(self, byte_count: int) -> None:
-        byte_count = min(byte_count, self._reader.cache.capacity_bytes)
-        while await asyncio.to_thread(extend_reservation, byte_count):
-            pass
+    async def list_segments(self) -> list[SegmentRecord]:
+        return await asyncio.wrap_future(self._executor.submit(self._segments.list_records))
+
+    async def remove_segments(self, segment_ids: Sequence[str]) -> None:
+        await asyncio.wrap_future(
+            self._executor.submit(self._segments.remove_segments, segment_ids)
+        )
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         if _uses_column_cache(task):
@@ -227,11 +189,14 @@ class TaskRunner:
     def _start_thread(self, task: Task, entry: QueueEntry) -> asyncio.Future[tuple[Aggregate, int]]:
         request, ranges = decode_request(task.request), task.ranges
         reader = self._reader
-        if not request.uses_column_cache:
+        if isinstance(request, PackRequest) and not request.uses_column_cache:
+            types = request.hashing.hashed_types if request.hashing else {}
+            reader = reader.create_packing_reader(types, request.hints.list_names())
+        elif not request.uses_column_cache:
             reader = reader.create_uncached_reader(request.hashed_types)
         elif not _uses_column_cache(task):
             reader = reader.create_read_only_reader()
-        rows = _TaskRows(
+        rows = TaskRows(
             reader,
             task.dataset,
             ranges,
@@ -250,25 +215,54 @@ class TaskRunner:
         )
 
     def _compute_aggregate(
-        self, request: Request[Any], rows: _TaskRows, cache: RowCache
+        self, request: Request[Any], rows: TaskRows, cache: RowCache
     ) -> tuple[Aggregate, int]:
-        def read_rows(request: Request[Any], ranges: Sequence[RowRange]) -> Aggregate:
-            if ranges is rows.ranges:
-                return run_request(request, rows, cache, self._get_key)
-            others = replace(rows, ranges=ranges, row_count=count_rows(ranges))
-            other_cache = RowCache(self._shared_cache, cache.disk_cache)
-            return run_request(request, others, other_cache, self._get_key)
-
+        """Return the result and its `Contribution.saved_row_count`."""
         if not request.waits_for_core:
             rows = replace(rows, check_interrupt=rows.entry.check_cancellation)
         try:
             rows.check_interrupt()
-            aggregate, saved_count = self._layouts.run_request(
-                request, rows.dataset, rows.ranges, rows, read_rows
-            )
+            if isinstance(request, PackRequest):
+                return self._pack_rows(request, rows, cache), 0
+            if isinstance(request, LoadRequest):
+                segments = TaskSegments(self._segments, rows.dataset, request.names)
+                replace(rows, segments=segments).split_rows(lambda _: True)
+                return pack_result(request.create_result()), 0
+            aggregate, saved_count = self._run_request(request, rows, cache)
             return add_zone_rules(aggregate, request), saved_count
         finally:
             self._queue.reserve_core(rows.entry)
+
+    def _run_request(
+        self, request: Request[Any], rows: TaskRows, cache: RowCache
+    ) -> tuple[Aggregate, int]:
+        """Repeat the request without any segment that was damaged while it ran."""
+        if (hints := get_segment_hints(request)) is None:
+            return run_request(request, rows, cache, self._get_key), 0
+        self._reader.record_used_names(rows.dataset, hints.list_names())
+        segments = TaskSegments(self._segments, rows.dataset, hints.list_names())
+        with segments:
+            packed = replace(
+                rows,
+                segments=segments,
+                check_interrupt=segments.wrap_interrupt(rows.check_interrupt),
+            )
+            aggregate = run_request(request, packed, cache, self._get_key)
+            if segments.verify_segments(rows.guard_disk):
+                return aggregate, segments.count_saved_rows()
+        shutil.rmtree(self._results_directory, ignore_errors=True)  # the task may have saved sums
+        self._shared_cache.clear_values()
+        self._row_caches.clear()
+        return run_request(request, rows, RowCache(), self._get_key), 0
+
+    def _pack_rows(self, request: PackRequest, rows: TaskRows, cache: RowCache) -> Aggregate:
+        """The plain pass of a commit reports its errors, so that each names its file."""
+        with np.errstate(all="ignore"):
+            result = self._packer.pack_rows(request, rows)
+        if result is None:
+            assert request.hashing is not None
+            return run_request(request.hashing, rows, cache, self._get_key)
+        return pack_result(result)
 
 
 def _uses_column_cache(task: Task) -> bool:

@@ -18,8 +18,8 @@ from fewround.node import configure_allocator, run_node, sleep_before_retry
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS, Task
 from fewround.resources import count_usable_cores, read_memory_limit
-from fewround.storage.block_results import compute_code_version
 from fewround.storage.cache import compute_default_capacity
+from fewround.storage.derived_store import compute_code_version
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
@@ -36,17 +36,17 @@ from fewround.worker.pauses import PauseDetector
 from fewround.worker.pool import EnginePool
 from fewround.worker.precompilation import compile_kernels
 from fewround.worker.preparation import Preparation
+from fewround.worker.read_timeout import access_state_file
 from fewround.worker.runner import TaskRunner
+from fewround.worker.segment_planner import USAGE_FILE_NAME, SegmentPlanner
 from fewround.worker.session import Session, Worker
 from fewround.worker.tasks import TaskService
-from fewround.worker.warm_up import WARM_UP_FILE_NAME, WarmUp
 
 _MINIMUM_RECONNECT_SECONDS = 0.05
 # Memory apart from the column cache. It limits the number of child processes.
 _PARENT_BYTES = 512 * 2**20
 _CHILD_BYTES = 192 * 2**20
-_LOADING_TIMEOUT_SECONDS = 1.0  # the rest of the memory is filled while the worker serves
-_AWAITED_ROWS_PER_CORE = 25_000_000  # a longer warm-up would leave most of its work for later
+_LOADING_TIMEOUT_SECONDS = 1.0  # the remaining segments are loaded while the worker serves
 # Attempts during a partition end quickly, so that the next one follows soon after it heals.
 _TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
 
@@ -61,6 +61,7 @@ def run_worker(configuration: WorkerConfiguration) -> None:
     state_directory = Path(configuration.state_directory)
     state_directory.mkdir(parents=True, exist_ok=True)
     core_count, settings = _divide_resources(configuration)
+    access_state_file(settings.create_store().remove_leftovers)
     gc.freeze()  # a collection in a child would copy the pages that it shares
     children = [fork_child(run_child, settings) for _ in range(core_count if core_count > 1 else 0)]
     scanner = Scanner(configuration.data_directory, state_directory)
@@ -105,23 +106,23 @@ async def _serve_coordinators(
     engine: Engine = pool or TaskRunner(
         BlockReader(scanner, settings.cache_bytes, disk_cache=settings.create_disk_cache()),
         settings.results_directory,
-        settings.sketch_key_file,
+        settings,
     )
     attempts = TaskAttempts(
         Path(configuration.state_directory, ATTEMPTS_FILE_NAME),
         pool.list_child_ids if pool else list,
     )
     idle_queue = IdleQueue(engine, attempts)
-    inventories = InventoryService(scanner, idle_queue)
+    inventories = InventoryService(scanner)
     revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
-    warm_up_path = Path(configuration.state_directory, WARM_UP_FILE_NAME)
-    warm_up = WarmUp(idle_queue, scanner, warm_up_path, core_count * settings.cache_bytes)
-    # A warm-up touches the memory that it needs, so a reservation would only delay it.
-    loading = warm_up.resume() or inventories.reserve_memory(_LOADING_TIMEOUT_SECONDS)
-    if warm_up.row_count <= core_count * _AWAITED_ROWS_PER_CORE:
-        await asyncio.wait([loading], timeout=_LOADING_TIMEOUT_SECONDS)
+    store = settings.create_store()
+    usage_path = Path(configuration.state_directory, USAGE_FILE_NAME)
+    segments = SegmentPlanner(
+        idle_queue, scanner, store, usage_path, core_count * settings.cache_bytes
+    )
+    await asyncio.wait([segments.resume()], timeout=_LOADING_TIMEOUT_SECONDS)
     disk_maintenance = DiskMaintenance(
-        idle_queue, scanner, settings.create_disk_cache(), first_scans.done
+        idle_queue, scanner, settings.create_disk_cache(), store, segments, first_scans.done
     )
     disk_maintenance.postpone_work()
 
@@ -130,7 +131,7 @@ async def _serve_coordinators(
         if pool:
             pool.balance_task(task)
 
-    tasks = TaskService(engine, core_count, warm_up, record_task)
+    tasks = TaskService(engine, core_count, segments, record_task)
     samples = HashSampleService(scanner, Path(settings.state_directory), tasks)
     preparation = Preparation(scanner, idle_queue, settings.results_directory)
     worker = Worker(

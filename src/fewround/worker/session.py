@@ -135,7 +135,7 @@ class Session:
                     Registration(
                         worker.revision_file.latest,
                         tuple(block_ids.difference(reported)),
-                        worker.tasks.warm_up.cache_row_count,
+                        worker.tasks.segments.cache_row_count,
                         bool(worker.leader_session and worker.leader_session.has_recent_contact),
                         worker.zone,
                     )
@@ -217,7 +217,7 @@ class Session:
     async def _send_heartbeat(self, probed_at: float | None = None) -> None:
         tasks = self._worker.tasks
         progress = tasks.describe_progress() if self._requests else ()
-        await self._send_message(Heartbeat(progress, tasks.warm_up.is_resuming, probed_at))
+        await self._send_message(Heartbeat(progress, tasks.segments.is_resuming, probed_at))
 
     async def _send_message(self, message: WorkerMessage) -> None:
         self._sent_at = time.monotonic()

@@ -26,8 +26,8 @@ from fewround.protocol.messages import (
     merge_contributions,
 )
 from fewround.worker.engine import Engine
-from fewround.worker.layout_plans import Ranges
-from fewround.worker.warm_up import WarmUp
+from fewround.worker.segment_planner import SegmentPlanner
+from fewround.worker.segments.records import Ranges
 
 _MINIMUM_STEP_ROWS_PER_CORE = 2_000_000  # a step's fixed cost is about 3% of a round over these
 _MINIMUM_STEP_COUNT = 4
@@ -62,43 +62,41 @@ class TaskService:
         self,
         engine: Engine,
         core_count: int,
-        warm_up: WarmUp,
+        segments: SegmentPlanner,
         on_task: Callable[[Task], None] = lambda _: None,
     ) -> None:
         """`on_task` sees each task before its steps, which a pool could not balance one by one."""
         self._on_task = on_task
         self._engine = engine
-        self.warm_up = warm_up
-        self._layouts = warm_up.layouts
+        self.segments = segments
         self._minimum_step_rows = core_count * _MINIMUM_STEP_ROWS_PER_CORE
         self._running: dict[tuple[Token, int], _RunningTask] = {}
         self._accounted_at = 0.0
 
     async def run_task(self, task: Task) -> Contribution | TaskFailure:
         request = inspect_request(task.request)
-        if count_rows(task.ranges) > self.warm_up.cache_row_count:
+        if count_rows(task.ranges) > self.segments.cache_row_count:
             task = replace(task, is_streaming=True)
         key, running = (task.token, task.index), _RunningTask(task, deque())
         is_long = count_rows(task.ranges) >= _MINIMUM_STEP_COUNT * self._minimum_step_rows
-        self._on_task(task)
         self._account_time()
-        self._running[key], is_whole = running, False
+        self._running[key] = running
         try:
+            division = await self.segments.divide_task(task, request)
+            running.task = task = division.apply_to_task(task)
+            self._on_task(task)
             if is_long and request.is_divisible:
                 running.pending.extend(task.ranges)
-                reply = await self._run_steps(running, self._layouts.list_groups(task, request))
+                reply = await self._run_steps(running, division.list_steps())
             else:
                 reply = await self._engine.run_task(task)
-            is_whole = not running.released
             if isinstance(reply, Contribution):
-                self._layouts.record_task(task, request)
+                await self.segments.record_reply(task, request, division, reply)
             return reply
         finally:
             self._account_time()
             if self._running.get(key) is running:  # a new session may have repeated the task
                 del self._running[key]
-            if request.is_warming:
-                self.warm_up.record_task(task, is_whole)
 
     def describe_progress(self) -> tuple[TaskProgress, ...]:
         self._account_time()
@@ -146,7 +144,7 @@ class TaskService:
     def _take_step(
         self, pending: deque[RowRange], groups: Mapping[RowRange, Ranges]
     ) -> Iterable[RowRange]:
-        """A step includes the whole group of each of its ranges, since a group has one layout."""
+        """A step includes the whole group of each of its ranges, which segments have together."""
         row_count = max(_STEP_SHARE * count_rows(pending), self._minimum_step_rows)
         while pending and row_count > 0:
             ranges = [pending.popleft()]

@@ -24,10 +24,10 @@ def classify_file(path, key):
         return "hash_sample"
     if path.parent.parent.name == "sums":
         return "sums" if path.name.startswith("0-") else "subtotal"
+    if path.parent.parent.name == "segments":
+        return "segment"
     if path.parent.name != "disk-cache":
         return None
-    if path.name.endswith("-temporary"):
-        return "layout"
     return "sample" if " heads " in key or " tails " in key else "columns"
 
 
@@ -68,17 +68,20 @@ def observe_cache_files():
     cache_files.read_cache_file, cache_files.write_cache_file = read_and_log, write_and_log
 
 
-def observe_layouts():
-    from fewround.passes.layouts.parts import SOURCE, PartEncoder
+def observe_segments():
+    from fewround.worker.segments.task_segments import TaskSegments
 
-    encode_part = PartEncoder.encode_part
+    select_segments = TaskSegments.select_segments
 
-    def encode_and_log(encoder, part):
-        rows = "merged_rows" if part.roles[SOURCE] is None else "unmerged_rows"
-        log_event(f"{rows}{'_in_cells' if part.cells else ''}_summed")
-        return encode_part(encoder, part)
+    def select_and_log(*arguments):
+        selections, others = select_segments(*arguments)
+        for item in selections:
+            is_merged = 2 * item.segment.merged_row_count < item.segment.row_count
+            part = "" if item.is_selected.all() else "_in_part"
+            log_event(f"{'merged' if is_merged else 'unmerged'}_rows{part}_summed")
+        return selections, others
 
-    PartEncoder.encode_part = encode_and_log
+    TaskSegments.select_segments = select_and_log
 
 
 def limit_column_cache():
@@ -89,5 +92,5 @@ def limit_column_cache():
 
 if NODE_MODULES & set(sys.orig_argv):
     observe_cache_files()
-    observe_layouts()
+    observe_segments()
     limit_column_cache()

@@ -1,0 +1,270 @@
+"""One core's view of the segments: those in the store, and those that only it has in memory."""
+
+import secrets
+import shutil
+import time
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import structlog
+from msgspec.structs import replace
+
+from fewround.cache_files import load_cached_value, save_cached_value
+from fewround.columns.memory import POOL
+from fewround.passes.pack_request import PackRequest
+from fewround.protocol.messages import RowRange
+from fewround.segments.buffers import open_segment
+from fewround.segments.format import Segment
+from fewround.storage.derived_store import DerivedStore
+from fewround.storage.reader import BlockReader
+from fewround.worker.segments.files import BufferFile, BufferOutput, DiskGuard, PackingError
+from fewround.worker.segments.records import (
+    SegmentRecord,
+    SourceDigest,
+)
+
+KIND = "segments"
+# A segment of a worker's own rows evicts entries that are unused for this long. Those of replicas
+# are given this age, and evict only entries that nothing has needed for days.
+REPLICA_AGE_SECONDS = 3600.0
+_ABANDONED_SECONDS = 3 * 86400.0
+_RECORD_NAME = "record"
+_BUFFER_NAMES = "main", "sparse"
+_RESIDENT_SHARE = 7 / 8  # of the column cache's capacity
+_RESIDENT_SECONDS = 60.0  # after its last use, for which no other buffer displaces one
+
+logger = structlog.get_logger()
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class OpenSegment:
+    record: SegmentRecord
+    files: Sequence[BufferFile]
+    segment: Segment
+
+
+@dataclass(frozen=True, slots=True)
+class NewSegment:
+    """The outputs of a segment that is being built."""
+
+    directory: Path | None  # None in memory
+    main_file: BufferOutput | BufferFile  # the latter if another segment shares it
+    sparse_file: BufferOutput
+
+
+class SegmentCache:
+    """Resident segments count against the column cache's capacity, and precede its columns."""
+
+    def __init__(self, reader: BlockReader, store: DerivedStore) -> None:
+        self._reader = reader
+        self.store = store
+        self._records: dict[str, SegmentRecord] = {}  # of the store, by id
+        self._open: dict[str, OpenSegment] = {}  # by id
+
+    def list_records(self) -> list[SegmentRecord]:
+        """Return all segments, and close those that have left the store."""
+        records = {}
+        for name in self.store.list_names(KIND):
+            path = self.store.get_path(KIND, name) / _RECORD_NAME
+            if record := self._records.get(name) or load_cached_value(path, name, SegmentRecord):
+                records[name] = record
+            else:
+                self.store.remove_entry(KIND, name)
+        self._records = records
+        for key, item in list(self._open.items()):
+            if not (item.record.is_in_memory or key in records):
+                self._close_segment(key)
+        opened = {key: replace(item.record, core_index=0) for key, item in list(self._open.items())}
+        return list((records | opened).values())
+
+    def remove_segments(self, segment_ids: Iterable[str]) -> None:
+        """A task that is reading one keeps its mapping."""
+        for segment_id in segment_ids:
+            self.store.remove_entry(KIND, segment_id)
+            self._close_segment(segment_id)
+
+    def open_segment(self, record: SegmentRecord, guard: DiskGuard) -> OpenSegment | None:
+        """Return None, and remove the segment, if it is damaged."""
+        if opened := self.borrow_segment(record, guard, self._admit_files):
+            self._open[record.id] = opened
+            self.store.mark_used(KIND, record.id)
+        return opened
+
+    def borrow_segment(
+        self,
+        record: SegmentRecord,
+        guard: DiskGuard,
+        on_files: Callable[[Sequence[BufferFile]], None] = lambda _: None,
+    ) -> OpenSegment | None:
+        """Like `open_segment`, but only the caller keeps it. `on_files` precedes their mapping."""
+        opened = self._open.get(record.id)
+        if opened and all(file.is_unchanged for file in opened.files):
+            on_files(opened.files)
+            return opened
+        if not (files := self._verify_files(record, guard)):
+            self.remove_damaged_segment(record.id)
+            return None
+        on_files(files)
+        segment = open_segment(*(file.get_mapping() for file in files))
+        return OpenSegment(replace(record, core_index=None), files, segment)
+
+    def has_unchanged_rows(self, dataset: str, ranges: Iterable[RowRange]) -> bool:
+        return all(self._reader.has_unchanged_rows(dataset, *rows) for rows in ranges)
+
+    def remove_damaged_segment(self, segment_id: str) -> None:
+        logger.warning("segment_damaged", path=str(self.store.get_path(KIND, segment_id)))
+        self.remove_segments([segment_id])
+
+    def release_pages(self) -> None:
+        """Unmap the pages of the segments that exceed the cache's capacity."""
+        for file in self._list_files():
+            if not file.is_resident:
+                file.release_pages()
+
+    def create_segment(
+        self,
+        expected_bytes: float,
+        is_replica: bool,
+        guard: DiskGuard,
+        stack: ExitStack,
+        base: OpenSegment | None = None,
+    ) -> NewSegment:
+        """Return outputs in the store or else in memory, or raise `PackingError`.
+
+        `stack` removes them, unless `add_segment` has published them. The new segment shares the
+        main buffer of any `base`.
+        """
+        unused_seconds = _ABANDONED_SECONDS if is_replica else REPLICA_AGE_SECONDS
+        may_store = not (base and base.record.is_in_memory)
+        with guard(), suppress(OSError):
+            if may_store and self.store.has_space(expected_bytes, unused_seconds):
+                directory = self.store.create_unfinished_entry(KIND)
+                stack.callback(shutil.rmtree, directory, ignore_errors=True)
+                reserve = partial(self.store.reserve_space, unused_seconds=unused_seconds)
+                main_path, sparse_path = (directory / name for name in _BUFFER_NAMES)
+                if base:
+                    main_path.hardlink_to(
+                        self.store.get_path(KIND, base.record.id) / main_path.name
+                    )
+                main_file = base.files[0] if base else BufferOutput(main_path, reserve, guard)
+                return NewSegment(directory, main_file, BufferOutput(sparse_path, reserve, guard))
+        used_bytes = self._count_resident_bytes()
+        if is_replica or used_bytes + expected_bytes >= self._count_allowed_bytes():
+            raise PackingError("The segment exceeds the space that is left.")
+
+        def reserve_memory(byte_count: int) -> bool:
+            nonlocal used_bytes
+            if (used_bytes := used_bytes + byte_count) > self._count_allowed_bytes():
+                return False
+            self._limit_columns(used_bytes)
+            return True
+
+        stack.callback(self._limit_columns)
+        main_file = base.files[0] if base else BufferOutput(None, reserve_memory, guard)
+        return NewSegment(None, main_file, BufferOutput(None, reserve_memory, guard))
+
+    def add_segment(
+        self,
+        new: NewSegment,
+        dataset: str,
+        request: PackRequest,
+        get_digests: Callable[[SegmentRecord], Iterable[SourceDigest | None]],
+    ) -> SegmentRecord:
+        """Publish a segment whose outputs are complete."""
+        main = new.main_file
+        main = main if isinstance(main, BufferFile) else main.finish_file()
+        files = main, new.sparse_file.finish_file()
+        if not request.is_replica:
+            self._admit_files(files, is_forced=new.directory is None)
+        segment = open_segment(*(file.get_mapping() for file in files))
+        record = SegmentRecord(
+            f"{time.time_ns():020d}-{secrets.token_hex(8)}",
+            dataset,
+            segment.sources,
+            segment.column_names,
+            dict(segment.roles),
+            request.hints,
+            segment.merged_row_count,
+            (files[0].record, files[1].record),
+            (),
+            is_in_memory=new.directory is None,
+        )
+        record = replace(record, digests=tuple(get_digests(record)))
+        if new.directory:
+            save_cached_value(new.directory / _RECORD_NAME, record.id, record, is_synced=False)
+            new.directory.rename(self.store.get_path(KIND, record.id))
+        if request.is_replica:
+            self.store.mark_used(KIND, record.id, REPLICA_AGE_SECONDS)
+        else:
+            self._open[record.id] = OpenSegment(record, files, segment)
+        return record
+
+    def _verify_files(self, record: SegmentRecord, guard: DiskGuard) -> list[BufferFile]:
+        """Return no file if one is damaged. An open segment may share the main buffer."""
+        known = {file.record: file for file in self._list_files() if file.is_unchanged}
+        files = []
+        with suppress(OSError):
+            for name, buffer in zip(_BUFFER_NAMES, record.buffers, strict=True):
+                if (file := known.get(buffer)) is None:
+                    with guard():
+                        path = self.store.get_path(KIND, record.id) / name
+                        file = BufferFile.open_file(path, buffer)
+                    if not file.verify_content(guard):
+                        return []
+                files.append(file)
+            return files
+        return []
+
+    def _admit_files(self, files: Sequence[BufferFile], is_forced: bool = False) -> None:
+        """Make `files` resident if they fit beside those in use, so that a scan keeps its share."""
+        now = time.monotonic()
+        for file in files:
+            file.use_time = now
+        if all(file.is_resident for file in files):
+            return
+        resident = [file for file in self._list_files() if file.is_resident and file not in files]
+        in_memory = [item for item in list(self._open.values()) if item.record.is_in_memory]
+        pinned = self._list_files(in_memory)
+        kept = {
+            file for file in resident if file in pinned or now - file.use_time < _RESIDENT_SECONDS
+        }
+        if _count_bytes({*kept, *files}) > self._count_allowed_bytes() and not is_forced:
+            return
+        byte_count = _count_bytes({*resident, *files})
+        for file in sorted(set(resident) - kept, key=lambda file: file.use_time):
+            if byte_count > self._count_allowed_bytes():
+                file.is_resident = False
+                file.release_pages()
+                byte_count -= file.record.byte_count
+        for file in files:
+            file.is_resident = True
+        self._limit_columns(byte_count)
+
+    def _close_segment(self, segment_id: str) -> None:
+        if self._open.pop(segment_id, None):
+            self._limit_columns()
+
+    def _limit_columns(self, segment_bytes: int | None = None) -> None:
+        """Leave the column cache what `segment_bytes`, or the resident segments, do not take."""
+        if segment_bytes is None:
+            segment_bytes = self._count_resident_bytes()
+        cache = self._reader.cache
+        if cache.reserve_bytes(segment_bytes):
+            POOL.release_memory(cache.capacity_bytes - cache.used_bytes)
+
+    def _count_resident_bytes(self) -> int:
+        return _count_bytes(file for file in self._list_files() if file.is_resident)
+
+    def _count_allowed_bytes(self) -> int:
+        return int(_RESIDENT_SHARE * self._reader.cache.total_bytes)
+
+    def _list_files(self, segments: Iterable[OpenSegment] | None = None) -> set[BufferFile]:
+        items = list(self._open.values() if segments is None else segments)
+        return {file for item in items for file in item.files}
+
+
+def _count_bytes(files: Iterable[BufferFile]) -> int:
+    return sum(file.record.byte_count for file in files)

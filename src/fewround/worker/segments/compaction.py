@@ -1,0 +1,49 @@
+"""Which packed rows are worth packing again, so that a night's cost follows its change."""
+
+from collections.abc import Sequence
+
+from fewround.protocol.messages import RowRange, count_rows
+from fewround.worker.segments.groups import (
+    MAXIMUM_IMBALANCE,
+    TARGET_ROW_COUNT,
+    FileFinder,
+    list_series,
+)
+from fewround.worker.segments.records import Choice, Ranges
+
+_MAXIMUM_COST_RATIO = 1.5  # the merged rows that a pass visits, divided by those that it needs
+_MAXIMUM_SMALL_COUNT = 8  # for each core, of the segments that are much smaller than the target
+_SMALL_SHARE = 1 / 8
+
+
+def list_fragmented_ranges(
+    choices: Sequence[Choice], find_files: FileFinder, core_count: int
+) -> Ranges:
+    """Return the selected sources of wasteful or small segments, and of scattered series."""
+    selected = [choice.ranges for choice in choices]
+    row_counts = list(map(count_rows, selected))
+    indices = {rows: index for index, ranges in enumerate(selected) for rows in ranges}
+    share = sum(row_counts) / core_count
+    fragmented: set[RowRange] = set()
+    small = [
+        item for item in selected if count_rows(item) < _SMALL_SHARE * min(TARGET_ROW_COUNT, share)
+    ]
+    if len(small) > _MAXIMUM_SMALL_COUNT * core_count:
+        fragmented.update(*small)
+    for choice, ranges, row_count in zip(choices, selected, row_counts, strict=True):
+        if count_rows(choice.record.sources) > _MAXIMUM_COST_RATIO * row_count:
+            fragmented.update(ranges)
+    for series, has_periods in list_series(list(indices), find_files):
+        if not has_periods or count_rows(series) > MAXIMUM_IMBALANCE * share:
+            continue
+        by_index: dict[int, list[RowRange]] = {}
+        for rows in series:
+            by_index.setdefault(indices[rows], []).append(rows)
+        # In one segment, the series would have about as many merged rows as its largest part.
+        costs = [
+            choices[index].record.merged_row_count * count_rows(ranges) / row_counts[index]
+            for index, ranges in by_index.items()
+        ]
+        if sum(costs) > _MAXIMUM_COST_RATIO * max(costs) or not fragmented.isdisjoint(series):
+            fragmented.update(series)
+    return tuple(rows for rows in indices if rows in fragmented)

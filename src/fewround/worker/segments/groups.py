@@ -1,0 +1,117 @@
+"""Which row ranges form a segment, and which core packs it."""
+
+from bisect import bisect_left
+from collections.abc import Callable, Iterator, Sequence
+from itertools import pairwise
+from math import ceil
+
+from fewround.protocol.file_series import compute_series_key, group_series
+from fewround.protocol.messages import RowRange, count_rows
+from fewround.storage.records import BlockFile
+from fewround.worker.segments.records import Ranges
+
+FileFinder = Callable[[str], Sequence[BlockFile]]  # returns the copies of a block
+
+TARGET_ROW_COUNT = 2**24  # of a segment. A longer series is not cut, since its rows merge
+_MERGING_RATIO = 4  # so many rows of a series count as one toward that target
+_MAXIMUM_SOURCE_COUNT = 2**12
+_MINIMUM_CORE_ROW_COUNT = 250_000
+MAXIMUM_IMBALANCE = 1.25  # a core's rows, divided by an equal share
+_CUT_TOLERANCE = 1 / 10  # of a core's share, by which a cut moves to the end of a series
+
+
+def list_series(ranges: Sequence[RowRange], find_files: FileFinder) -> list[tuple[Ranges, bool]]:
+    """Return the ranges of each series in the order of time, and whether it has periods."""
+    ranges = sorted(ranges, key=lambda rows: rows[1])
+    paths = [files[0].path if (files := find_files(rows[0])) else "" for rows in ranges]
+    return [
+        (tuple(ranges[index] for index in indices), bool(compute_series_key(paths[indices[0]])))
+        for indices in group_series(paths)
+    ]
+
+
+def group_ranges(
+    ranges: Sequence[RowRange], find_files: FileFinder, is_replica: bool = False
+) -> list[Ranges]:
+    """Return the sources of each segment.
+
+    A pass is faster over larger segments. Those of a replica are smaller, since its series have
+    different owners, and a takeover needs only one owner's.
+    """
+    units: list[tuple[Ranges, float]] = []  # with their sizes
+    for series, has_periods in list_series(ranges, find_files):
+        step = _MAXIMUM_SOURCE_COUNT if has_periods else 1
+        ratio = _MERGING_RATIO if has_periods and not is_replica else 1
+        for start in range(0, len(series), step):
+            units.append((unit := series[start : start + step], count_rows(unit) / ratio))
+    total = sum(size for _, size in units)
+    target_size = total / max(round(total / TARGET_ROW_COUNT), 1)
+    groups: list[list[RowRange]] = []
+    position = stop = 0.0
+    for unit, size in units:
+        if position + size / 2 > stop or len(groups[-1]) + len(unit) > _MAXIMUM_SOURCE_COUNT:
+            groups.append([])
+            stop = (round(position / target_size) + 1) * target_size
+        groups[-1] += unit
+        position += size
+    return list(map(tuple, groups))
+
+
+def divide_among_cores(
+    ranges: Sequence[RowRange], find_files: FileFinder, core_count: int
+) -> list[Ranges]:
+    """Return about equal parts, which cut few series and no row group."""
+    total = count_rows(ranges)
+    share = total / max(min(core_count, total // _MINIMUM_CORE_ROW_COUNT), 1)
+    parts: list[list[RowRange]] = [[] for _ in range(core_count)]
+    position = 0
+
+    def find_core(middle: float) -> int:
+        return min(int(middle / share), core_count - 1)
+
+    for series, has_periods in list_series(ranges, find_files):
+        for stripe in _cut_stripes(series, find_files, share) if has_periods else [series]:
+            row_count = count_rows(stripe)
+            core = find_core(position + row_count / 2)
+            overlap = max(core * share - position, position + row_count - (core + 1) * share)
+            is_whole = overlap <= _CUT_TOLERANCE * share
+            for rows in stripe:
+                is_large = not is_whole and rows[2] - rows[1] > _CUT_TOLERANCE * share
+                for block_id, start, stop in (
+                    _cut_row_groups(rows, find_files) if is_large else [rows]
+                ):
+                    part = parts[core if is_whole else find_core(position + (stop - start) / 2)]
+                    position += stop - start
+                    if part and part[-1][::2] == (block_id, start) and start > rows[1]:
+                        start = part.pop()[1]
+                    part.append((block_id, start, stop))
+    return list(map(tuple, parts))
+
+
+def _cut_stripes(series: Ranges, find_files: FileFinder, share: float) -> list[Ranges]:
+    """Give each core the same fraction of each large file, since policies keep their order."""
+    if count_rows(series) <= MAXIMUM_IMBALANCE * share:
+        return [series]
+    pieces = [list(_cut_row_groups(rows, find_files)) for rows in series]
+    count = min(ceil(count_rows(series) / share), sum(map(len, pieces)) // len(series))
+    stripes: list[list[RowRange]] = [[] for _ in range(count)]
+    for (block_id, start, stop), groups in zip(series, pieces, strict=True):
+        starts = [*(rows[1] for rows in groups), stop]
+        targets = (start + (stop - start) * index / count for index in range(count + 1))
+        cuts = (_find_nearest(starts, target) for target in targets)
+        for stripe, (low, high) in zip(stripes, pairwise(cuts), strict=True):
+            if low < high:
+                stripe.append((block_id, low, high))
+    return [tuple(stripe) for stripe in stripes if stripe]
+
+
+def _find_nearest(values: Sequence[int], target: float) -> int:
+    index = bisect_left(values, target)
+    return min(values[max(index - 1, 0) : index + 1], key=lambda value: abs(value - target))
+
+
+def _cut_row_groups(rows: RowRange, find_files: FileFinder) -> Iterator[RowRange]:
+    block_id, start, stop = rows
+    boundaries = files[0].segment_boundaries if (files := find_files(block_id)) else ()
+    for low, high in pairwise((start, *(row for row in boundaries if start < row < stop), stop)):
+        yield block_id, low, high

@@ -1,0 +1,152 @@
+"""Reuses a segment's predictors for a file that restates only its sparse columns.
+
+The proof is a 128-bit digest of every other packed column, as decoded from the new file.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+
+import msgspec
+import numpy as np
+import xxhash
+
+from fewround.passes.pack_request import PackRequest
+from fewround.protocol.messages import RowRange
+from fewround.protocol.rows import Batch, Column
+from fewround.segments.format import SegmentMismatchError
+from fewround.segments.sparse import SparseTableWriter
+from fewround.worker.segments.cache import NewSegment, SegmentCache
+from fewround.worker.segments.files import DiskGuard
+from fewround.worker.segments.records import SegmentRecord, SourceDigest
+from fewround.worker.segments.usage import serves_hints
+
+ColumnDigests = dict[str, bytes]  # of one batch, by name
+
+
+def digest_columns(batch: Batch) -> ColumnDigests:
+    return {name: _digest_column(column) for name, column in batch.columns.items()}
+
+
+def combine_digests(batches: Sequence[ColumnDigests], names: Sequence[str]) -> SourceDigest:
+    digests = [[(name, batch.get(name)) for name in names] for batch in batches]
+    first, whole = (msgspec.msgpack.encode(item) for item in (digests[:1], digests))
+    return SourceDigest(xxhash.xxh3_128_digest(first), xxhash.xxh3_128_digest(whole))
+
+
+def _digest_column(column: Column) -> bytes:
+    digest = xxhash.xxh3_128()
+    for name in Column.__slots__:
+        value = getattr(column, name)
+        if isinstance(value, np.ndarray) and value.dtype != object:
+            digest.update(msgspec.msgpack.encode((value.dtype.str, len(value))))
+            digest.update(np.ascontiguousarray(value).view(np.uint8).data)
+        else:
+            digest.update(
+                ascii(value.tolist() if isinstance(value, np.ndarray) else value).encode()
+            )
+    return digest.digest()
+
+
+@dataclass(slots=True)
+class _Rewrite:
+    writer: SparseTableWriter
+    new: NewSegment
+    former: SegmentRecord
+    replaced_indices: set[int] = field(default_factory=set)
+
+    def get_digests(self, _: SegmentRecord) -> Sequence[SourceDigest | None]:
+        return self.former.digests
+
+
+class SparseRewriter:
+    """Writes a new sparse table for each segment of which some sources are restated."""
+
+    def __init__(
+        self,
+        cache: SegmentCache,
+        dataset: str,
+        request: PackRequest,
+        guard: DiskGuard,
+        stack: ExitStack,
+    ) -> None:
+        self._cache, self._dataset, self._request = cache, dataset, request
+        self._guard, self._stack = guard, stack
+        with guard():
+            records = sorted(cache.list_records(), key=lambda record: record.id)
+        records = [
+            item
+            for item in records
+            if item.dataset == dataset and serves_hints(item, request.hints)
+        ]
+        # By digested columns, and then by the first batch's digest: the latest such source.
+        self._sources: dict[tuple[str, ...], dict[bytes, tuple[SegmentRecord, int]]] = {}
+        for record in records:
+            sources = self._sources.setdefault(record.digested_names, {})
+            for index, digest in enumerate(record.digests):
+                if digest:
+                    sources[digest.first_batch] = record, index
+        self._rewrites: dict[str, _Rewrite] = {}  # by the id of the former segment
+
+    def find_source(
+        self, rows: RowRange, first: Batch, digests: ColumnDigests
+    ) -> tuple[SegmentRecord, int] | None:
+        """Return another source that begins like `rows`, whose first batch has `digests`."""
+        for names, sources in self._sources.items():
+            if match := sources.get(combine_digests([digests], names).first_batch):
+                record, index = match
+                block_id, start, stop = record.sources[index]
+                rewrite = self._rewrites.get(record.id)
+                if (
+                    block_id != rows[0]
+                    and stop - start == rows[2] - rows[1]
+                    and tuple(first.column_names) == record.column_names
+                    and not (rewrite and index in rewrite.replaced_indices)
+                ):
+                    return match
+        return None
+
+    def replace_source(
+        self,
+        record: SegmentRecord,
+        index: int,
+        rows: RowRange,
+        batches: Iterable[tuple[Batch, ColumnDigests]],
+    ) -> bool:
+        """Return False if the predictors differ after all. It may have read any of `batches`."""
+
+        def iterate_verified_batches() -> Iterator[Batch]:
+            all_digests = []
+            for batch, digests in batches:
+                all_digests.append(digests)
+                yield batch
+            if combine_digests(all_digests, record.digested_names) != record.digests[index]:
+                raise SegmentMismatchError(f"The predictors of {rows} have changed.")
+
+        if (rewrite := self._rewrites.get(record.id) or self._start_rewrite(record)) is None:
+            return False
+        try:
+            rewrite.writer.replace_source(index, rows, iterate_verified_batches())
+        except SegmentMismatchError:
+            return False
+        rewrite.replaced_indices.add(index)
+        return True
+
+    def finish_segments(self) -> None:
+        for rewrite in self._rewrites.values():
+            if rewrite.replaced_indices:
+                rewrite.writer.finish()
+                self._cache.add_segment(
+                    rewrite.new, self._dataset, self._request, rewrite.get_digests
+                )
+
+    def _start_rewrite(self, record: SegmentRecord) -> _Rewrite | None:
+        cache, is_replica = self._cache, self._request.is_replica
+        if (base := cache.borrow_segment(record, self._guard)) is None:
+            return None
+        expected_bytes = record.buffers[1].byte_count
+        new = cache.create_segment(expected_bytes, is_replica, self._guard, self._stack, base)
+        self._rewrites[record.id] = _Rewrite(
+            SparseTableWriter(base.segment, new.sparse_file), new, record
+        )
+        return self._rewrites[record.id]

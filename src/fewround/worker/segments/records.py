@@ -1,0 +1,93 @@
+"""What a worker knows of a segment without opening it, and the choice of a task's segments."""
+
+from collections.abc import Callable, Iterable, Sequence, Set
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fewround.passes.segment_selection import RemainingRows
+from fewround.protocol.messages import RowRange, count_rows
+from fewround.segments.format import SPARSE_ROLES, Role, SegmentHints
+
+Ranges = tuple[RowRange, ...]
+
+# A pass visits every slot, so for fewer selected rows per merged row the files are faster.
+_MINIMUM_ROWS_PER_MERGED_ROW = 1 / 8
+
+
+class BufferRecord(Struct, frozen=True, array_like=True):
+    byte_count: int
+    checksum: bytes
+
+
+class SourceDigest(Struct, frozen=True, array_like=True):
+    """Digests of a source's decoded columns, except for the sparse and the omitted ones."""
+
+    first_batch: bytes
+    all_batches: bytes
+
+
+class SegmentRecord(Struct, frozen=True):
+    id: str  # a later segment has a greater one, unless the clock is set back
+    dataset: str
+    sources: Ranges
+    column_names: tuple[str, ...]
+    roles: dict[str, Role]
+    hints: SegmentHints  # with which it was built
+    merged_row_count: int
+    buffers: tuple[BufferRecord, BufferRecord]  # the main one and the sparse one
+    digests: tuple[SourceDigest | None, ...]  # by source
+    is_in_memory: bool = False  # only the core that built it has it
+    core_index: int | None = None  # of a core that has it open
+
+    @property
+    def byte_count(self) -> int:
+        return sum(buffer.byte_count for buffer in self.buffers)
+
+    @property
+    def digested_names(self) -> tuple[str, ...]:
+        return tuple(sorted(name for name, role in self.roles.items() if role not in SPARSE_ROLES))
+
+    def has_columns(self, names: Set[str]) -> bool:
+        """Return whether it omits none of `names` that its blocks have."""
+        return not any(name in names and name not in self.roles for name in self.column_names)
+
+
+class Choice(NamedTuple):
+    record: SegmentRecord
+    is_selected: NDArray[np.bool_]  # by source
+
+    @property
+    def ranges(self) -> Ranges:
+        return tuple(self.record.sources[index] for index in np.flatnonzero(self.is_selected))
+
+
+def choose_segments(
+    records: Iterable[SegmentRecord],
+    ranges: Sequence[RowRange],
+    accept_choice: Callable[[Choice], bool] = lambda _: True,
+) -> tuple[list[Choice], Ranges]:
+    """Return disjoint choices among `ranges`, and the other rows.
+
+    Segments with more selected rows for each merged row are offered first, and then later ones.
+    """
+    block_ids = {rows[0] for rows in ranges}
+    records = [item for item in records if any(rows[0] in block_ids for rows in item.sources)]
+    if not records:
+        return [], tuple(ranges)
+    remaining, choices = RemainingRows(ranges), []
+
+    def select_rows(record: SegmentRecord) -> Choice:
+        return Choice(record, remaining.select_sources(record.sources))
+
+    def compute_gain(choice: Choice) -> float:
+        return count_rows(choice.ranges) / max(choice.record.merged_row_count, 1)
+
+    records.sort(key=lambda record: (compute_gain(select_rows(record)), record.id), reverse=True)
+    for choice in map(select_rows, records):
+        if compute_gain(choice) >= _MINIMUM_ROWS_PER_MERGED_ROW and accept_choice(choice):
+            choices.append(choice)
+            remaining.remove_ranges(choice.ranges)
+    return sorted(choices, key=lambda choice: choice.record.id), remaining.list_ranges()
