@@ -11,9 +11,7 @@ from fewround.segments.format import SegmentHints
 from tests.support.policy_tables import draw_monthly_tables
 from tests.support.segments import (
     build_segment,
-    check_format,
-    count_batch_rows,
-    count_segment_rows,
+    check_subsets,
     create_batches,
 )
 
@@ -31,18 +29,6 @@ def divide_tables(generator, tables, file_count):
         cuts = np.unique([0, len(table), *generator.integers(0, len(table), file_count - 1)])
         files += [table[start:stop] for start, stop in itertools.pairwise(cuts)]
     return files
-
-
-def check_subsets(generator, segment, batches_by_source):
-    check_format(segment)
-    names = list(segment.roles)
-    for share in (1, 0.5, 0.2):
-        is_selected = generator.random(len(segment.sources)) < share
-        batches = [
-            batch for index in np.flatnonzero(is_selected) for batch in batches_by_source[index]
-        ]
-        assert count_segment_rows(segment, is_selected, names) == count_batch_rows(batches, names)
-        names = [name for name in names if generator.random() < 0.5]
 
 
 @pytest.mark.parametrize("seed", range(12))

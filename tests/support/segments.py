@@ -103,3 +103,15 @@ def check_format(segment):
     for chunk in segment.sparse_chunks:
         for item in chunk.sparse_columns.values():
             assert (np.diff(item.row_indices.astype(int)) > 0).all()
+
+
+def check_subsets(generator, segment, batches_by_source):
+    check_format(segment)
+    names = list(segment.roles)
+    for share in (1, 0.5, 0.2):
+        is_selected = generator.random(len(segment.sources)) < share
+        batches = [
+            batch for index in np.flatnonzero(is_selected) for batch in batches_by_source[index]
+        ]
+        assert count_segment_rows(segment, is_selected, names) == count_batch_rows(batches, names)
+        names = [name for name in names if generator.random() < 0.5]

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Column
-from fewround.segments.format import Entries, Part, Role, Segment, SparseChunk
+from fewround.segments.format import ColumnPlan, Entries, Part, Segment, SparseChunk
 
 _ALIGNMENT = 64
 _LENGTH_BYTES = 8
@@ -31,7 +31,7 @@ class OutputFile(Protocol):
 
 class _MainFooter(Struct):
     column_names: tuple[str, ...]
-    roles: dict[str, Role]
+    plan: ColumnPlan
     entries: Entries
     parts: tuple[Part, ...]
 

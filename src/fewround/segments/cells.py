@@ -8,13 +8,17 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.columns.row_loops import prefetch_entry
 from fewround.jit import define_kernel
 from fewround.segments.format import INNER_CODE_COUNT, LANE_COUNT, MAXIMUM_HEIGHT, OUTER_CODE_COUNT
 from fewround.segments.records import HISTORY_WORD_COUNT, RecordLayout, Words
+from fewround.segments.scratch import Scratch
 
 INNER_GROUP_COUNT = 2
 PADDING_BIT = np.uint32(2**31)  # of a slot's record index
 _MINIMUM_PARTITION_SIZE = 3000  # on average
+_KEY_TILE_SIZE = 2**14
+_PREFETCH_DISTANCE = 48
 _CELL_COUNT = INNER_CODE_COUNT**INNER_GROUP_COUNT  # of a partition
 
 Group = dict[str, int]  # the number of each column's codes; the first column varies slowest
@@ -81,16 +85,28 @@ def compute_cell_keys(
                 shifts = code_shift + np.arange(bit_count)
                 bit_values[word, word_shift : word_shift + bit_count] = multiplier << shifts
             multiplier *= count
-    words = np.flatnonzero(bit_values.any(axis=1)).astype(np.uint32)
+    words = np.flatnonzero(bit_values.any(axis=1)).tolist() or [0]
     byte_bits = (np.arange(256) >> np.arange(8)[:, None] & 1).astype(np.uint32)
-    tables = bit_values[words].reshape(-1, 4, 8) @ byte_bits
-    return _compute_cell_keys(records, indices, words, tables, is_node_used, keys)
+    tables = (bit_values.reshape(-1, 4, 8) @ byte_bits).reshape(len(bit_values), -1)
+    flat, node_count = records.reshape(-1), 0
+    for start in range(0, len(indices), _KEY_TILE_SIZE):
+        rows = slice(start, start + _KEY_TILE_SIZE)
+        arrays = flat, layout.word_count, indices[rows]
+        node_count = max(node_count, _mark_nodes(*arrays, is_node_used))
+        keys[rows] = 0
+        for word in words:
+            _add_cell_keys(*arrays, word, tables[word], keys[rows])
+    return node_count
 
 
-def order_slots(keys: Words, indices: Words, partition_count: int) -> Slices:
-    """Return the slices of the records `indices`, whose cells have these `keys`."""
+def order_slots(keys: Words, indices: Words, partition_count: int, scratch: Scratch) -> Slices:
+    """Return the slices of the records `indices`, whose cells have these `keys`.
+
+    It overwrites the array "keys" of `scratch`, and arrays 0 and 1.
+    """
     starts = np.zeros(partition_count + 2, np.int64)
-    sorted_records, cells = np.empty(len(keys), np.uint32), np.empty(len(keys), np.uint16)
+    sorted_records = scratch.get_array(0, len(keys), np.uint32)
+    cells = scratch.get_array(1, len(keys), np.uint16)
     _sort_by_partition(keys, indices, starts, sorted_records, cells)
     codes = np.flatnonzero(np.diff(starts[:-1]))
     starts = np.append(starts[codes], len(keys))
@@ -101,7 +117,7 @@ def order_slots(keys: Words, indices: Words, partition_count: int) -> Slices:
         np.zeros(len(codes) + 1, np.int64),
         np.empty(slice_limit, np.uint8),
         np.empty((slice_limit, INNER_GROUP_COUNT, LANE_COUNT), np.uint8),
-        np.empty((slice_limit + len(codes) * MAXIMUM_HEIGHT) * LANE_COUNT, np.uint32),
+        scratch.get_array("keys", (slice_limit + len(codes) * MAXIMUM_HEIGHT) * LANE_COUNT, "u4"),
     )
     piece_limit = int(np.diff(starts).max()) // MAXIMUM_HEIGHT + _CELL_COUNT + LANE_COUNT
     _cut_partitions(
@@ -129,22 +145,30 @@ def order_slots(keys: Words, indices: Words, partition_count: int) -> Slices:
 
 
 @define_kernel
-def _compute_cell_keys(
-    records: Words, indices: Words, words: Words, tables: Words, is_node_used: Any, keys: Words
-) -> int:
-    maximum_node_count = 0
+def _mark_nodes(words: Words, word_count: int, indices: Words, is_node_used: Any) -> int:
+    """Return the most nodes of a record."""
+    maximum_count = 0
     for position in range(len(indices)):
-        record, key, node_count = indices[position], np.uint32(0), 0
-        for index in range(len(words)):
-            word = records[record, words[index]]
-            for byte in range(4):
-                key = np.uint32(key + tables[index, byte, np.uint8(word >> np.uint32(8 * byte))])
+        later = indices[np.uintp(min(position + _PREFETCH_DISTANCE, len(indices) - 1))]
+        prefetch_entry(words, later * word_count)
+        count = 0
+        for word in range(HISTORY_WORD_COUNT):
+            node = words[np.uintp(indices[position] * word_count + word)]
+            is_node_used[node] = True
+            count += node != 0
+        maximum_count = max(maximum_count, count)
+    return maximum_count
+
+
+@define_kernel
+def _add_cell_keys(
+    words: Words, word_count: int, indices: Words, word: int, table: Words, keys: Words
+) -> None:
+    for position in range(len(indices)):
+        bits, key = words[np.uintp(indices[position] * word_count + word)], keys[position]
+        for byte in range(4):
+            key = np.uint32(key + table[np.uintp(256 * byte + (bits >> 8 * byte & 255))])
         keys[position] = key
-        for index in range(HISTORY_WORD_COUNT):
-            is_node_used[records[record, index]] = True
-            node_count += records[record, index] != 0
-        maximum_node_count = max(maximum_node_count, node_count)
-    return maximum_node_count
 
 
 @define_kernel

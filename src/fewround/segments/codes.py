@@ -41,6 +41,8 @@ def check_types(
             raise SegmentMismatchError(f"The rows have no column {name!r}.")
         if is_entirely_null(column):
             continue
+        if not is_packable(column):
+            raise SegmentMismatchError(f"The values of column {name!r} cannot be packed.")
         if name not in types:
             types[name] = _select_valid_row(column)
         if _describe_type(column) != _describe_type(types[name]):
@@ -54,7 +56,7 @@ def is_packable(column: Column) -> bool:
 
 def _describe_type(column: Column) -> tuple[object, ...]:
     meaning = column.is_partition, column.time_zone, column.stored_type, column.is_decimal_text
-    return column.kind, get_value_dtype(column), column.is_digest, *meaning
+    return column.kind, get_value_dtype(column), *meaning
 
 
 def _select_valid_row(column: Column) -> Column:
@@ -166,19 +168,25 @@ class DictionaryCoder:
 class BitCoder:
     """The first code of a number is its bits, and the second is 1 for a null."""
 
-    def __init__(self, column: Column) -> None:
-        """`column` has a row that is not null, whose value the null rows get."""
-        self._template = _select_valid_row(column)
-        self._dtype = get_value_dtype(column)
+    def __init__(self) -> None:
+        self._template: Column | None = None  # null rows get its value
+        self._dtype: np.dtype[Any] = np.dtype(np.int64)
         self._bit_count = 0
         self._has_nulls = False
 
     def encode_column(self, column: Column) -> list[Codes]:
+        if self._template is None or is_entirely_null(self._template):
+            self._template = _select_valid_row(column)
+            self._dtype = get_value_dtype(column)
+        if is_entirely_null(column):
+            column = replace(repeat_row(self._template, len(column.values)), nulls=column.nulls)
         values = get_values(column).astype(self._dtype, copy=False)
         if column.nulls is not None:
             values = np.where(column.nulls, get_entries(self._template).astype(self._dtype), values)
         bits = values.view(f"u{values.itemsize}")
         bit_count = 8 * bits.itemsize if self._dtype.kind == "f" else int(bits.max()).bit_length()
+        if is_entirely_null(self._template):  # its type is not known yet
+            bits, bit_count = np.zeros(len(bits), np.uint8), 0
         self._bit_count = max(self._bit_count, bit_count)
         if column.nulls is None:
             return [Codes(bits, None, bit_count)]
@@ -190,6 +198,7 @@ class BitCoder:
         return [dtype, np.dtype(np.uint8)] if self._has_nulls else [dtype]
 
     def decode_column(self, arrays: Sequence[NDArray[Any]], may_expand: bool = False) -> Column:
+        assert self._template is not None
         values = arrays[0]
         if values.itemsize == self._dtype.itemsize:
             values = values.view(self._dtype)

@@ -7,27 +7,34 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.columns.construction import select_index_dtype
 from fewround.columns.operations import select_rows
-from fewround.columns.row_loops import gather_entries, view_bits
+from fewround.columns.row_loops import view_bits
 from fewround.jit import define_kernel
 from fewround.protocol.rows import Column
 from fewround.segments.codes import Codes, DictionaryCoder
 from fewround.segments.format import Entries
-from fewround.segments.histories import IRREGULAR_BIT
+from fewround.segments.histories import IRREGULAR_BIT, Trie
 from fewround.segments.records import Words
 
 _MAXIMUM_DENSE_COUNT = 2**20  # of the combinations that are counted without a sort
+_COUNTER_COUNT = 4  # for each combination, so that an increment need not wait for the previous one
 
 
 @dataclass(frozen=True)
 class RowEntries:
-    """The entry of a row is `table[indices[row]]`, which may have the `IRREGULAR_BIT`."""
+    """Some entries of a table, and the rows that have them."""
 
-    indices: NDArray[Any]
-    table: Words
+    entries: Words  # indices, with the `IRREGULAR_BIT`
+    row_counts: NDArray[np.int64]
+    codes: NDArray[np.intp]  # of `entries`
+    row_codes: NDArray[Any]
 
-    def get_entries(self, start: int, stop: int) -> Words:
-        return gather_entries(self.table, self.indices[start:stop])
+    def create_node_table(self, trie: Trie) -> Words:
+        """Return the node of each code."""
+        table = np.zeros(self.codes.max() + 1, np.uint32)
+        table[self.codes] = trie.add_entries(self.entries, self.row_counts)
+        return table
 
 
 class EntryTable:
@@ -49,21 +56,19 @@ class EntryTable:
     ) -> RowEntries:
         """Add a batch, which has `row_counts` rows of consecutive sources."""
         sources = np.arange(first_source, first_source + len(row_counts), dtype=np.uint32)
-        source_indices = np.repeat(np.arange(len(sources), dtype=np.uint16), row_counts)
+        dtype = select_index_dtype(len(sources))
+        source_indices = np.repeat(np.arange(len(sources), dtype=dtype), row_counts)
         factors = [Codes(source_indices, sources, 0)]
         factors += [coder.encode_column(columns[name])[0] for name, coder in self.coders.items()]
         indices, combinations = _combine_codes(factors)
-        counts = np.zeros(len(combinations), np.int64)
-        _count_indices(view_bits(indices), counts)
+        counts = count_codes(indices, len(combinations))
         used = np.flatnonzero(counts)
         used = used[np.argsort(combinations[used, 0], kind="stable")]
         keys, counts = combinations[used], counts[used]
-        table = np.zeros(len(combinations), np.uint32)
-        table[used] = self._add_keys(keys, counts) | self._mark_irregular(keys, counts)
-        return RowEntries(indices, table)
+        return RowEntries(self._add_keys(keys, counts), counts, used, indices)
 
     def add_entries(self, entries: Entries, rows: NDArray[np.intp], sources: Words) -> Words:
-        """Return the new indices of these `rows` of `entries`, whose sources become `sources`."""
+        """Add these `rows` of `entries`, whose sources become `sources`; see `_add_keys`."""
         codes = [sources]
         for name, coder in self.coders.items():
             (column,) = coder.encode_column(select_rows(entries.columns[name], rows))
@@ -81,7 +86,7 @@ class EntryTable:
         )
 
     def _add_keys(self, keys: Words, counts: NDArray[np.int64]) -> Words:
-        """Return the index of each of `keys`, whose sources ascend."""
+        """Return the index and the `IRREGULAR_BIT` of each of `keys`, whose sources ascend."""
         indices = np.full(len(keys), -1)
         is_first, is_last = keys[:, 0] == keys[0, 0], keys[:, 0] == keys[-1, 0]
         indices[is_first] = [self._last_source.get(tuple(k), -1) for k in keys[is_first].tolist()]
@@ -98,7 +103,7 @@ class EntryTable:
             self._last_source = {}
         last_keys = map(tuple, keys[is_last].tolist())
         self._last_source.update(zip(last_keys, indices[is_last].tolist(), strict=True))
-        return indices.astype(np.uint32)
+        return indices.astype(np.uint32) | self._mark_irregular(keys, counts)
 
     def _mark_irregular(self, keys: Words, counts: NDArray[np.int64]) -> Words:
         """Mark the `keys` with other measures than the most common entry of their source."""
@@ -106,6 +111,14 @@ class EntryTable:
         common = order[np.searchsorted(keys[:, 0], keys[:, 0])]
         measures = keys[:, self._measure_columns]
         return np.where((measures != measures[common]).any(axis=1), IRREGULAR_BIT, np.uint32(0))
+
+
+def count_codes(codes: NDArray[Any], code_count: int) -> NDArray[np.int64]:
+    if code_count == 1:
+        return np.array([len(codes)])
+    counts = np.zeros((code_count, _COUNTER_COUNT), np.uint32)
+    _count_indices(view_bits(codes), counts.reshape(-1))
+    return np.asarray(counts.sum(axis=1, dtype=np.int64))
 
 
 def _combine_codes(factors: Sequence[Codes]) -> tuple[NDArray[Any], Words]:
@@ -117,7 +130,7 @@ def _combine_codes(factors: Sequence[Codes]) -> tuple[NDArray[Any], Words]:
         count = len(combinations) * len(table)
         kept = np.arange(count) if count <= _MAXIMUM_DENSE_COUNT else None
         if len(combinations) == 1 and kept is not None:
-            indices = factor.indices
+            indices = factor.indices if count > 1 else indices
         elif kept is None:
             wide = indices.astype(np.int64) * len(table) + factor.indices
             kept, inverse = np.unique(wide, return_inverse=True)
@@ -130,6 +143,6 @@ def _combine_codes(factors: Sequence[Codes]) -> tuple[NDArray[Any], Words]:
 
 
 @define_kernel
-def _count_indices(indices: NDArray[Any], counts: NDArray[np.int64]) -> None:
-    for index in indices:
-        counts[index] += 1
+def _count_indices(indices: NDArray[Any], counts: Words) -> None:
+    for row in range(len(indices)):
+        counts[np.uintp(indices[row] * _COUNTER_COUNT + (row & _COUNTER_COUNT - 1))] += 1

@@ -11,12 +11,13 @@ A source row is divided into three:
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.columns.row_loops import gather_entries, view_bits
 from fewround.jit import define_kernel
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import RowRange
@@ -25,6 +26,7 @@ from fewround.protocol.rows import Column
 LANE_COUNT = 8
 MAXIMUM_HEIGHT = 32
 MAXIMUM_INNER_GROUP_COUNT = 3
+MAXIMUM_NODE_DEPTH = 1024  # the entries of one node
 INNER_CODE_COUNT = 2**8
 OUTER_CODE_COUNT = 2**16
 
@@ -51,6 +53,20 @@ class SegmentHints:
         return self.key_names | self.measure_names | self.response_names
 
 
+@dataclass
+class ColumnPlan:
+    """What a builder has chosen for the columns that it does not omit."""
+
+    roles: dict[str, Role] = field(default_factory=dict)
+    dictionary_names: set[str] = field(default_factory=set)  # the keys that get a dictionary
+    factor_names: list[str] = field(default_factory=list)  # for the cells, by descending priority
+    measure_names: set[str] = field(default_factory=set)  # the entry columns that are no periods
+    period_names: list[str] = field(default_factory=list)  # those that are constant in a source
+
+    def list_names(self, *roles: Role) -> list[str]:
+        return [name for name, role in self.roles.items() if role in roles]
+
+
 @dataclass(frozen=True)
 class Entries:
     """The entries of a segment. Each array and column has one row for each."""
@@ -74,14 +90,15 @@ class Histories:
     def sum_by_node(self, entry_values: FloatArray) -> FloatArray:
         """Return `table`, so that a slot's sum over its rows is that of `table[codes[k][slot]]`."""
         table = np.empty(len(self.parents))
-        _sum_by_node(self.parents, self.entry_indices, np.asarray(entry_values, np.float64), table)
+        values = np.array(entry_values, np.float64)
+        _sum_by_node(view_bits(self.parents), view_bits(self.entry_indices), values, table)
         return table
 
     def sum_by_slot(self, table: FloatArray, start: int, stop: int) -> FloatArray:
         """Return the sums of slots `start` to `stop`, given the result of `sum_by_node`."""
-        sums = table.take(self.codes[0][start:stop])
+        sums = gather_entries(table, self.codes[0][start:stop])
         for codes in self.codes[1:]:
-            sums += table.take(codes[start:stop])
+            sums += gather_entries(table, codes[start:stop])
         return sums
 
 
@@ -140,12 +157,17 @@ class Segment:
 
     sources: tuple[RowRange, ...]
     column_names: tuple[str, ...]  # of every source's block
-    roles: Mapping[str, Role]  # of the columns that are not omitted
+    plan: ColumnPlan
     entries: Entries
     parts: tuple[Part, ...]
     sparse_chunks: tuple[SparseChunk, ...]
     fill_columns: Mapping[str, Column]  # one row with the zero or the null of each sparse column
     type_columns: Mapping[str, Column]  # one row of each column that is not always null
+
+    @property
+    def roles(self) -> Mapping[str, Role]:
+        """Those of the columns that are not omitted."""
+        return self.plan.roles
 
     @property
     def row_count(self) -> int:

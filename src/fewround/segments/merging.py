@@ -1,7 +1,7 @@
 """The records that later rows may still merge into.
 
-A sample of all keys' hashes shows whether rows repeat, however far apart. While they do not, they
-are appended without a look-up, and the hash table is brought up to date only when they start to.
+Rows that do not repeat are appended, and rows in a stable order are compared with one predicted
+record. Only the others need the hash table, which is brought up to date when they arrive.
 """
 
 from typing import Any
@@ -11,39 +11,37 @@ from numpy.typing import NDArray
 
 from fewround.columns.row_loops import prefetch_entry
 from fewround.jit import define_inline, define_kernel
-from fewround.segments.histories import Trie, extend_history, find_last_entries
+from fewround.segments.histories import Trie, extend_history, find_last_entries, start_history
 from fewround.segments.records import (
     HISTORY_WORD_COUNT,
     TILE_ROW_COUNT,
+    TILE_STRIDE,
     Words,
     create_tile,
+    define_record_kernel,
     gather_records,
 )
-from fewround.segments.scratch import allocate_untouched
+from fewround.segments.row_order import RowLog
+from fewround.segments.scratch import Scratch, allocate_untouched
 
 _INDEX_BITS = 26  # a cell of the hash table has a record's index plus 1, and 6 bits of its hash
 MAXIMUM_RECORD_COUNT = 2**_INDEX_BITS - 1
 _INDEX_MASK = np.uint32(MAXIMUM_RECORD_COUNT)
 _MAXIMUM_LOAD = 0.6
-_SAMPLE_INTERVAL = 128
-_SAMPLE_BITS = 20
-_MINIMUM_SAMPLE_COUNT = 64  # for a decision
-_MINIMUM_REPEATED_SHARE = 0.3
-_PREFETCH_DISTANCE = 32
+_PREFETCH_DISTANCE = 24
 _MULTIPLIER = 0x9E3779B97F4A7C15
 
 
 class MergeTable:
-    def __init__(self) -> None:
+    def __init__(self, capacity: int, word_count: int, scratch: Scratch) -> None:
         self.record_count = 0
-        self.is_merging = True
         self.trie = Trie()
-        self._records = np.empty((0, 0), np.uint32)
+        self._scratch = scratch
+        self._records = self._allocate_records(capacity, word_count)
+        self.log = RowLog(capacity, scratch)
         self._index = np.zeros(0, np.uint32)
         self._indexed_count = 0
         self._hashes = np.zeros(TILE_ROW_COUNT + 2 * _PREFETCH_DISTANCE, np.uint64)
-        self._sample = np.zeros(2**_SAMPLE_BITS, np.uint32)
-        self._sample_counts = np.zeros(2, np.int64)  # since the last decision: all, and repeated
 
     @property
     def records(self) -> Words:
@@ -53,55 +51,80 @@ class MergeTable:
     def capacity(self) -> int:
         return len(self._records)
 
-    def resize_records(self, capacity: int, word_count: int) -> None:
-        records = allocate_untouched(capacity * word_count, np.uint32).reshape(capacity, word_count)
-        records[: self.record_count, : self._records.shape[1]] = self.records
+    @property
+    def is_merging(self) -> bool:
+        return self.log.repetition != "none"
+
+    def widen_records(self, capacity: int, word_count: int) -> None:
+        """Add words of zero, in place if the buffer is large enough."""
+        old_records, records = self._records, self._allocate_records(capacity, word_count)
+        for start in reversed(range(0, self.record_count, TILE_ROW_COUNT)):
+            rows = slice(start, min(start + TILE_ROW_COUNT, self.record_count))
+            padding = (0, 0), (0, word_count - old_records.shape[1])
+            records[rows] = np.pad(old_records[rows], padding)
         self._records = records
 
-    def add_rows(self, tile: Words, entries: Words) -> None:
-        """Add one source row for each of `entries`. There must be room for as many records."""
-        _hash_keys(tile, self._hashes[: len(entries)])
-        _sample_hashes(self._hashes[: len(entries)], self._sample, self._sample_counts)
-        sample_count, repeated_count = self._sample_counts.tolist()
-        if sample_count >= _MINIMUM_SAMPLE_COUNT:
-            self.is_merging = repeated_count >= _MINIMUM_REPEATED_SHARE * sample_count
-            self._sample_counts[:] = 0
-        self.trie.reserve_nodes(len(entries))
-        trie = self.trie.nodes, self.trie.children, self.trie.counts
-        if self.is_merging:
-            self._update_index(len(entries))
-            table = self._index, self._records, self.record_count
-            self.record_count = _merge_rows(tile, self._hashes, entries, *table, *trie)
-            self._indexed_count = self.record_count
+    def add_rows(self, tile: Words, nodes: Words) -> None:
+        """Add one source row for each of `nodes`, which have one entry and its irregular bit.
+
+        There must be room for as many records.
+        """
+        count, log = len(nodes), self.log
+        _hash_keys(tile, self._hashes[:count])
+        log_start = log.add_rows(self._hashes[:count])
+        self.trie.reserve_nodes(count)
+        rows = tile.reshape(-1), nodes, log.records[log_start:]
+        table = self._records.reshape(-1), self.record_count
+        if log.repetition == "none":
+            self.record_count = _append_rows(len(tile), (*rows, *table))
+        elif log.repetition == "ordered":
+            arguments = *rows, *table, self.trie.arrays, log.candidates, log.records
+            self.record_count = _merge_ordered_rows(len(tile), arguments)
         else:
-            _append_rows(tile, entries, self._records[self.record_count :], *trie)
-            self.record_count += len(entries)
+            self._update_index(count)
+            arguments = *rows, *table, self.trie.arrays, self._hashes, self._index
+            self.record_count = self._indexed_count = _merge_unordered_rows(len(tile), arguments)
 
-    def add_records(self, tile: Words, rows: NDArray[np.intp]) -> None:
-        """Append these `rows` of `tile`, which has their histories too."""
-        self._records[self.record_count : self.record_count + len(rows)] = tile.T[rows]
-        self.record_count += len(rows)
+    def add_records(self, tile: Words, count: int) -> None:
+        """Append the first `count` rows of `tile`, which has their histories too."""
+        start, self.record_count = self.record_count, self.record_count + count
+        self._records[start : self.record_count] = tile[:, :count].T
+        _hash_keys(tile, self._hashes[:count])
+        log_start = self.log.add_rows(self._hashes[:count])
+        self.log.records[log_start : log_start + count] = np.arange(start, self.record_count)
 
-    def select_oldest(self, count: int) -> Words:
-        """Return the ascending indices of the `count` records whose last entries are earliest."""
-        if count == self.record_count:
-            return np.arange(count, dtype=np.uint32)
-        entry_indices = np.empty(self.record_count, np.uint32)
-        find_last_entries(self.trie.nodes, self.records, entry_indices)
-        _select_smallest(entry_indices, np.zeros(int(entry_indices.max()) + 1, np.int64), count)
-        return entry_indices[:count]
+    def select_oldest(self, minimum_count: int, maximum_count: int, entry_limit: int) -> Words:
+        """Return the ascending indices of the records whose last entries are earliest.
+
+        Within the limits of their count, those are the records without an entry from `entry_limit`.
+        """
+        indices = self._scratch.get_array("indices", self.record_count, np.uint32)
+        if minimum_count >= self.record_count:
+            _fill_range(indices)
+            return indices
+        find_last_entries(self.trie.nodes, self.records, indices)
+        counts = np.zeros(int(indices.max()) + 1, np.int64)
+        count = _select_smallest(indices, counts, minimum_count, maximum_count, entry_limit)
+        return indices[:count]
 
     def remove_records(self, indices: Words) -> None:
         if len(indices) < self.record_count:
-            _remove_records(self.records, indices)
+            new_indices = self._scratch.get_array("keys", self.record_count, np.uint32)
+            _remove_records(
+                self._records.shape[1], (self.records.reshape(-1), indices, new_indices)
+            )
+            self.log.renumber_records(new_indices)
         else:
-            self.trie = Trie()
+            self.log.drop_rows(self.log.row_count)
         self.record_count -= len(indices)
-        if self._indexed_count:
-            self._index[:], self._indexed_count = 0, 0
+        self.release_index()
 
     def release_index(self) -> None:
         self._index, self._indexed_count = np.zeros(0, np.uint32), 0
+
+    def _allocate_records(self, capacity: int, word_count: int) -> Words:
+        words = self._scratch.get_array("records", capacity * word_count, np.uint32)
+        return words.reshape(capacity, word_count)
 
     def _update_index(self, added_count: int) -> None:
         count = self.record_count + added_count
@@ -112,11 +135,12 @@ class MergeTable:
         if self._indexed_count == self.record_count:
             return
         tile, hashes = create_tile(self._records.shape[1]), np.zeros_like(self._hashes)
+        words = self._records.reshape(-1)
         for start in range(self._indexed_count, self.record_count, TILE_ROW_COUNT):
             stop = min(start + TILE_ROW_COUNT, self.record_count)
             gather_records(self._records, np.arange(start, stop, dtype=np.uint32), tile)
             _hash_keys(tile, hashes[: stop - start])
-            _index_records(tile, hashes, self._index, self._records, start, stop)
+            _index_records(len(tile), tile.reshape(-1), hashes, self._index, words, start, stop)
 
 
 @define_kernel
@@ -133,16 +157,6 @@ def _hash_keys(tile: Words, hashes: NDArray[np.uint64]) -> None:
         hashes[row] = state ^ state >> np.uint64(32)
 
 
-@define_kernel
-def _sample_hashes(hashes: NDArray[np.uint64], sample: Words, counts: NDArray[np.int64]) -> None:
-    for value in hashes:
-        if value & np.uint64(_SAMPLE_INTERVAL - 1) == 0:
-            position, fingerprint = value >> np.uint64(64 - _SAMPLE_BITS), np.uint32(value)
-            counts[0] += 1
-            counts[1] += sample[position] == fingerprint
-            sample[position] = fingerprint
-
-
 @define_inline
 def _get_position(index: Words, hash_value: Any) -> Any:
     return (hash_value >> np.uint64(32)) * np.uint64(len(index)) >> np.uint64(32)
@@ -154,22 +168,23 @@ def _get_tag(hash_value: Any) -> Any:
 
 
 @define_inline
-def _has_key(records: Words, record: Any, tile: Words, row: int) -> bool:
-    word = np.uintp(HISTORY_WORD_COUNT)
-    while word < np.uintp(len(tile)):
-        if records[record, word] != tile[word, np.uintp(row)]:
-            return False
-        word += np.uintp(1)
-    return True
+def _has_key(word_count: int, words: Words, record: Any, tile: Words, row: int) -> Any:
+    difference = np.uint32(0)
+    for word in range(HISTORY_WORD_COUNT, word_count):
+        value = tile[np.uintp(word * TILE_STRIDE + row)]
+        difference |= np.uint32(words[np.uintp(record * word_count + word)] ^ value)
+    return difference == 0
 
 
 @define_inline
-def _find_key(index: Words, records: Words, tile: Words, row: int, hash_value: Any) -> Any:
+def _find_key(
+    word_count: int, index: Words, words: Words, tile: Words, row: int, hash_value: Any
+) -> Any:
     """Return the position in `index` of the row's key, or else an empty one for it."""
     position, tag = _get_position(index, hash_value), _get_tag(hash_value)
     while index[position]:
-        record = np.uint32((index[position] & _INDEX_MASK) - 1)
-        if _get_tag(index[position]) == tag and _has_key(records, record, tile, row):
+        record = np.intp(index[position] & _INDEX_MASK) - 1
+        if _get_tag(index[position]) == tag and _has_key(word_count, words, record, tile, row):
             break
         position += np.uint64(1)
         if position == np.uint64(len(index)):
@@ -178,47 +193,46 @@ def _find_key(index: Words, records: Words, tile: Words, row: int, hash_value: A
 
 
 @define_inline
-def _write_record(records: Words, record: Any, tile: Words, row: int) -> None:
-    for word in range(HISTORY_WORD_COUNT):
-        records[record, word] = 0
-    for word in range(HISTORY_WORD_COUNT, len(tile)):
-        records[record, np.uintp(word)] = tile[np.uintp(word), np.uintp(row)]
-
-
-@define_kernel
-def _append_rows(
-    tile: Words, entries: Words, records: Words, nodes: Words, children: Words, counts: Any
+def _write_record(
+    word_count: int, words: Words, record: int, tile: Words, row: int, node: Any
 ) -> None:
-    for row in range(len(entries)):
-        _write_record(records, row, tile, row)
-        extend_history(nodes, children, counts, records, row, entries[row])
+    start_history(words, record * word_count, node)
+    for word in range(HISTORY_WORD_COUNT, word_count):
+        words[np.uintp(record * word_count + word)] = tile[np.uintp(word * TILE_STRIDE + row)]
 
 
-@define_kernel
-def _index_records(
-    tile: Words, hashes: NDArray[np.uint64], index: Words, records: Words, start: int, stop: int
-) -> None:
-    for row in range(stop - start):
-        prefetch_entry(index, _get_position(index, hashes[row + _PREFETCH_DISTANCE]))
-        position = _find_key(index, records, tile, row, hashes[row])
-        index[position] = _get_tag(hashes[row]) | np.uint32(start + row + 1)
+@define_record_kernel
+def _append_rows(word_count: int, arguments: Any) -> int:
+    """Like the two that follow, it returns the new `record_count`."""
+    tile, nodes, row_records, words, record_count = arguments
+    for row in range(len(nodes)):
+        _write_record(word_count, words, record_count + row, tile, row, nodes[row])
+        row_records[row] = record_count + row
+    return int(record_count) + len(nodes)
 
 
-@define_kernel
-def _merge_rows(
-    tile: Words,
-    hashes: NDArray[np.uint64],
-    entries: Words,
-    index: Words,
-    records: Words,
-    record_count: int,
-    nodes: Words,
-    children: Words,
-    counts: Any,
-) -> int:
-    """Return the new `record_count`."""
-    words, word_count = records.reshape(-1), len(tile)
-    for row in range(len(entries)):
+@define_record_kernel
+def _merge_ordered_rows(word_count: int, arguments: Any) -> int:
+    tile, nodes, row_records, words, record_count, trie, candidates, log = arguments
+    for row in range(len(nodes)):
+        prefetch_entry(words, np.intp(log[candidates[row + _PREFETCH_DISTANCE]]) * word_count)
+        record = np.intp(log[candidates[row]])
+        if not (
+            record < record_count
+            and _has_key(word_count, words, record, tile, row)
+            and extend_history(trie, words, record * word_count, nodes[row])
+        ):
+            record = record_count
+            record_count += 1
+            _write_record(word_count, words, record, tile, row, nodes[row])
+        row_records[row] = record
+    return int(record_count)
+
+
+@define_record_kernel
+def _merge_unordered_rows(word_count: int, arguments: Any) -> int:
+    tile, nodes, row_records, words, record_count, trie, hashes, index = arguments
+    for row in range(len(nodes)):
         prefetch_entry(index, _get_position(index, hashes[row + 2 * _PREFETCH_DISTANCE]))
         later = hashes[row + _PREFETCH_DISTANCE]
         position = _get_position(index, later)
@@ -226,24 +240,41 @@ def _merge_rows(
         following = index[min(position + np.uint64(1), np.uint64(len(index) - 1))]
         cell = cell if _get_tag(cell) == _get_tag(later) else following
         prefetch_entry(words, np.intp(cell & _INDEX_MASK) * word_count - 1)
-        position = _find_key(index, records, tile, row, hashes[row])
-        cell, entry = index[position], entries[row]
-        record = np.uint32((cell & _INDEX_MASK) - 1)
-        if not (cell and extend_history(nodes, children, counts, records, record, entry)):
-            record = np.uint32(record_count)
+        position = _find_key(word_count, index, words, tile, row, hashes[row])
+        record = np.intp(index[position] & _INDEX_MASK) - 1
+        if not (record >= 0 and extend_history(trie, words, record * word_count, nodes[row])):
+            record = record_count
             record_count += 1
             index[position] = _get_tag(hashes[row]) | np.uint32(record_count)
-            _write_record(records, record, tile, row)
-            extend_history(nodes, children, counts, records, record, entry)
-    return record_count
+            _write_record(word_count, words, record, tile, row, nodes[row])
+        row_records[row] = record
+    return int(record_count)
 
 
 @define_kernel
-def _select_smallest(values: Words, counts: NDArray[np.int64], count: int) -> None:
-    """Replace the first `count` `values` with the ascending indices of the smallest ones."""
+def _index_records(
+    word_count: int, tile: Words, hashes: Any, index: Words, words: Words, start: int, stop: int
+) -> None:
+    for row in range(stop - start):
+        prefetch_entry(index, _get_position(index, hashes[row + _PREFETCH_DISTANCE]))
+        position = _find_key(word_count, index, words, tile, row, hashes[row])
+        index[position] = _get_tag(hashes[row]) | np.uint32(start + row + 1)
+
+
+@define_kernel
+def _fill_range(indices: Words) -> None:
+    for index in range(len(indices)):
+        indices[index] = index
+
+
+@define_kernel
+def _select_smallest(
+    values: Words, counts: Any, minimum_count: int, maximum_count: int, value_limit: int
+) -> int:
+    """Overwrite `values` with the ascending indices of the smallest, and return their number."""
     for value in values:
         counts[value] += 1
-    limit, tie_count = 0, count
+    limit, tie_count = 0, min(max(counts[:value_limit].sum(), minimum_count), maximum_count)
     while tie_count > counts[limit]:
         tie_count -= counts[limit]
         limit += 1
@@ -254,15 +285,19 @@ def _select_smallest(values: Words, counts: NDArray[np.int64], count: int) -> No
         values[size] = position
         tie_count -= is_tie
         size += np.uintp(is_selected)
+    return int(size)
 
 
-@define_kernel
-def _remove_records(records: Words, indices: Words) -> None:
-    kept_count, position = np.uintp(0), np.uintp(0)
-    for record in range(len(records)):
-        if position < len(indices) and indices[position] == record:
-            position += np.uintp(1)
-        else:
-            for word in range(records.shape[1]):
-                records[kept_count, word] = records[record, word]
-            kept_count += np.uintp(1)
+@define_record_kernel
+def _remove_records(word_count: int, arguments: Any) -> int:
+    words, indices, new_indices = arguments
+    new_indices[:] = 1
+    for record in indices:
+        new_indices[record] = 0
+    kept_count = 0
+    for record in range(len(new_indices)):
+        for word in range(word_count):
+            value = words[np.uintp(record * word_count + word)]
+            words[np.uintp(kept_count * word_count + word)] = value
+        new_indices[record], kept_count = kept_count, kept_count + new_indices[record]
+    return kept_count

@@ -1,5 +1,6 @@
 """Turns records into a `Part`."""
 
+import itertools
 import math
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 from fewround.columns.construction import select_index_dtype
 from fewround.columns.operations import get_values, select_rows
+from fewround.columns.row_loops import find_used_entries
 from fewround.jit import define_kernel
 from fewround.protocol.rows import Column
 from fewround.segments.cells import (
@@ -30,8 +32,7 @@ from fewround.segments.records import (
     create_tile,
     gather_records,
 )
-
-_MIXED = np.uint32(2**32 - 1)
+from fewround.segments.scratch import Scratch
 
 
 def pack_records(
@@ -41,38 +42,42 @@ def pack_records(
     coders: Mapping[str, Coder],
     factor_names: Sequence[str],
     entries: EntryTable,
+    scratch: Scratch,
     check_interrupt: Callable[[], None],
 ) -> Part:
-    """Return the records `indices` as a part. Its cells have the first `factor_names` that fit."""
+    """Return the records `indices` as a part. Its cells have the first `factor_names` that fit.
+
+    Its arrays are in `scratch`.
+    """
     code_counts = {
         name: coder.code_count
         for name in factor_names
         if isinstance(coder := coders[name], DictionaryCoder)
     }
     groups = choose_groups(code_counts, len(indices))
-    keys, is_node_used = np.empty(len(indices), np.uint32), np.zeros(table.trie.node_count, bool)
+    keys = scratch.get_array("keys", len(indices), np.uint32)
+    is_node_used = np.zeros(table.trie.node_count, np.bool_)
     code_count = compute_cell_keys(layout, groups, table.records, indices, is_node_used, keys)
     check_interrupt()
-    slices = order_slots(keys, indices, math.prod(groups[0].values()))
-    del keys
+    slices = order_slots(keys, indices, math.prod(groups[0].values()), scratch)
     node_indices, parents, entry_indices = table.trie.extract_nodes(is_node_used)
     slot_count = len(slices.slot_records)
-    node_dtype = select_index_dtype(len(parents))
-    histories = Histories(
-        tuple(np.empty(slot_count, node_dtype) for _ in range(code_count)), parents, entry_indices
-    )
+    names = itertools.count()
     arrays = {
-        name: [np.empty(slot_count, dtype) for dtype in coder.list_dtypes()]
+        name: [scratch.get_array(next(names), slot_count, dtype) for dtype in coder.list_dtypes()]
         for name, coder in coders.items()
         if not any(name in group for group in groups)
     }
+    dtype = select_index_dtype(len(parents))
+    node_codes = tuple(scratch.get_array(next(names), slot_count, dtype) for _ in range(code_count))
+    histories = Histories(node_codes, parents, entry_indices)
     tile = create_tile(layout.word_count)
     for start in range(0, slot_count, TILE_ROW_COUNT):
         check_interrupt()
         rows = slice(start, start + TILE_ROW_COUNT)
         slot_records = slices.slot_records[rows]
-        gather_records(table.records, slot_records & ~PADDING_BIT, tile)
-        _renumber_nodes(tile, slot_records, node_indices)
+        gather_records(table.records, slot_records, tile)
+        renumber_nodes(tile, slot_records, node_indices)
         for word, codes in enumerate(histories.codes):
             codes[rows] = tile[word, : len(slot_records)]
         for name, column_arrays in arrays.items():
@@ -104,7 +109,7 @@ def _create_group(
     """A code that no cell has gets the values of one that is used."""
     is_used = np.zeros(math.prod(group.values()), np.bool_)
     if group:
-        is_used[used_codes] = True
+        is_used = find_used_entries(np.ascontiguousarray(used_codes).reshape(-1), len(is_used))
     rows = np.where(is_used, np.arange(len(is_used)), is_used.argmax())
     return {
         name: coders[name].decode_column([codes[rows].astype(coders[name].list_dtypes()[0])])
@@ -123,7 +128,7 @@ def _promote_entry_columns(entries: EntryTable, histories: Histories) -> dict[st
             continue
         parents = histories.parents
         if (node_codes != node_codes[parents])[parents != 0].any() or any(
-            _has_other_value(node_codes, first_codes, codes) for codes in histories.codes[1:]
+            has_other_value(node_codes, first_codes, codes) for codes in histories.codes[1:]
         ):
             continue
         by_node = coder.decode_column([node_codes.astype(coder.list_dtypes()[0])])
@@ -135,7 +140,7 @@ def _promote_entry_columns(entries: EntryTable, histories: Histories) -> dict[st
 
 
 @define_kernel
-def _has_other_value(values: Words, first_codes: NDArray[Any], codes: NDArray[Any]) -> bool:
+def has_other_value(values: Words, first_codes: NDArray[Any], codes: NDArray[Any]) -> bool:
     for slot in range(len(codes)):
         if codes[slot] and values[codes[slot]] != values[first_codes[slot]]:
             return True
@@ -143,7 +148,7 @@ def _has_other_value(values: Words, first_codes: NDArray[Any], codes: NDArray[An
 
 
 @define_kernel
-def _renumber_nodes(tile: Words, slot_records: Words, node_indices: Words) -> None:
+def renumber_nodes(tile: Words, slot_records: Words, node_indices: Words) -> None:
     """Move each history's nodes to its first words, and empty the histories of padding slots."""
     for row in range(len(slot_records)):
         mask = np.uint32(0 if slot_records[row] >= PADDING_BIT else 2**32 - 1)

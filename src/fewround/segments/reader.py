@@ -37,9 +37,9 @@ def iterate_merged_batches(
         entry_names = [n for n in names if segment.roles[n] == "entry" and not part.has_column(n)]
         entry_columns = {name: segment.entries.columns[name] for name in entry_names}
         classes = _classify_entries(list(entry_columns.values()), is_entry_selected)
-        for slices in _iterate_slice_ranges(part):
+        for slices in iterate_slice_ranges(part):
             counts = part.histories.sum_by_slot(multiplicities, slices.first_slot, slices.stop_slot)
-            for slots, entries, weights in _split_slots(
+            for slots, entries, weights in split_slots(
                 part.histories, slices.first_slot, counts, classes if entry_names else None
             ):
                 columns = {}
@@ -125,7 +125,7 @@ class SliceRange:
         return np.repeat(part.partition_codes, np.diff(limits))
 
 
-def _iterate_slice_ranges(part: Part) -> Iterator[SliceRange]:
+def iterate_slice_ranges(part: Part) -> Iterator[SliceRange]:
     stop_slots = np.cumsum(part.heights, dtype=np.int64) * LANE_COUNT
     start, first_slot = 0, 0
     while start < len(stop_slots):
@@ -145,7 +145,7 @@ def _classify_entries(columns: Sequence[Column], is_selected: NDArray[np.bool_])
     return np.where(is_selected, first_entries[classes], -1)
 
 
-def _split_slots(
+def split_slots(
     histories: Histories, first_slot: int, counts: FloatArray, classes: NDArray[np.int64] | None
 ) -> Iterator[tuple[Indices, Indices, FloatArray]]:
     """Yield slots, an entry of their class, and multiplicities. `counts` has each slot's rows."""

@@ -4,23 +4,44 @@ A *tile* has the same words transposed, so that loops over one column are vector
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fewround.columns.row_loops import prefetch_entry, view_bits
-from fewround.jit import define_kernel
+from fewround.jit import define_inline, define_kernel
 from fewround.segments.codes import Codes
 
 HISTORY_WORD_COUNT = 3  # the first words of a record
 WORD_BITS = 32
 TILE_ROW_COUNT = 2**15
+# Without the padding, the words of a row would share one set of the processor's cache.
+TILE_STRIDE = TILE_ROW_COUNT + 16
 _PREFETCH_DISTANCE = 48
+_INDEX_MASK = 2**31 - 1
 _LOOKUP_COUNT = 4  # the columns that `_add_lookups` encodes at once
 
 Words = NDArray[np.uint32]
+
+
+def define_record_kernel(function: Callable[[int, Any], int]) -> Callable[[int, Any], int]:
+    """Compile `function(word_count, arguments)` with unrolled loops for the common word counts."""
+    inlined = define_inline(function)
+
+    def dispatch(word_count: int, arguments: Any) -> int:
+        if word_count == 6:
+            return inlined(6, arguments)
+        if word_count == 8:
+            return inlined(8, arguments)
+        if word_count == 10:
+            return inlined(10, arguments)
+        return inlined(word_count, arguments)
+
+    # The name of its entry in the cache
+    dispatch.__module__, dispatch.__qualname__ = function.__module__, f"{function.__name__}_kernel"
+    return define_kernel(dispatch)
 
 
 class Field(NamedTuple):
@@ -41,7 +62,7 @@ class RecordLayout:
 
     @property
     def word_count(self) -> int:
-        return len(self._used_bits)
+        return max(len(self._used_bits) + len(self._used_bits) % 2, 6)
 
     def allocate_bits(self, columns: Mapping[str, Sequence[Codes]]) -> None:
         requests = [
@@ -133,19 +154,24 @@ def _extract_field(
             output[row] |= np.uint64(words[row] >> shift & mask) << np.uint64(code_shift)
 
 
-@define_kernel
 def gather_records(records: Words, indices: Words, tile: Words) -> None:
-    """Copy the records with these `indices` to the first rows of `tile`."""
-    word_count, words = records.shape[1], records.reshape(-1)
+    """Copy the records with these `indices`, whose highest bit is ignored, to `tile`."""
+    _gather_records(len(tile), (records.reshape(-1), indices, tile.reshape(-1)))
+
+
+@define_record_kernel
+def _gather_records(word_count: int, arguments: Any) -> int:
+    words, indices, tile = arguments
     for row in range(len(indices)):
-        later = np.intp(indices[min(row + _PREFETCH_DISTANCE, len(indices) - 1)]) * word_count
-        prefetch_entry(words, later)
-        prefetch_entry(words, later + word_count - 1)
-        record = indices[row]
+        later = indices[np.uintp(min(row + _PREFETCH_DISTANCE, len(indices) - 1))] & _INDEX_MASK
+        prefetch_entry(words, later * word_count)
+        if word_count != 8:  # then a record may span two cache lines
+            prefetch_entry(words, later * word_count + word_count - 1)
+        first = (indices[row] & _INDEX_MASK) * word_count
         for word in range(word_count):
-            tile[word, row] = records[record, word]
+            tile[np.uintp(word * TILE_STRIDE + row)] = words[np.uintp(first + word)]
+    return 0
 
 
 def create_tile(word_count: int) -> Words:
-    # Without the padding, the words of a row would share one set of the processor's cache.
-    return np.empty((word_count, TILE_ROW_COUNT + 16), np.uint32)
+    return np.empty((word_count, TILE_STRIDE), np.uint32)

@@ -2,14 +2,13 @@
 
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fewround.columns.operations import NUMERIC_KINDS, TIME_KINDS, get_values, is_entirely_null
 from fewround.protocol.rows import Column
-from fewround.segments.format import Role, SegmentHints
+from fewround.segments.format import ColumnPlan, Role, SegmentHints
 
 SAMPLE_ROW_COUNT = 2**16
 _MAXIMUM_DICTIONARY_SIZE = 4096  # of numbers in the sample
@@ -20,18 +19,6 @@ _MINIMUM_IDENTIFIER_COUNT = 2048
 _MAXIMUM_KEY_BYTES = 40  # of a table that is packed whole; a wider one packs its hinted columns
 _PERIOD_NAME = re.compile("month|period|year|quarter|date|week|day|time|snapshot", re.IGNORECASE)
 _PERIOD_VALUE = re.compile(r"(19|20)\d\d($|[-_/. ]?[QqMmWw]?\d)")
-
-
-@dataclass
-class ColumnPlan:
-    roles: dict[str, Role] = field(default_factory=dict)
-    dictionary_names: set[str] = field(default_factory=set)  # the keys that get a dictionary
-    factor_names: list[str] = field(default_factory=list)  # for the cells, by descending priority
-    measure_names: set[str] = field(default_factory=set)  # the entry columns that vary in a period
-    period_names: list[str] = field(default_factory=list)  # those that are constant in a source
-
-    def list_names(self, *roles: Role) -> list[str]:
-        return [name for name, role in self.roles.items() if role in roles]
 
 
 class _Sample:

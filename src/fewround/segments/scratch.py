@@ -21,3 +21,17 @@ def allocate_untouched(length: int, dtype: DTypeLike) -> NDArray[Any]:
         with suppress(OSError):  # the kernel has no transparent huge pages
             mapping.madvise(mmap.MADV_HUGEPAGE)
     return np.frombuffer(mapping, dtype, length)
+
+
+class Scratch:
+    """Buffers that parts, and builders that do not overlap in time, use one after another."""
+
+    def __init__(self) -> None:
+        self._buffers: dict[object, NDArray[np.uint8]] = {}
+
+    def get_array(self, name: object, length: int, dtype: DTypeLike) -> NDArray[Any]:
+        """Return an uninitialized array, which overwrites the previous one of this `name`."""
+        byte_count = length * np.dtype(dtype).itemsize
+        if name not in self._buffers or len(self._buffers[name]) < byte_count:
+            self._buffers[name] = allocate_untouched(2 * byte_count, np.uint8)
+        return self._buffers[name][:byte_count].view(dtype)
