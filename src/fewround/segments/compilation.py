@@ -14,6 +14,7 @@ def compile_merging() -> None:
     table = merging.MergeTable(8, 6, Scratch())
     tile = records.create_tile(6)
     tile[:] = 0
+    table.trie.reserve_nodes(2**10)
     nodes = table.trie.add_entries(np.zeros(1, np.uint32), np.ones(1, np.int64))
     for repetition in ("none", "ordered", "unordered", "none"):
         table.log.repetition = repetition

@@ -114,7 +114,7 @@ def start_history(words: Words, first_word: int, node: Any) -> None:
 
 
 @define_inline
-def extend_history(trie: Any, words: Words, first_word: int, node: Any) -> Any:
+def extend_history(trie: Any, words: Words, first_word: Any, node: Any) -> Any:
     """Return whether a `node` from `Trie.add_entries` was added to the history of a record."""
     offset = (node >= IRREGULAR_BIT) * (1 + (words[np.uintp(first_word + 1)] != 0))
     word, child = np.uintp(first_word + offset), np.uint32(node & ~IRREGULAR_BIT)

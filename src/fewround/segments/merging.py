@@ -78,8 +78,8 @@ class MergeTable:
         if log.repetition == "none":
             self.record_count = _append_rows(len(tile), (*rows, *table))
         elif log.repetition == "ordered":
-            arguments = *rows, *table, self.trie.arrays, log.candidates, log.records
-            self.record_count = _merge_ordered_rows(len(tile), arguments)
+            lookup = self.trie.arrays, log.candidates, log.records
+            self.record_count = _merge_ordered_rows(len(tile), (*rows, *table, *lookup))
         else:
             self._update_index(count)
             arguments = *rows, *table, self.trie.arrays, self._hashes, self._index
