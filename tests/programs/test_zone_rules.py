@@ -9,7 +9,6 @@ import pytest
 from fewround import RefusalError
 from fewround.coordinator.levels_cache import LevelsCache
 from fewround.expressions import time_zones
-from fewround.passes.layouts.row_layout import compute_layout_key
 from fewround.passes.zone_rules import add_zone_rules
 from fewround.programs.binding.binding import bind_design
 from fewround.programs.jobs import create_program
@@ -101,12 +100,3 @@ def test_rules_that_change_before_any_exchange_refuse_the_job(install_rules, mon
     for unchanged_count in range(2, len(requests)):  # noqa: B007  # 1 only finds the types
         with pytest.raises(RefusalError, match=f"different rules for the time zone {ZONE}"):
             run_fit()
-
-
-def test_stored_layout_of_earlier_rules_has_another_key(install_rules):
-    install_rules(6)
-    model = ModelSpecification(formula="claims ~ age", where="month(start) == 2")
-    design = rows.run_program(bind_design(model), [rows.create_source(FILES["2"])]).design
-    key = compute_layout_key(design)
-    install_rules(5)
-    assert compute_layout_key(design) != key

@@ -19,8 +19,8 @@ def compile_merging() -> None:
     for repetition in ("none", "ordered", "unordered", "none"):
         table.log.repetition = repetition
         table.add_rows(tile, nodes)
-    table.remove_records(table.select_oldest(1, 1, 0))
-    table.select_oldest(8, 8, 0)
+    table.remove_records(table.select_records(1, 1, 0))
+    table.select_records(8, 8, 0)
 
 
 def compile_packing() -> None:

@@ -51,6 +51,12 @@ class EntryTable:
     def get_codes(self, name: str) -> Words:
         return self._keys[: self.entry_count, 1 + list(self.coders).index(name)]
 
+    def find_source_start(self, row: int) -> int:
+        """Return the first entry of the source that has this `row` of the segment."""
+        sources = self._keys[: self.entry_count, 0]
+        entry = np.searchsorted(np.cumsum(self._row_counts[: self.entry_count]), row)
+        return int(np.searchsorted(sources, sources[min(entry, self.entry_count - 1)]))
+
     def add_rows(
         self, columns: Mapping[str, Column], first_source: int, row_counts: Sequence[int]
     ) -> RowEntries:

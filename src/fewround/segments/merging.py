@@ -93,10 +93,11 @@ class MergeTable:
         log_start = self.log.add_rows(self._hashes[:count])
         self.log.records[log_start : log_start + count] = np.arange(start, self.record_count)
 
-    def select_oldest(self, minimum_count: int, maximum_count: int, entry_limit: int) -> Words:
-        """Return the ascending indices of the records whose last entries are earliest.
+    def select_records(self, minimum_count: int, maximum_count: int, entry_limit: int) -> Words:
+        """Return the ascending indices of the records to pack next.
 
-        Within the limits of their count, those are the records without an entry from `entry_limit`.
+        Those are the oldest ones without an entry from `entry_limit`. If they are too few, a
+        period exceeds the table. Then the newest records follow, so that the others still merge.
         """
         indices = self._scratch.get_array("indices", self.record_count, np.uint32)
         if minimum_count >= self.record_count:
@@ -104,7 +105,7 @@ class MergeTable:
             return indices
         find_last_entries(self.trie.nodes, self.records, indices)
         counts = np.zeros(int(indices.max()) + 1, np.int64)
-        count = _select_smallest(indices, counts, minimum_count, maximum_count, entry_limit)
+        count = _select_records(indices, counts, minimum_count, maximum_count, entry_limit)
         return indices[:count]
 
     def remove_records(self, indices: Words) -> None:
@@ -268,20 +269,24 @@ def _fill_range(indices: Words) -> None:
 
 
 @define_kernel
-def _select_smallest(
+def _select_records(
     values: Words, counts: Any, minimum_count: int, maximum_count: int, value_limit: int
 ) -> int:
-    """Overwrite `values` with the ascending indices of the smallest, and return their number."""
+    """Overwrite `values` with the result of `select_records`, and return its length."""
     for value in values:
         counts[value] += 1
-    limit, tie_count = 0, min(max(counts[:value_limit].sum(), minimum_count), maximum_count)
+    old_count = min(counts[:value_limit].sum(), maximum_count)
+    limit, tie_count = 0, old_count
     while tie_count > counts[limit]:
         tie_count -= counts[limit]
         limit += 1
+    skipped_count = len(values) - max(old_count, minimum_count)  # of the others, from the start
     size = np.uintp(0)
     for position in range(len(values)):
         is_tie = (values[position] == limit) & (tie_count > 0)
-        is_selected = (values[position] < limit) | is_tie
+        is_old = (values[position] < limit) | is_tie
+        is_selected = is_old | (skipped_count <= 0)
+        skipped_count -= not is_old
         values[size] = position
         tie_count -= is_tie
         size += np.uintp(is_selected)

@@ -76,8 +76,7 @@ class Packer:
         self._parts: list[Raw] = []
         self._packed_count = 0
         self._period: tuple[int, ...] = ()
-        # The first row and the first entry of the previous period, and of the current one
-        self._period_starts = (0, 0), (0, 0)
+        self._period_starts = 0, 0  # the first rows of the previous and of the current period
 
     @property
     def merged_row_count(self) -> int:
@@ -96,7 +95,7 @@ class Packer:
 
     def add_batch(self, batch: Batch) -> None:
         self._check_columns(batch.column_names, batch.columns, list(self._plan.roles))
-        ranges, first_entry = batch.list_ranges(), self._entries.entry_count
+        ranges = batch.list_ranges()
         first_source, first_offset = self._add_sources(ranges)
         self._sparse.add_chunk(
             extract_sparse_rows(batch, self._plan.roles, first_source, first_offset)
@@ -106,7 +105,7 @@ class Packer:
         period = tuple(int(self._entries.get_codes(name)[-1]) for name in self._plan.period_names)
         if period != self._period:
             self._period = period
-            self._period_starts = self._period_starts[1], (self.row_count, first_entry)
+            self._period_starts = self._period_starts[1], self.row_count
         self._add_rows(batch.columns, entries)
 
     def add_segment(self, segment: Segment, is_selected: NDArray[np.bool_]) -> None:
@@ -225,12 +224,17 @@ class Packer:
     def _make_room(self, may_be_continued: bool = False) -> None:
         """Pack the oldest records if the table is full, or if no later row will match them."""
         self._settings.check_interrupt()
-        table, (first_row, first_entry) = self._table, self._period_starts[0]
+        table, has_periods = self._table, bool(self._plan.period_names)
+        recent_count = self.row_count - self._period_starts[0] if has_periods else 0
         while table.record_count + TILE_ROW_COUNT > table.capacity:
-            self._write_part(self._part_size // 3, self._part_size, first_entry)
-        if may_be_continued or (table.is_merging and not self._plan.period_names):
+            distance = table.log.mean_distance * 5 // 4 or recent_count
+            entry_limit = self._entries.find_source_start(self.row_count - distance)
+            is_known = distance and not may_be_continued
+            self._write_part(
+                self._part_size // 3, self._part_size, entry_limit if is_known else None
+            )
+        if may_be_continued or (table.is_merging and not has_periods):
             return
-        recent_count = self.row_count - first_row if self._plan.period_names else 0
         if (old_count := table.record_count - recent_count) >= self._part_size:
             count = min(old_count, self._part_size + TILE_ROW_COUNT)
             self._write_part(count, count)
@@ -240,9 +244,12 @@ class Packer:
             count = record_count // -(-record_count // (self._part_size + TILE_ROW_COUNT))
             self._write_part(count, count)
 
-    def _write_part(self, minimum_count: int, maximum_count: int, entry_limit: int = 0) -> None:
-        """See `MergeTable.select_oldest`."""
-        indices = self._table.select_oldest(minimum_count, maximum_count, entry_limit)
+    def _write_part(
+        self, minimum_count: int, maximum_count: int, entry_limit: int | None = None
+    ) -> None:
+        """See `MergeTable.select_records`."""
+        entry_limit = self._entries.entry_count if entry_limit is None else entry_limit
+        indices = self._table.select_records(minimum_count, maximum_count, entry_limit)
         part = pack_records(
             self._table,
             indices,

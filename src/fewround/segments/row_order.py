@@ -26,7 +26,8 @@ _MINIMUM_ANCHOR_COUNT = 64  # for a decision
 _MINIMUM_REPEATED_SHARE = 0.3
 _MAXIMUM_UNEXPECTED_SHARE = 0.02  # of the repeated anchors; each may cost an interval's merges
 _INITIAL_LOG_SIZE = 2**21
-_CURSOR, _MISSES, _ANCHORS, _REPEATED, _UNEXPECTED, _DISTANCE = range(6)  # in `RowLog._state`
+# The items of `RowLog._state`
+_CURSOR, _MISSES, _ANCHORS, _REPEATED, _UNEXPECTED, _DISTANCE, _DISTANCE_SUM = range(7)
 
 
 class RowLog:
@@ -36,13 +37,14 @@ class RowLog:
         self.repetition: Repetition = "unordered"
         self.records: Words = scratch.get_array("log records", capacity + TILE_ROW_COUNT, np.uint32)
         self.row_count = 0
+        self.mean_distance = 0  # in rows, of the latest rows that repeated
         self.candidates = np.zeros(TILE_ROW_COUNT + _WINDOW_SIZE, np.uint32)  # positions in the log
         self._hashes = scratch.get_array("log hashes", len(self.records) + _WINDOW_SIZE, np.uint16)
         self._capacity = capacity
         self._size_limit = min(_INITIAL_LOG_SIZE, capacity)
         self._dropped_count = 0
         self._anchors = np.zeros((2**_ANCHOR_BITS, 2), np.uint32)  # a fingerprint and a position
-        self._state = np.zeros(6, np.int64)
+        self._state = np.zeros(7, np.int64)
 
     def add_rows(self, hashes: NDArray[np.uint64]) -> int:
         """Set `candidates` and `repetition`. Return where the caller must write the `records`."""
@@ -60,7 +62,9 @@ class RowLog:
             self.repetition = "ordered" if is_ordered else "unordered"
             if repeated_count < _MINIMUM_REPEATED_SHARE * anchor_count:
                 self.repetition = "none"
-            state[_ANCHORS : _UNEXPECTED + 1] = 0
+            else:
+                self.mean_distance = int(state[_DISTANCE_SUM]) // repeated_count
+            state[[_ANCHORS, _REPEATED, _UNEXPECTED, _DISTANCE_SUM]] = 0
         return start
 
     def renumber_records(self, new_indices: Words) -> None:
@@ -121,6 +125,7 @@ def _predict_rows(
             if anchor[0] == fingerprint:
                 distance = np.intp(np.uint32(number - anchor[1]))
                 state[_REPEATED] += 1
+                state[_DISTANCE_SUM] += distance
                 state[_DISTANCE] = max(state[_DISTANCE], distance)
                 if candidate != start + row - distance:
                     state[_UNEXPECTED] += 1
