@@ -116,6 +116,21 @@ def draw_sample(design, sampling, source):
     return sampler.create_sample()
 
 
+def answer_types(program, sources):
+    """Return `program` with its column types from a commit, so that no source counts their rows."""
+    tables = [table for source in sources for table in getattr(source, "sources", [source])]
+    aggregate = None
+    while True:
+        try:
+            exchange = program.send(aggregate)
+        except StopIteration as stop:
+            return stop.value
+        if isinstance(exchange.request, ColumnTypesRequest):
+            aggregate = merge_aggregates([compute_reply(exchange.request, x) for x in tables])
+        else:
+            aggregate = yield exchange
+
+
 def run_program(program, sources, exchanges=None):
     """Return the program's value, a `Result` as JSON. Append each `Exchange` to `exchanges`.
 

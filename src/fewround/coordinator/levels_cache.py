@@ -4,8 +4,8 @@ A snapshot is immutable, so a formula whose inputs have all been validated needs
 """
 
 from fewround.lru import LruCache
+from fewround.passes.binding.level_entries import join_entries, list_entry_keys, split_result
 from fewround.passes.binding.levels import LevelsRequest, LevelsResult
-from fewround.passes.binding.stored_levels import join_entries, list_entry_keys, split_result
 from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import Aggregate, pack_result, unpack_result
 from fewround.protocol.datasets import Snapshot

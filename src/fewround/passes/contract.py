@@ -18,9 +18,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.design.selection import ColumnPlan
 from fewround.model.sketch import SketchKey
+from fewround.passes.segment_hints import create_design_hints, list_expressions, list_required_names
 from fewround.passes.shared_cache import SharedCache
-from fewround.protocol.aggregate import Aggregate, Result
+from fewround.protocol.aggregate import Aggregate, Result, pack_result
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.rows import Batch, RowSource
@@ -97,6 +99,13 @@ class SegmentRequest(Request[Result], frozen=True):
         """
         raise NotImplementedError
 
+    def read_segments(
+        self, selections: Sequence[SegmentSelection], check_interrupt: Callable[[], None]
+    ) -> Aggregate:
+        """Return the packed result of `selections`. It may replace `add_segments`."""
+        self.add_segments(result := self.create_result(), selections, check_interrupt)
+        return pack_result(result)
+
 
 def get_segment_hints(request: Request[Any]) -> SegmentHints | None:
     """Return None unless a worker offers segments to `request`."""
@@ -110,6 +119,17 @@ class BatchRequest(SegmentRequest[Result], Generic[Result, Rows], frozen=True):
 
     def add_batch(self, result: Result, batch: Rows) -> None:
         raise NotImplementedError
+
+    def get_selecting_design(self) -> Design | None:
+        """Return a design if the pass ignores the order of the rows, and all that it excludes.
+
+        If that design reads only rows of a segment's sparse table, the batches have no others.
+        """
+        return None
+
+    def get_segment_hints(self) -> SegmentHints | None:
+        design = self.get_selecting_design()
+        return create_design_hints(design) if design and list_required_names(design.roles) else None
 
     @contextmanager
     def accumulate(self, result: Result, row_count: int) -> Iterator[Callable[[Rows], None]]:
@@ -152,6 +172,12 @@ class DesignRequest(BatchRequest[Result, EncodedBatch], frozen=True):
     """A pass over the selected rows of a bound design, in batches that are not empty."""
 
     design: Design
+
+    def get_selecting_design(self) -> Design | None:
+        return self.design if self.uses_column_cache else None
+
+    def list_columns(self) -> Sequence[str]:
+        return ColumnPlan(self.design.roles, list_expressions(self.design)).names
 
     @property
     def keeps_zero_rows(self) -> bool:

@@ -14,6 +14,7 @@ from fewround.passes.inference.cluster_sketch import read_sketch_key
 from fewround.passes.pilot.sampling import SampleRequest
 from fewround.passes.pilot.tails import list_heavy_variables
 from fewround.passes.row_cache import RowCache
+from fewround.passes.sparse_rows import find_required_rows
 from fewround.passes.stored_results import BlockRequest, run_block_request
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates, pack_result
 from fewround.protocol.exchange import Request
@@ -39,14 +40,11 @@ def run_request(
         with np.errstate(all="ignore"):
             if isinstance(request, BlockRequest):
                 aggregate = run_block_request(request, source)
-            elif isinstance(request, ColumnRequest):
-                request = request.bind_key(get_key)
-                read_files = partial(_read_columns, request, merges_blocks=request.merges_blocks)
-                aggregate = _read_segments(request, source, cache, read_files)
             else:
-                assert isinstance(request, DesignRequest)
-                read_files = partial(_read_encoded_rows, request)
-                aggregate = _read_segments(request, source, cache, read_files)
+                if isinstance(request, ColumnRequest):
+                    request = request.bind_key(get_key)
+                assert isinstance(request, ColumnRequest | DesignRequest)
+                aggregate = _read_rows(request, source, cache)
     except RefusalError as error:
         reason = error.reason
         terms = reason.terms or [""]
@@ -54,6 +52,35 @@ def run_request(
     if aggregate.errors or not aggregate.is_finite():
         return Aggregate(errors=aggregate.errors or [_OVERFLOW])
     return aggregate
+
+
+def _read_rows(
+    request: ColumnRequest[Any] | DesignRequest[Any], source: RowSource, cache: RowCache
+) -> Aggregate:
+    """Read the sparse table, the sample of the segments or the segments, and else the files."""
+    if isinstance(request, ColumnRequest):
+        read_files = partial(_read_columns, request, merges_blocks=request.merges_blocks)
+    else:
+        read_files = partial(_read_encoded_rows, request)
+    design = request.get_selecting_design()
+    if design and (rows := find_required_rows(source, design.roles, request.list_columns() or ())):
+        with suppress(RefusalError):
+            if not (aggregate := read_files(rows, cache.get_required_cache(rows))).errors:
+                return aggregate
+        return read_files(source, cache)
+    if isinstance(request, SampleRequest) and request.sampling:
+        if sample := cache.load_segment_sample(source, request.design, request.sampling):
+            request.add_sample(result := request.create_result(), sample, source.check_interrupt)
+            aggregates = [pack_result(result)]
+            if request.reads_all_rows or request.thinned_share:
+                read_files = partial(_read_encoded_rows, request, adds_sample=False)
+                aggregates.append(_read_segments(request, source, cache, read_files))
+            return aggregates[-1] if aggregates[-1].errors else merge_aggregates(aggregates)
+        return read_files(source, cache)
+    # Only a heavy-tailed fit reads its sample again after a pass without one.
+    if isinstance(request, DesignRequest) and not list_heavy_variables(request.design):
+        cache.discard_sample()
+    return _read_segments(request, source, cache, read_files)
 
 
 def _read_segments(
@@ -68,10 +95,7 @@ def _read_segments(
     selections, others = split_rows(source, request.can_use_segment)
     if selections:
         with suppress(RefusalError):
-            request.add_segments(
-                result := request.create_result(), selections, source.check_interrupt
-            )
-            if not (aggregate := pack_result(result)).errors:
+            if not (aggregate := request.read_segments(selections, source.check_interrupt)).errors:
                 if not others.row_count:
                     return aggregate
                 rest = read_files(others, cache.get_part_cache(others))
@@ -104,23 +128,24 @@ def _read_columns(
 
 
 def _read_encoded_rows(
-    request: DesignRequest[Any], source: RowSource, cache: RowCache
+    request: DesignRequest[Any], source: RowSource, cache: RowCache, adds_sample: bool = True
 ) -> Aggregate:
     result, design = request.create_result(), request.design
     if not isinstance(request, SampleRequest) or request.sampling is None:
-        # Only a heavy-tailed fit reads its sample again after a pass without one.
-        if cache.sample and not list_heavy_variables(design):
-            cache.discard_sample()
         with request.accumulate(result, source.row_count) as add_batch:
             for _, batch in cache.iterate_encoded_batches(source, design, request.keeps_zero_rows):
                 add_batch(batch)
         return pack_result(result)
     if request.reads_all_rows:
         with request.accumulate(result, source.row_count) as add_batch:
-            sample = cache.load_sample(source, design, request.sampling, add_batch)
-    else:
+            if adds_sample:
+                cache.load_sample(source, design, request.sampling, add_batch)
+            else:
+                for _, batch in cache.iterate_encoded_batches(source, design):
+                    add_batch(batch)
+    if adds_sample:
         sample = cache.load_sample(source, design, request.sampling)
-    request.add_sample(result, sample, source.check_interrupt)
+        request.add_sample(result, sample, source.check_interrupt)
     if share := request.thinned_share:
         batches = cache.iterate_thinned_rows(source, design, request.sampling, share)
         request.add_thinned_rows(result, batches)

@@ -12,9 +12,11 @@ from fewround.passes.binding.column_types import (
     ColumnTypesRequest,
     FileDefinitionsRequest,
 )
-from fewround.passes.binding.levels import LevelsRequest, MomentsRequest
+from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.binding.quantiles import DistinctValuesRequest, WindowCountsRequest
+from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.passes.binding.stored_levels import StoredLevelsRequest
+from fewround.passes.binding.totals import LevelTotalsRequest, MomentsRequest
 from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.passes.inference.cluster_sketch import SketchRequest, TaskCountRequest
 from fewround.passes.inference.clusters import (
@@ -63,6 +65,7 @@ AnyRequest = (
     | ImpactRangeRequest
     | ImpactRequest
     | LevelsRequest
+    | LevelTotalsRequest
     | LikelihoodRequest
     | LoadRequest
     | MomentsRequest
@@ -76,6 +79,7 @@ AnyRequest = (
     | ScoreProductsRequest
     | ExpressionSumsRequest
     | ScoreRangeRequest
+    | SegmentLevelsRequest
     | SeparationRequest
     | ShapeRequest
     | SketchRequest

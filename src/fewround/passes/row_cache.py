@@ -4,15 +4,18 @@ import threading
 import weakref
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from dataclasses import replace
+from functools import partial
 from itertools import chain, pairwise
 from typing import ClassVar, cast
 
+from fewround.errors import RefusalError
 from fewround.model.design.deferred_columns import list_stored_columns
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder, compute_row_limit, has_large_slices, slice_batch
 from fewround.model.design.selection import restrict_column_types
+from fewround.passes.contract import split_rows
 from fewround.passes.pilot.drawn_rows import compute_seed
-from fewround.passes.pilot.sampling import Sample, Sampler, Sampling, WeightedBatch
+from fewround.passes.pilot.sampling import Sample, Sampler, Sampling, WeightedBatch, join_samples
 from fewround.passes.pilot.stored_rows import HEAD_INTERVAL
 from fewround.passes.pilot.stored_sample import (
     StoredPart,
@@ -22,7 +25,9 @@ from fewround.passes.pilot.stored_sample import (
 )
 from fewround.passes.pilot.tails import list_heavy_variables
 from fewround.passes.pilot.thinning import iterate_runs
+from fewround.passes.segment_sample import can_sample_segment, draw_segment_sample
 from fewround.passes.shared_cache import SharedCache, compute_key
+from fewround.passes.sparse_rows import RequiredRows
 from fewround.passes.stored_results import BlockSource
 from fewround.protocol.rows import Batch, ConditionMasks, RowSource
 from fewround.storage.disk_cache import DiskCache
@@ -52,6 +57,7 @@ class RowCache:
         self.disk_cache = disk_cache if disk_cache and disk_cache.is_enabled else None
         self.sample_key: Hashable = None
         self.sample: Sample | None = None
+        self._segment_sample: tuple[Hashable, Sample] | None = None
         self._masks: dict[tuple[str, int, int], ConditionMasks] = {}
         self._encoded_rows: dict[Hashable, _EncodedRows] = {}
         self._part_caches: dict[Hashable, RowCache] = {}
@@ -60,6 +66,31 @@ class RowCache:
         """Return the cache of `part`, which has the rows that `split_rows` found in no segment."""
         ranges = tuple(cast(BlockSource, part).ranges)
         return self._part_caches.setdefault(ranges, RowCache(self.shared, self.disk_cache))
+
+    def get_required_cache(self, rows: RequiredRows) -> "RowCache":
+        return self._part_caches.setdefault(("required", rows.key), RowCache())
+
+    def load_segment_sample(
+        self, source: RowSource, design: Design, sampling: Sampling
+    ) -> Sample | None:
+        """Return the sample of all rows, or None if `load_sample` must draw it from the files."""
+        key = get_encoding_key(design), sampling
+        if self._segment_sample and self._segment_sample[0] == key:
+            return self._segment_sample[1]
+        if self.sample and self.sample_key == key:  # the segments are newer than the job
+            return None
+        selections, others = split_rows(source, partial(can_sample_segment, design))
+        if not selections:
+            return None
+        try:
+            sample = draw_segment_sample(design, sampling, selections, source.check_interrupt)
+        except RefusalError:
+            return None
+        if others.row_count:
+            other_sample = self.get_part_cache(others).load_sample(others, design, sampling)
+            sample = join_samples(sample, other_sample)
+        self._segment_sample = key, sample
+        return sample
 
     def iterate_batches(
         self, source: RowSource, column_names: Sequence[str], merges_blocks: bool = True
@@ -107,7 +138,7 @@ class RowCache:
         """`add_batch` receives every batch. A missing sample is drawn meanwhile."""
         key = get_encoding_key(design), sampling
         if self.sample is None or key != self.sample_key:
-            self.discard_sample()
+            self.sample = None
             if parts := self._find_stored_parts(source, design, sampling):
                 sampler = Sampler(design, sampling, source.row_count)
                 add_stored_rows(sampler, parts, design, sampling.pooled_row_count)
@@ -133,7 +164,9 @@ class RowCache:
         return iterate_runs(design, batches, sample, share, self.shared or SharedCache(0))
 
     def discard_sample(self) -> None:
-        self.sample_key = self.sample = None
+        self.sample_key = self.sample = self._segment_sample = None
+        for cache in self._part_caches.values():
+            cache.discard_sample()
 
     def _encode_batches(
         self, source: RowSource, encoder: Encoder, keeps_zero_rows: bool = False

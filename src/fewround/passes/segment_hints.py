@@ -19,6 +19,11 @@ from fewround.segments.format import SegmentHints
 _DEFAULT_COLUMNS = Column("integer", np.zeros(1, np.uint8)), create_null_column(1)
 
 
+def list_expressions(design: Design) -> list[Expression]:
+    """Return those of the factors and of the variables."""
+    return [x.expression for x in design.factors] + [x.expression for x in design.variables]
+
+
 def create_design_hints(design: Design) -> SegmentHints:
     factors, numbers = (
         [x.expression for x in items] for items in (design.factors, design.variables)
@@ -30,7 +35,7 @@ def create_hints(
     roles: Roles, factors: Iterable[Expression], numbers: Iterable[Expression]
 ) -> SegmentHints:
     """Return the hints of a pass that evaluates `roles`, `factors` and `numbers`."""
-    required = {name for x in iterate_requirements(roles) for name in _list_sparse_candidates(x)}
+    required = list_required_names(roles)
     factor_names = {*list_columns(*factors), *(_list_names(roles.where) - required)}
     number_names = set(list_columns(*numbers))
     measure_names = _list_names(roles.exposure, roles.offset, roles.weights, *roles.multipliers)
@@ -40,6 +45,11 @@ def create_hints(
         response_names=frozenset(_list_names(roles.response) | required),
         numeric_names=frozenset(number_names - factor_names),
     )
+
+
+def list_required_names(roles: Roles) -> set[str]:
+    """Return the columns whose sparse table may have every row that `roles` read."""
+    return {name for x in iterate_requirements(roles) for name in _list_sparse_candidates(x)}
 
 
 def iterate_requirements(roles: Roles) -> Iterator[Expression]:

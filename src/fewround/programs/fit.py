@@ -39,7 +39,11 @@ from fewround.programs.newton.rounds import Convergence, run_rounds
 from fewround.programs.newton.shape import estimate_shape
 from fewround.programs.pilot.partial_score import correct_pilot
 from fewround.programs.pilot.pilot import Pilot, adapt_settings, find_pilot, fits_in_summary
-from fewround.programs.pilot.sampling_interval import choose_quorum_share, choose_sampling
+from fewround.programs.pilot.sampling_interval import (
+    choose_quorum_share,
+    choose_sampling,
+    limit_segment_rows,
+)
 from fewround.programs.pilot.start import check_start, convert_start
 from fewround.programs.pilot.summary import bind_objective
 from fewround.programs.review.metrics import evaluate_holdout
@@ -121,7 +125,7 @@ def fit_design(
     """Run all that follows the binding. A refit shares it, and so has every model option."""
     specification = bound.design.specification
     settings = adapt_settings(settings or Settings(), bound.design, options.order)
-    sampling = choose_sampling(settings, bound.totals.row_count)
+    sampling = limit_segment_rows(choose_sampling(settings, bound.totals.row_count), bound.design)
     design = yield from check_cluster_column(bound.design)
     has_fits = start is None and fits_in_summary(design, sampling, settings)
     objective, summary, doubts = yield from bind_objective(

@@ -19,6 +19,7 @@ from fewround.columns.operations import (
     mark_nan_as_null,
     select_rows,
 )
+from fewround.expressions.monotonicity import is_monotonic
 from fewround.expressions.nodes import Expression, list_columns, resolve_alternatives
 from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Roles
@@ -34,11 +35,6 @@ from fewround.passes.pilot.stored_rows import StoredHead, get_column_name
 from fewround.protocol.rows import Batch, Column
 
 _MAXIMUM_ENTRY_COUNT = 2**12  # of a column whose values are all listed
-# Each is monotonic in one operand while the other is constant, and is defined on an interval.
-_MONOTONIC_OPERATORS = frozenset(
-    {"add", "subtract", "multiply", "divide", "negative", "minimum", "maximum"}
-    | {"round", "floor", "ceil", "sqrt", "exp", "log", "log2", "log10", "log1p"}
-)
 
 
 class BatchStatistics(Struct):
@@ -111,7 +107,7 @@ class BatchStatistics(Struct):
         expression = resolve_alternatives(expression, self.column_names)
         names = list_columns(expression)
         is_complete = self.complete_names.issuperset(names)
-        return len(names) <= 1 and (is_complete or (not is_factor and _is_monotonic(expression)))
+        return len(names) <= 1 and (is_complete or (not is_factor and is_monotonic(expression)))
 
     def _read_columns(self, request: LevelsRequest, columns: dict[str, Column]) -> LevelsResult:
         row_count = max((len(column.values) for column in columns.values()), default=1)
@@ -163,13 +159,3 @@ def _list_entries(column: Column) -> tuple[NDArray[Any], bool] | None:
         return entries, True
     is_number = column.kind in ("integer", "float")
     return (np.array([entries.min(), entries.max()]), False) if is_number else None
-
-
-def _is_monotonic(expression: Expression) -> bool:
-    """`expression` reads one column."""
-    if expression.operator == "column":
-        return True
-    variable, *others = (item for item in expression.arguments if list_columns(item))
-    is_divisor = expression.operator == "divide" and variable is not expression.arguments[0]
-    is_known = expression.operator in _MONOTONIC_OPERATORS and not (others or is_divisor)
-    return is_known and _is_monotonic(variable)

@@ -16,7 +16,9 @@ from fewround.columns.operations import (
     convert_to_labels,
     count_rows,
     find_finite_range,
+    find_nonzero_rows,
     get_entries,
+    get_float_values,
     get_range,
     get_used_entries,
     index_column,
@@ -28,13 +30,15 @@ from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
 from fewround.model.design.design import EncodedBatch, Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import Family, get_family
-from fewround.passes.contract import ColumnRequest, DesignRequest
+from fewround.passes.contract import ColumnRequest
+from fewround.passes.sparse_rows import select_counts
 from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import DataError, FloatArray, Label, Range
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.specification import ModelSpecification
 
 _SAMPLE_ROW_COUNT = 256  # per batch, for `total` and `square_total`, which only centre and scale
+_MERGED_SAMPLE_ROW_COUNT = 2**16  # the same for merged rows, whose batches are few
 _NAMED_LABEL_COUNT = 10
 _INFINITIES = (math.inf, -math.inf)
 
@@ -89,6 +93,22 @@ class RowTotals:
         if not family.has_dispersion_parameter:
             self.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1.0, [batch])
 
+    def add_merged_batch(self, batch: EncodedBatch, family: Family, counts: FloatArray) -> None:
+        """Add each row of `batch` as many times as `counts` says."""
+        from fewround.kernels.likelihood import compute_saturated_log_likelihood
+        from fewround.kernels.selection import select_rows
+        from fewround.passes.encoded_rows import find_informative_rows
+
+        counts = counts * find_informative_rows(batch)
+        self.row_count += int(counts.sum())
+        weights = get_float_values(batch.weights) if batch.weights else None
+        self.weight_total += float(counts.sum() if weights is None else counts @ weights)
+        if not family.has_dispersion_parameter:
+            indices = find_nonzero_rows(batch.response)  # no other row adds to the likelihood
+            if len(indices := indices.repeat(counts[indices].astype(np.int64))):
+                rows = [select_rows(batch, indices)]
+                self.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1.0, rows)
+
 
 @dataclass(slots=True)
 class LevelsResult:
@@ -136,6 +156,14 @@ class LevelsRequest(ColumnRequest[LevelsResult], frozen=True):
                 add_batch(batch)
         return result
 
+    def summarize_merged_batches(self, batches: Iterable[tuple[Batch, FloatArray]]) -> LevelsResult:
+        """Each batch comes with the number of rows that each of its rows stands for."""
+        profiler = _Profiler(self, result := self.create_result())
+        for batch, counts in batches:
+            profiler.add_batch(batch, counts)
+        result.zone_rules.update(list_zone_rules(self.roles))
+        return result
+
     @contextmanager
     def accumulate(self, result: LevelsResult, row_count: int) -> Iterator[Callable[[Batch], None]]:
         yield _Profiler(self, result).add_batch
@@ -167,27 +195,38 @@ class _Profiler:
             self._plans[key] = ColumnPlan(roles, [item.expression for item in inputs]), inputs
         return self._plans[key]
 
-    def add_batch(self, batch: Batch) -> None:
+    def add_batch(self, batch: Batch, counts: FloatArray | None = None) -> None:
         plan, inputs = self._get_plan(batch)
         selection = Selection(batch, plan)
-        self._result.selected_row_count += selection.selected_row_count
-        self._result.excluded_row_count += batch.row_count - selection.selected_row_count
-        self._result.observation_count += selection.row_count
+        row_counts = batch.row_count, selection.selected_row_count, selection.row_count
+        if counts is not None:
+            conditions = Roles(where=plan.roles.where, column_types=plan.roles.column_types)
+            selected = select_counts(counts, Selection(batch, ColumnPlan(conditions, ())))
+            total, counts = counts.sum(), select_counts(counts, selection)
+            row_counts = int(total), int(selected.sum()), int(counts.sum())
+        self._result.selected_row_count += row_counts[1]
+        self._result.excluded_row_count += row_counts[0] - row_counts[1]
+        self._result.observation_count += row_counts[2]
         if selection.row_count:
             if self._family:
                 response, *roles = selection.evaluate_roles(plan.roles, self._family)
                 if response and not selection.errors:
                     rows = EncodedBatch(selection.row_count, (), (), response, *roles)
-                    self._result.totals.add_batch(rows, self._family)
+                    if counts is None:
+                        self._result.totals.add_batch(rows, self._family)
+                    else:
+                        self._result.totals.add_merged_batch(rows, self._family, counts)
             for index, item in enumerate(inputs):
-                self._add_input(selection, index, item)
+                self._add_input(selection, index, item, counts)
         names = self._column_names if selection.selected_row_count else plan.condition_names
         self._result.present_columns.update(name for name in names if name in batch.columns)
         self._result.absent_columns.update(name for name in names if name not in batch.columns)
         if self._family:
             self._result.errors += selection.errors
 
-    def _add_input(self, selection: Selection, index: int, item: Input) -> None:
+    def _add_input(
+        self, selection: Selection, index: int, item: Input, counts: FloatArray | None
+    ) -> None:
         query, summary = self._request.queries[index], self._result.summaries[index]
         if query.level_limit is not None and len(summary.levels) > query.level_limit:
             return
@@ -208,7 +247,7 @@ class _Profiler:
             if query.unknown_labels:
                 _report_unknown_labels(selection, query, index_column(column))
         elif (column := selection.check_number(item, column)) and not selection.errors:
-            self._add_statistics(index, column)
+            self._add_statistics(index, column, counts)
 
     def _add_levels(self, selection: Selection, index: int, item: Input, column: Column) -> None:
         if index in self._oversized:
@@ -248,15 +287,22 @@ class _Profiler:
         names = ", ".join(list_columns(item.expression))
         self._result.errors.append(DataError("limit_exceeded", names, problem))
 
-    def _add_statistics(self, index: int, column: Column) -> None:
+    def _add_statistics(self, index: int, column: Column, counts: FloatArray | None) -> None:
         summary = self._result.summaries[index]
         summary.extremes.extend(*get_range(column))
         row_count = len(column.values)
-        sample = column.values[:: compute_moment_stride(row_count)]
+        stride = compute_moment_stride(row_count)
+        stride = stride if counts is None else row_count // _MERGED_SAMPLE_ROW_COUNT | 1
+        sample = column.values[::stride]
         sample = (sample if column.dictionary is None else column.dictionary[sample]).astype(float)
-        weight = row_count / len(sample)
-        summary.total += sample.sum() * weight
-        summary.square_total += sample.dot(sample) * weight
+        if counts is None:
+            weight = row_count / len(sample)
+            summary.total += sample.sum() * weight
+            summary.square_total += sample.dot(sample) * weight
+        elif sample_count := counts[::stride].sum():
+            products = sample * counts[::stride] * (counts.sum() / sample_count)
+            summary.total += products.sum()
+            summary.square_total += products.dot(sample)
 
 
 def compute_moment_stride(row_count: int) -> int:
@@ -291,26 +337,3 @@ def describe_level_limit(name: str) -> str:
         " List the levels to keep, as in C(..., levels=[...], fallback='label'), combine them with"
         " group() or cut(), or use the column as a number."
     )
-
-
-class MomentsRequest(DesignRequest[FloatArray], frozen=True):
-    """Sums the powers 0 to `maximum_power` of each centred and scaled variable over all rows."""
-
-    maximum_power: int
-
-    def create_result(self) -> FloatArray:
-        return np.zeros((len(self.design.variables), self.maximum_power + 1))
-
-    def add_batch(self, result: FloatArray, batch: EncodedBatch) -> None:
-        for sums, variable, column in zip(
-            result, self.design.variables, batch.variables, strict=True
-        ):
-            entries = get_entries(column).astype(np.float64)
-            powers = np.ones(len(entries))
-            if column.dictionary is not None:
-                powers *= np.bincount(column.values, minlength=len(entries))
-                entries, powers = entries[powers > 0], powers[powers > 0]
-            entries = (entries - variable.center) / variable.scale
-            for exponent in range(len(sums)):
-                sums[exponent] += powers.sum()
-                powers *= entries

@@ -8,7 +8,7 @@ from msgspec import Struct
 from fewround.columns.operations import get_entries, get_used_entries
 from fewround.jit import define_allocating_kernel
 from fewround.model.design.design import EncodedBatch
-from fewround.passes.contract import DesignRequest
+from fewround.passes.merged_rows import MergedRowsRequest
 from fewround.protocol.aggregate import FloatArray, Label, Range
 
 MAXIMUM_DISTINCT_COUNT = 10_000
@@ -34,7 +34,7 @@ class WindowCounts:
     extremes: Range = field(default_factory=Range)
 
 
-class WindowCountsRequest(DesignRequest[tuple[WindowCounts, ...]], frozen=True):
+class WindowCountsRequest(MergedRowsRequest[tuple[WindowCounts, ...]], frozen=True):
     """Counts the rows in each bin of each window."""
 
     windows: tuple[Window, ...]
@@ -42,13 +42,15 @@ class WindowCountsRequest(DesignRequest[tuple[WindowCounts, ...]], frozen=True):
     def create_result(self) -> tuple[WindowCounts, ...]:
         return tuple(WindowCounts(np.zeros(window.bin_count)) for window in self.windows)
 
-    def add_batch(self, result: tuple[WindowCounts, ...], batch: EncodedBatch) -> None:
+    def add_counted_batch(
+        self, result: tuple[WindowCounts, ...], batch: EncodedBatch, counts: FloatArray | None
+    ) -> None:
         for index in {window.variable_index for window in self.windows}:
             column = batch.variables[index]
             entries = np.require(get_entries(column), np.float64, ["C", "W"])
-            weights = np.ones(0)
+            weights = np.ones(0) if counts is None else counts
             if column.dictionary is not None:
-                weights = np.bincount(column.values, minlength=len(entries)).astype(np.float64)
+                weights = np.bincount(column.values, counts, len(entries)).astype(np.float64)
             for window, item in zip(self.windows, result, strict=True):
                 if window.variable_index == index:
                     edges = window.create_edges()
@@ -61,13 +63,18 @@ class DistinctValues:
     overflow_count: int = 0  # positive if there are more than `MAXIMUM_DISTINCT_COUNT`
 
 
-class DistinctValuesRequest(DesignRequest[tuple[DistinctValues, ...]], frozen=True):
+class DistinctValuesRequest(MergedRowsRequest[tuple[DistinctValues, ...]], frozen=True):
     """Lists the values of each variable that has few, like the levels of a factor."""
 
     def create_result(self) -> tuple[DistinctValues, ...]:
         return tuple(DistinctValues() for _ in self.design.variables)
 
-    def add_batch(self, result: tuple[DistinctValues, ...], batch: EncodedBatch) -> None:
+    def is_complete(self, result: tuple[DistinctValues, ...]) -> bool:
+        return all(item.overflow_count for item in result)
+
+    def add_counted_batch(
+        self, result: tuple[DistinctValues, ...], batch: EncodedBatch, counts: FloatArray | None
+    ) -> None:
         for item, column in zip(result, batch.variables, strict=True):
             if not item.overflow_count:
                 values = np.unique(get_used_entries(column)).astype(np.float64)

@@ -1,24 +1,20 @@
-"""The result of a `LevelsRequest` as one entry for each input, which other formulas can reuse."""
+"""The binding of rows without a segment, from what a worker has stored for each batch."""
 
 from collections.abc import Callable, Hashable, Iterable, Sequence
-from dataclasses import replace
 
 from msgspec import structs
 
-from fewround.expressions.nodes import list_columns
 from fewround.limits import MAXIMUM_LEVEL_COUNT
-from fewround.model.design.column_types import list_column_types
 from fewround.model.design.design import Design
-from fewround.model.design.selection import ColumnPlan, restrict_column_types
-from fewround.model.families.families import get_family
 from fewround.passes.binding.batch_statistics import BatchStatistics, compute_batch_statistics
+from fewround.passes.binding.level_entries import join_entries, list_entry_keys, split_result
 from fewround.passes.binding.levels import (
     InputQuery,
-    InputSummary,
     LevelsRequest,
     LevelsResult,
     resolve_roles,
 )
+from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.passes.pilot.stored_rows import (
     HEADS,
     TAILS,
@@ -33,7 +29,6 @@ from fewround.passes.pilot.stored_sample import (
     iterate_parts,
 )
 from fewround.passes.shared_cache import SharedCache, compute_key
-from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result, unpack_result
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.rows import Batch, RowSource
@@ -45,41 +40,7 @@ _STATISTICS = "statistics"
 _decode_entries = create_decoder(dict[bytes, LevelsResult]).decode
 
 
-def list_entry_keys(request: LevelsRequest, *scope: object) -> list[bytes]:
-    """Return the key of the roles, then that of each query. Only errors have a query's name."""
-    assert request.specification is not None
-    family = get_family(request.specification)
-    rules = list_zone_rules(request.roles)
-    roles = restrict_column_types(request.roles)
-    key = compute_key(*scope, roles, family.name, family.parameter, rules)
-    queries = (structs.replace(x, input=structs.replace(x.input, name="")) for x in request.queries)
-    return [
-        key,
-        *(
-            compute_key(key, x, list_column_types(request.roles, x.input.expression))
-            for x in queries
-        ),
-    ]
-
-
-def split_result(request: LevelsRequest, result: LevelsResult) -> list[LevelsResult]:
-    """Return the entry of each key. `result` must have no error, which may hide any summary."""
-    entries = [_create_entry(result, (), ColumnPlan(request.roles, []).names)]
-    for query, summary in zip(request.queries, result.summaries, strict=True):
-        entries.append(_create_entry(result, (summary,), list_columns(query.input.expression)))
-    return entries
-
-
-def join_entries(entries: Sequence[LevelsResult]) -> LevelsResult:
-    return replace(
-        entries[0],
-        summaries=tuple(summary for entry in entries for summary in entry.summaries),
-        present_columns=set().union(*(entry.present_columns for entry in entries)),
-        absent_columns=set().union(*(entry.absent_columns for entry in entries)),
-    )
-
-
-class StoredLevelsRequest(LevelsRequest, frozen=True):
+class StoredLevelsRequest(SegmentLevelsRequest, frozen=True):
     """A task keeps the statistics of each batch: beyond the column cache, with thinned rows."""
 
     snapshot_row_count: int = 0  # set by `resume_program`
@@ -203,14 +164,3 @@ def _find_stored_rows(
     ):
         return statistics, None
     return None, ThinnedPart(part, design, names)
-
-
-def _create_entry(
-    result: LevelsResult, summaries: tuple[InputSummary, ...], names: Sequence[str]
-) -> LevelsResult:
-    return replace(
-        result,
-        summaries=summaries,
-        present_columns=result.present_columns.intersection(names),
-        absent_columns=result.absent_columns.intersection(names),
-    )

@@ -145,7 +145,7 @@ class SumsRequest(SampleRequest[SumsResult], frozen=True):
 
     def can_use_segment(self, selection: SegmentSelection) -> bool:
         is_precise = any(query.is_precise for query in self.queries)
-        return not self.sampling and can_sum_segment(self.design, selection.segment, is_precise)
+        return can_sum_segment(self.design, selection.segment, is_precise)
 
     def add_segments(
         self,

@@ -12,6 +12,7 @@ from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.model.design.design import EncodedBatch
 from fewround.model.families.families import Family
 from fewround.protocol.rows import Batch
+from fewround.segments.sampling import draw_indices
 
 SEGMENT_COUNT = 256  # equal parts of a batch, of which `thinning` forms its runs
 
@@ -80,13 +81,6 @@ def add_whole_rows(
     return AddedRows(
         assign_subsamples(indices, intervals, subsample_count, batch.row_count, seed), positions
     )
-
-
-def draw_indices(count: int, interval: int, generator: np.random.Generator) -> RowIndices:
-    """Draw one random index per `interval` indices; a fixed stride could match periodic data."""
-    indices = np.arange(0, count, interval, dtype=np.uint32)
-    indices += generator.integers(interval, size=len(indices), dtype=np.uint32)
-    return indices[:-1] if count and indices[-1] >= count else indices
 
 
 def mark_events(family: Family, batch: EncodedBatch) -> NDArray[np.bool_]:

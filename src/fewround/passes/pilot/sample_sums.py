@@ -114,7 +114,7 @@ def sum_subsample(design: Design, subsample: Subsample | None, offset_center: fl
         weights, offset = weights if base is None else weights * base, None
     elif base is not None:
         offset = np.log(base) + (0.0 if offset is None else offset)
-    sums = compute_cross_products(design, batch, weights, intervals - 1)
+    sums = compute_cross_products(design, batch, weights, np.abs(intervals) - 1)
     result.packed_gram, result.interval_sums = pack_triangle(sums.hessian), sums.gradient
     result.weight_total = weights.sum()
     if offset is not None:

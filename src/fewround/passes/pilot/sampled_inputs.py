@@ -17,7 +17,7 @@ from fewround.model.design.selection import create_selection_roles, restrict_col
 from fewround.passes.shared_cache import compute_key
 from fewround.protocol.rows import Column
 
-_ROLE_NAMES = ("response", "exposure", "offset", "weights")
+ROLE_NAMES = ("response", "exposure", "offset", "weights")
 
 Gather = Callable[[EncodedBatch, RowIndices], NDArray[Any]]
 
@@ -36,7 +36,7 @@ class SampledInputs:
             compute_input_key(replace(factor, name="", reference_index=0), factor.expression)
             for factor in design.factors
         ]
-        self._role_names = ["response", *(x for x in _ROLE_NAMES[1:] if getattr(roles, x))]
+        self._role_names = ["response", *(x for x in ROLE_NAMES[1:] if getattr(roles, x))]
         items = [*design.variables, *(getattr(roles, name) for name in self._role_names)]
         keys = [
             compute_input_key(x, x) for x in (item.expression if item else ONE for item in items)
@@ -60,7 +60,7 @@ class SampledInputs:
             tuple(Column("integer", values) for values in arrays[:factor_count]),
             tuple(Column("float", values) for values in arrays[factor_count:role_start]),
             Column("float", roles["response"]),
-            *(Column("float", roles[name]) if name in roles else None for name in _ROLE_NAMES[1:]),
+            *(Column("float", roles[name]) if name in roles else None for name in ROLE_NAMES[1:]),
         )
 
 

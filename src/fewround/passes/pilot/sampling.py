@@ -25,14 +25,16 @@ from fewround.passes.pilot.drawn_rows import (
     add_whole_rows,
     assign_subsamples,
     count_events,
-    draw_indices,
     draw_rows,
 )
-from fewround.passes.pilot.sampled_inputs import SampledInputs
+from fewround.passes.pilot.sampled_inputs import ROLE_NAMES, SampledInputs
 from fewround.passes.pilot.tails import find_tail_rows, list_tails
+from fewround.passes.segment_hints import create_design_hints
 from fewround.passes.shared_cache import BatchValues, CacheMissError, SharedCache, compute_key
 from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.rows import Column
+from fewround.segments.format import SegmentHints
+from fewround.segments.sampling import draw_indices
 
 MAXIMUM_SAMPLE_BYTES = 160 * 2**20
 # Events and the tails of many products can each add as many rows as are drawn, and the slices
@@ -58,6 +60,7 @@ class Sampling(Struct, frozen=True, kw_only=True):
     pooled_row_count: int  # the selected rows of all workers
     minimum_row_count: int
     subsample_count: int  # rows are assigned at random to this many sub-blocks
+    segment_row_count: int = 2**20  # about the most rows, and events, that a task draws of segments
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,7 +68,7 @@ class Subsample:
     """The sampled rows of the smallest sub-block."""
 
     batch: EncodedBatch  # its weights are already multiplied by `intervals`
-    intervals: FloatArray  # each sampled row's inverse sampling probability
+    intervals: FloatArray  # inverse sampling probabilities; see `segment_sample` for their sign
     segments: RowIndices  # numbered across the task's batches; see `drawn_rows.SEGMENT_COUNT`
 
 
@@ -83,6 +86,9 @@ class SampleRequest(DesignRequest[Result], frozen=True):
     """A pass with a final step on a sample of its rows, which is drawn once for a job."""
 
     sampling: Sampling | None  # None omits that step
+
+    def get_segment_hints(self) -> SegmentHints | None:
+        return create_design_hints(self.design)
 
     @property
     def reads_all_rows(self) -> bool:
@@ -260,6 +266,16 @@ class Sampler:
         )
         self._add_part(BatchValues(self._cache, seed, batch), None, drawn)
 
+    def add_drawn_batch(
+        self, batch: EncodedBatch, seed: int, intervals: FloatArray, are_events: bool
+    ) -> None:
+        """Add every row of `batch`. Batches with equal `seed` and length are divided alike."""
+        count = batch.row_count
+        indices = np.arange(count, dtype=np.uint32)
+        arguments = self._subsample_count, count, seed, count * are_events
+        drawn = assign_subsamples(indices, intervals, *arguments)
+        self._add_part(BatchValues(self._cache, seed, batch), None, drawn)
+
     def create_sample(self) -> Sample:
         parts = self._parts
         if not parts:
@@ -345,6 +361,30 @@ class Sampler:
         batch, intervals = self._inputs.create_batch(arrays[:-2]), arrays[-2].astype(np.float64)
         weights = intervals * get_values(batch.weights) if batch.weights else intervals
         return Subsample(replace(batch, weights=Column("float", weights)), intervals, arrays[-1])
+
+
+def join_samples(first: Sample, second: Sample) -> Sample:
+    """Return the sample of the rows of both, without the `segments` that `thinning` needs."""
+
+    def join_subsamples(*pair: Subsample | None) -> Subsample | None:
+        if len(items := list(filter(None, pair))) < 2:
+            return next(iter(items), None)
+
+        def join_columns(*columns: Column | None) -> Any:
+            arrays = [column.values for column in columns if column]
+            return columns[0] and Column(columns[0].kind, _join_arrays(arrays))
+
+        left, right = (item.batch for item in items)
+        batch = EncodedBatch(
+            left.row_count + right.row_count,
+            tuple(map(join_columns, left.factors, right.factors)),
+            tuple(map(join_columns, left.variables, right.variables)),
+            *(join_columns(getattr(left, name), getattr(right, name)) for name in ROLE_NAMES),
+        )
+        return Subsample(batch, _join_arrays([item.intervals for item in items]), _NO_INDICES)
+
+    subsamples = list(map(join_subsamples, first.subsamples, second.subsamples))
+    return Sample(subsamples, first.row_count + second.row_count)
 
 
 def _join_arrays(arrays: list[NDArray[Any]]) -> NDArray[Any]:

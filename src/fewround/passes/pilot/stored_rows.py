@@ -23,12 +23,13 @@ from fewround.columns.operations import (
 from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.model.design.design import Design, Input
 from fewround.model.families.families import get_family
-from fewround.passes.pilot.drawn_rows import SEGMENT_COUNT, compute_seed, draw_indices
+from fewround.passes.pilot.drawn_rows import SEGMENT_COUNT, compute_seed
 from fewround.passes.pilot.sampling import choose_rare_factors, find_rare_rows
 from fewround.passes.pilot.thinning import draw_runs, has_similar_neighbors
 from fewround.passes.shared_cache import compute_key
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Batch, Column
+from fewround.segments.sampling import draw_indices
 
 HEAD_INTERVAL = 32  # a head has one random row in this many
 HEADS, TAILS = "heads ", "tails "  # the names of a commit's entries; a model appends its key

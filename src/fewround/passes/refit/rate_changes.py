@@ -74,6 +74,9 @@ class RateChangeRequest(ColumnRequest[ChangeSums], frozen=True):
     earlier: FittedModel
     current: FittedModel
 
+    def get_selecting_design(self) -> Design:
+        return self.current.design
+
     def create_result(self) -> ChangeSums:
         count = len(self.current.term_estimates)
         return ChangeSums(np.zeros(count), np.zeros(count))
@@ -144,6 +147,9 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
     @property
     def merges_blocks(self) -> bool:
         return not self.block_ids
+
+    def get_selecting_design(self) -> Design:
+        return self.model.design
 
     def create_result(self) -> BlockTotals:
         count = len(self.block_ids) or 1

@@ -10,9 +10,10 @@ from msgspec.structs import replace
 from fewround.columns.text import match_unicode_forms
 from fewround.model.design.design import Design, Input
 from fewround.model.design.selection import create_selection_roles
-from fewround.passes.binding.levels import InputQuery, LevelsRequest
+from fewround.passes.binding.levels import InputQuery
+from fewround.passes.binding.segment_levels import SegmentLevelsRequest
+from fewround.passes.binding.totals import LevelTotalsRequest
 from fewround.passes.execution import run_request
-from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.passes.row_cache import RowCache
 from fewround.passes.stored_results import BlockRequest, ReadRows
 from fewround.passes.zone_rules import list_zone_rules
@@ -42,13 +43,13 @@ class StoredBindingResult:
 
 
 class BindingEntry(Struct, array_like=True):
-    aggregate: Aggregate  # of a `GroupTotalsRequest`, only its errors
+    aggregate: Aggregate  # of a `LevelTotalsRequest`, only its errors
     # By factor index and label, so that a label that appears later leaves the entry valid.
     level_totals: list[tuple[tuple[int, Label], FloatArray]] = []
 
 
 class StoredBindingRequest(BlockRequest[StoredBindingResult, BindingEntry], frozen=True):
-    request: LevelsRequest | GroupTotalsRequest  # the latter with one table for each factor
+    request: SegmentLevelsRequest | LevelTotalsRequest
 
     @property
     def uses_segments(self) -> bool:
@@ -61,14 +62,14 @@ class StoredBindingRequest(BlockRequest[StoredBindingResult, BindingEntry], froz
         return BindingEntry
 
     def get_key(self) -> Any:
-        if isinstance(self.request, LevelsRequest):
+        if isinstance(self.request, SegmentLevelsRequest):
             return self.request, list_zone_rules(self.request.roles)
         design = self.request.design
         factors = tuple(replace(x, levels=()) for x in design.factors)
         return replace(design, factors=factors), list_zone_rules(design.roles)
 
     def compute_entry(self, source: RowSource) -> tuple[BindingEntry, bool]:
-        if isinstance(self.request, LevelsRequest):
+        if isinstance(self.request, SegmentLevelsRequest):
             entry = BindingEntry(run_request(self.request, source, RowCache()))
         else:
             entry = _sum_by_label(self.request.design, source)
@@ -84,7 +85,7 @@ class StoredBindingRequest(BlockRequest[StoredBindingResult, BindingEntry], froz
         merged, result = _add_entries([x for _, _, x in entries]), self.request.create_result()
         if merged.aggregate.errors:
             return merged.aggregate
-        if isinstance(self.request, LevelsRequest):
+        if isinstance(self.request, SegmentLevelsRequest):
             return pack_result(StoredBindingResult(unpack_result(merged.aggregate, result), read))
         totals = self.request.create_result()
         for index, factor in enumerate(self.request.design.factors):
@@ -94,14 +95,16 @@ class StoredBindingRequest(BlockRequest[StoredBindingResult, BindingEntry], froz
             for label, sums in zip(labels, found.values(), strict=True):
                 if label not in indices:
                     return Aggregate(errors=[_UNVALIDATED_LABEL])
-                totals.tables[index][indices[label]] += sums
+                totals[index][:, indices[label]] += sums
         return pack_result(StoredBindingResult(totals, read))
 
 
 def _sum_by_label(design: Design, source: RowSource) -> BindingEntry:
     """Use the labels of `source`, since the key lacks the levels of `design`."""
     queries = tuple(InputQuery(Input(x.name, x.expression), "factor", True) for x in design.factors)
-    validation = LevelsRequest(design.specification, create_selection_roles(design.roles), queries)
+    validation = SegmentLevelsRequest(
+        design.specification, create_selection_roles(design.roles), queries
+    )
     if (aggregate := run_request(validation, source, RowCache())).errors:
         return BindingEntry(aggregate)
     summaries = unpack_result(aggregate, validation.create_result()).summaries
@@ -109,14 +112,14 @@ def _sum_by_label(design: Design, source: RowSource) -> BindingEntry:
         replace(x, levels=tuple({x.missing_label if y is None else y for y in summary.levels}))
         for x, summary in zip(design.factors, summaries, strict=True)
     )
-    request = GroupTotalsRequest(replace(design, factors=factors))
+    request = LevelTotalsRequest(replace(design, factors=factors))
     if (aggregate := run_request(request, source, RowCache())).errors:
         return BindingEntry(aggregate)
-    tables = unpack_result(aggregate, request.create_result()).tables
+    tables = unpack_result(aggregate, request.create_result())
     level_totals = [
         ((index, label), totals)
         for index, factor in enumerate(factors)
-        for label, totals in zip(factor.levels, tables[index], strict=True)
+        for label, totals in zip(factor.levels, tables[index].T, strict=True)
     ]
     return BindingEntry(Aggregate(), level_totals)
 

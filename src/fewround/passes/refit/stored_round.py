@@ -10,7 +10,8 @@ from msgspec import Struct
 
 from fewround.model.design.strata import Effects, SumsBasis
 from fewround.model.matrices import get_triangle_shape, pack_triangle, unpack_triangle
-from fewround.passes.binding.levels import LevelsRequest, LevelsResult
+from fewround.passes.binding.levels import LevelsResult
+from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.passes.encoded_rows import are_finite
 from fewround.passes.refit.stratum_sums import (
     ACTUAL,
@@ -74,7 +75,7 @@ class StoredRoundResult:
 
 
 class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True):
-    validation: LevelsRequest
+    validation: SegmentLevelsRequest
     basis: SumsBasis
     effects: Effects
     previous: PreviousFit | None

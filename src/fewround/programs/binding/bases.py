@@ -18,7 +18,8 @@ from fewround.model.design.design import Design, Input, Smoothing, Spline, Splin
 from fewround.model.design.predictor_bounds import SMALL_SPLINE_MAXIMUM
 from fewround.model.design.selection import create_selection_roles
 from fewround.model.formula.parser import Component
-from fewround.passes.binding.levels import InputQuery, MomentsRequest
+from fewround.passes.binding.levels import InputQuery
+from fewround.passes.binding.totals import MomentsRequest
 from fewround.programs.binding.column_statistics import (
     ColumnStatistics,
     NumberSummary,
@@ -156,13 +157,18 @@ def _fit_polynomials(
     if added := [item for item in components if (item.expression, item.degree) not in known]:
         variables = tuple(_create_argument(item, statistics) for item in added)
         maximum_power = 2 * max(item.degree for item in added)
-        sums = yield from run_exchange(
-            "moments", MomentsRequest(replace(design, variables=variables), maximum_power)
-        )
+        sums = yield from _sum_powers(design, variables, maximum_power)
         for item, variable, moments in zip(added, variables, sums, strict=True):
             columns = create_orthogonal_polynomials(variable, item.degree, moments)
             known[item.expression, item.degree] = columns
     return {item.name: known[item.expression, item.degree] for item in components}
+
+
+def _sum_powers(
+    design: Design, variables: tuple[Variable, ...], maximum_power: int
+) -> Steps[FloatArray]:
+    design = replace(design, variables=variables, roles=create_selection_roles(design.roles))
+    return run_exchange("moments", MomentsRequest(design, maximum_power))
 
 
 def _fit_splines(
@@ -252,8 +258,7 @@ def _create_spline(
     if options.is_centered:
         columns = _create_columns(argument, knots, taylor)
         variables = tuple(replace(variable, expression=x, center=0.0, scale=1.0) for x in columns)
-        request = MomentsRequest(replace(design, variables=variables), 1)
-        taylor = _constrain_columns(taylor, (yield from run_exchange("moments", request))[:, 1])
+        taylor = _constrain_columns(taylor, (yield from _sum_powers(design, variables, 1))[:, 1])
     elif options.smooth_basis:
         taylor = _constrain_columns(taylor, np.ones(len(taylor)))
     elif not options.spans_constant:

@@ -28,7 +28,8 @@ from fewround.model.formula.parser import (
     parse_model,
     parse_where,
 )
-from fewround.passes.binding.levels import InputQuery, LevelsRequest, RowTotals
+from fewround.passes.binding.levels import InputQuery, RowTotals
+from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.programs.binding.bases import (
     Basis,
     create_smooth_basis,
@@ -200,14 +201,14 @@ def bind_operands(
 
 def create_validation_request(
     specification: ModelSpecification, frozen: Design
-) -> Steps[LevelsRequest]:
+) -> Steps[SegmentLevelsRequest]:
     """Return the request with which `bind_design` validates the rows."""
     model = parse_model(specification)
     roles, queries = _list_inputs(model, frozen)
     return (yield from create_levels_request(specification, roles, queries))[0]
 
 
-def recreate_validation_request(design: Design) -> LevelsRequest:
+def recreate_validation_request(design: Design) -> SegmentLevelsRequest:
     """Do the same without an exchange, for a design that `bind_design` has just returned."""
     model = parse_model(design.specification)
     inputs = _list_inputs(model, design)

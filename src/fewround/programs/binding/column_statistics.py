@@ -19,6 +19,7 @@ from fewround.passes.binding.levels import (
     RowTotals,
     resolve_roles,
 )
+from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.passes.zone_rules import check_zone_rules
 from fewround.programs.binding.column_types import bind_plan_types
 from fewround.protocol.aggregate import Label
@@ -73,7 +74,7 @@ class ColumnStatistics:
 
 def create_levels_request(
     specification: ModelSpecification, roles: Roles, queries: Sequence[InputQuery]
-) -> Steps[tuple[LevelsRequest, Schema]]:
+) -> Steps[tuple[SegmentLevelsRequest, Schema]]:
     """Return the request with the types of its columns, and the definitions of those columns."""
     plan = ColumnPlan(roles, [query.input.expression for query in queries])
     factors = [query.input.expression for query in queries if query.kind == "factor"]
@@ -83,7 +84,7 @@ def create_levels_request(
 
 def create_typed_request(
     specification: ModelSpecification, roles: Roles, queries: Sequence[InputQuery]
-) -> LevelsRequest:
+) -> SegmentLevelsRequest:
     """`roles` must have the type of each column of `queries`."""
     factor_columns = {create_column(key) for key, item in roles.column_types if item.is_factor}
     queries = [
@@ -92,7 +93,7 @@ def create_typed_request(
         else x
         for x in queries
     ]
-    return LevelsRequest(specification, roles, tuple(queries))
+    return SegmentLevelsRequest(specification, roles, tuple(queries))
 
 
 def summarize_inputs(

@@ -25,7 +25,7 @@ from fewround.passes.binding.levels import (
     describe_level_limit,
     describe_unknown_labels,
 )
-from fewround.passes.group_totals import GroupTotalsRequest
+from fewround.passes.binding.totals import LevelTotalsRequest
 from fewround.programs.binding.column_statistics import LabelSummary, summarize_inputs
 from fewround.programs.binding.column_types import check_exact_levels
 from fewround.programs.binding.refit_levels import follow_levels
@@ -244,9 +244,8 @@ def sum_by_level(
     design: Design, factors: tuple[Factor, ...], run: ExchangeRunner = run_exchange
 ) -> Steps[list[FloatArray]]:
     """Return, for each factor, its levels' row counts, weighted exposures and rows with a claim."""
-    request = GroupTotalsRequest(replace(design, factors=factors, variables=(), terms=()))
-    totals = yield from run("level_totals", request)
-    return [table.T[[0, 1, 3]] for table in totals.tables]
+    request = LevelTotalsRequest(replace(design, factors=factors, variables=(), terms=()))
+    return list((yield from run("level_totals", request)))
 
 
 def find_frozen_factor(

@@ -1,9 +1,10 @@
 """An independent check of a fit: Newton's method on the sums of a dense design matrix."""
 
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import numpy as np
+from msgspec.structs import asdict
 
 from fewround.errors import RefusalError
 from fewround.model.design.aliases import create_indicator_design
@@ -12,6 +13,7 @@ from fewround.model.design.penalty import Penalty, create_penalty, is_penalized
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.families.families import get_family
 from fewround.model.matrices import compute_semidefinite_root
+from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.inference.dense_derivatives import check_family_is_supported
 from fewround.passes.inference.dense_sums import DenseSums, DenseSumsRequest
 from fewround.programs.binding.column_statistics import summarize_inputs
@@ -22,8 +24,8 @@ from fewround.programs.newton.penalized_step import (
     solve_penalized_step,
 )
 from fewround.programs.newton.quadratic_model import create_quadratic_model
-from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.exchange import Program, Steps, run_exchange
+from fewround.protocol.aggregate import FloatArray, Result
+from fewround.protocol.exchange import Program, Request, Steps, run_exchange
 from fewround.protocol.results import (
     Manifest,
     PenaltySummary,
@@ -44,7 +46,8 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
     check_family_is_supported(design.specification)
     reported_estimate = convert_to_working(design, reported)  # refuses a singular transform
     transform = get_coefficient_transform(design)
-    statistics = yield from summarize_inputs(design.specification, design.roles, [])
+    model, roles = design.specification, design.roles
+    statistics = yield from summarize_inputs(model, roles, [], "levels", _read_files)
     estimate, penalty = reported, (yield from _load_penalty(fit, design, transform))
     for _ in range(MAXIMUM_PASS_COUNT):
         request = DenseSumsRequest(design, convert_to_working(design, estimate))
@@ -94,6 +97,11 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
         ],
         manifest=create_manifest(Manifest),
     )
+
+
+def _read_files(name: str, request: Request[Result]) -> Steps[Result]:
+    """Run the validation without segments, whose content a recomputation must check."""
+    return run_exchange(name, cast(Request[Result], LevelsRequest(**asdict(request))))
 
 
 def _recompute_sandwich(

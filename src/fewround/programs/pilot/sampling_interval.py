@@ -7,6 +7,8 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import structs
 
+from fewround.model.design.design import Design
+from fewround.model.design.penalty import is_penalized
 from fewround.model.design.predictor_bounds import PredictorBounds
 from fewround.passes.pilot.sampling import Sampling, compute_whole_event_share
 from fewround.passes.pilot.settings import Settings
@@ -21,6 +23,8 @@ from fewround.protocol.exchange import QUORUM_SHARE
 # row in this many costs more than the second round that it can save.
 BREAK_EVEN_INTERVAL = 16
 _MAXIMUM_INTERVAL = 128
+# The rows, and the events, that a task draws of its segments if their exact score follows.
+_SEGMENT_ROW_COUNT = 2**17
 # A pooled sample of this many rows is enough to certify in the second round.
 _TWO_ROUND_SAMPLE_ROW_COUNT = 200_000
 # The variance of an unsampled pilot around the pooled estimate, in squared standard errors.
@@ -54,6 +58,14 @@ def choose_sampling(settings: Settings, row_count: int) -> Sampling:
         minimum_row_count=settings.minimum_sample_row_count,
         subsample_count=2**settings.order,
     )
+
+
+def limit_segment_rows(sampling: Sampling, design: Design) -> Sampling:
+    """Return `sampling` with a smaller sample of segments, if a score will remove its noise."""
+    has_score = not is_penalized(design) and design.specification.shape != "auto"
+    if has_score and sampling.interval >= BREAK_EVEN_INTERVAL:
+        return structs.replace(sampling, segment_row_count=_SEGMENT_ROW_COUNT)
+    return sampling
 
 
 def _choose_initial_interval(row_count: int) -> int:

@@ -11,8 +11,8 @@ from fewround.model.design.design import Design, get_coefficient_transform
 from fewround.model.design.predictor_bounds import create_predictor_bounds
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import CoreMapping, SumsBasis, load_basis, map_design
-from fewround.passes.binding.levels import LevelsRequest
-from fewround.passes.group_totals import GroupTotalsRequest
+from fewround.passes.binding.segment_levels import SegmentLevelsRequest
+from fewround.passes.binding.totals import LevelTotalsRequest
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import (
@@ -26,7 +26,7 @@ from fewround.passes.stored_results import ReadRows
 from fewround.programs.binding.binding import BoundDesign, bind_design, create_validation_request
 from fewround.programs.fit import describe_fit
 from fewround.programs.newton.rounds import Convergence
-from fewround.programs.pilot.sampling_interval import choose_sampling
+from fewround.programs.pilot.sampling_interval import choose_sampling, limit_segment_rows
 from fewround.programs.pilot.start import convert_start
 from fewround.programs.pilot.summary import summarize_rows
 from fewround.programs.refit.changes import PreviousTotals
@@ -85,7 +85,7 @@ class StoredRefit:
             return cast(Result, self._rounds[0].result.validation)
         if name == "levels":
             return (yield from run_exchange(name, request))
-        assert isinstance(request, LevelsRequest | GroupTotalsRequest)
+        assert isinstance(request, SegmentLevelsRequest | LevelTotalsRequest)
         details = ExchangeDetails()
         reply = yield from run_exchange(name, StoredBindingRequest(request), details=details)
         _record_reads(details, reply.read)
@@ -150,7 +150,8 @@ class StoredRefit:
             # A design also differs if an upgrade or a commit has changed its column types.
             has_other_levels = design.parameter_names != self._design.parameter_names
             self.full_read_cause = "levels" if basis and has_other_levels else "first_refit"
-            summary = yield from summarize_rows(design, choose_sampling(Settings(), row_count))
+            sampling = limit_segment_rows(choose_sampling(Settings(), row_count), design)
+            summary = yield from summarize_rows(design, sampling)
             if not (summary.response_total > 0 and summary.weight_total > 0):
                 return None
             rate = summary.response_total / summary.weight_total

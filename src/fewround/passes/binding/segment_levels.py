@@ -1,0 +1,250 @@
+"""The validation and the summaries of inputs, from a segment's statistics where they suffice.
+
+Any other input is evaluated on the merged rows of its own columns. After an error, the worker
+reads the files instead, so a refusal does not depend on segments. See journal/segment-pilot.md.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cached_property, partial
+
+import numpy as np
+from msgspec import structs
+
+from fewround.columns.operations import select_rows
+from fewround.errors import RefusalError
+from fewround.expressions.monotonicity import is_monotonic
+from fewround.expressions.nodes import list_columns, resolve_alternatives
+from fewround.model.design.design import Input, Roles
+from fewround.model.design.encoding import check_data_errors
+from fewround.model.design.selection import ColumnPlan, Selection, create_selection_roles
+from fewround.passes.binding.level_entries import join_entries, list_entry_keys, split_result
+from fewround.passes.binding.levels import (
+    InputQuery,
+    LevelsRequest,
+    LevelsResult,
+    resolve_roles,
+)
+from fewround.passes.contract import SegmentSelection
+from fewround.passes.segment_hints import create_hints
+from fewround.passes.sparse_rows import (
+    clear_sparse_columns,
+    find_required_names,
+    has_columns,
+    iterate_sparse_rows,
+    list_role_names,
+)
+from fewround.protocol.aggregate import (
+    Aggregate,
+    FloatArray,
+    merge_aggregates,
+    pack_result,
+)
+from fewround.protocol.rows import Batch
+from fewround.segments.codes import repeat_row
+from fewround.segments.derived import hash_mask, load_derived
+from fewround.segments.format import SPARSE_ROLES, SegmentHints
+from fewround.segments.reader import iterate_merged_batches
+from fewround.segments.sampling import sample_uniformly
+from fewround.segments.statistics import Mask, list_key_values
+
+
+class SegmentLevelsRequest(LevelsRequest, frozen=True):
+    """A recomputation sends the base class instead, which reads only files."""
+
+    def get_segment_hints(self) -> SegmentHints | None:
+        factors = [x.input.expression for x in self.queries if x.kind == "factor"]
+        numbers = [x.input.expression for x in self.queries if x.kind != "factor"]
+        return create_hints(self.roles, factors, numbers)
+
+    def can_use_segment(self, selection: SegmentSelection) -> bool:
+        """Only the response may read sparse columns, unless the model reads only their rows."""
+        segment = selection.segment
+        if not has_columns(segment, self.list_columns()):
+            return False
+        expressions = [query.input.expression for query in self.queries]
+        names = ColumnPlan(structs.replace(self.roles, response=None), expressions).names
+        has_sparse_input = bool(list_role_names(segment, names, *SPARSE_ROLES))
+        return not has_sparse_input or bool(find_required_names(segment, self.roles))
+
+    def read_segments(
+        self, selections: Sequence[SegmentSelection], check_interrupt: Callable[[], None]
+    ) -> Aggregate:
+        binders = (_SegmentBinder(self, selection, check_interrupt) for selection in selections)
+        return merge_aggregates([pack_result(binder.summarize_rows()) for binder in binders])
+
+
+@dataclass
+class _SegmentBinder:
+    """Each method raises `RefusalError` if the rows may have an error."""
+
+    request: LevelsRequest
+    selection: SegmentSelection
+    check_interrupt: Callable[[], None]
+
+    def __post_init__(self) -> None:
+        self._segment = self.selection.segment
+        self._has_entry = self._segment.select_entries(self.selection.is_selected)
+
+    def summarize_rows(self) -> LevelsResult:
+        if names := find_required_names(self._segment, self.request.roles):
+            return self._summarize_required_rows(names)
+        # The summaries do not depend on the response, so the models of all perils share them.
+        inputs = structs.replace(self.request, roles=create_selection_roles(self.request.roles))
+        keys, mask = list_entry_keys(inputs)[1:], hash_mask(self.selection.is_selected)
+        computations = [(list_entry_keys(self.request)[0], self._summarize_roles)]
+        computations += [
+            (key, partial(self._summarize_query, query))
+            for key, query in zip(keys, self.request.queries, strict=True)
+        ]
+        return join_entries([load_derived(self._segment, (x, mask), y) for x, y in computations])
+
+    def _summarize_required_rows(self, required_names: Sequence[str]) -> LevelsResult:
+        """The other rows are excluded or have no weight, but their conditions must be valid."""
+        request, names = self.request, self.request.list_columns()
+        result = request.summarize_batches(
+            iterate_sparse_rows(self.selection, required_names, names, self.check_interrupt)
+        )
+        check_data_errors(result.errors)
+        other_count = (
+            self.selection.row_count - result.selected_row_count - result.excluded_row_count
+        )
+        if request.roles.where:
+            names = list_columns(request.roles.where.expression)
+            result.excluded_row_count += other_count
+        else:
+            result.selected_row_count += other_count
+        if other_count:
+            others = request.summarize_batches([self._list_values(names, self._has_entry)])
+            check_data_errors(others.errors)
+            result.present_columns |= others.present_columns
+            result.absent_columns |= others.absent_columns
+        return result
+
+    def _summarize_roles(self) -> LevelsResult:
+        """The merged rows have a response of zero, and the sparse table has all others."""
+        request = structs.replace(self.request, queries=())
+        result = self._read_merged_rows(structs.replace(request, roles=self._reduced_roles))
+        names = request.list_columns()
+        if sparse_names := list_role_names(self._segment, names, *SPARSE_ROLES):
+            arguments = self.selection, sparse_names, names, self.check_interrupt
+            events = request.summarize_batches(iterate_sparse_rows(*arguments))
+            check_data_errors(events.errors)
+            likelihood = events.totals.saturated_log_likelihood
+            if result.totals.saturated_log_likelihood:  # as for I(claims + 1)
+                batches = iterate_sparse_rows(*arguments)
+                cleared = (clear_sparse_columns(self._segment, batch) for batch in batches)
+                defaults = request.summarize_batches(cleared)
+                likelihood -= defaults.totals.saturated_log_likelihood
+            result.totals.saturated_log_likelihood += likelihood
+        if result.selected_row_count:
+            result.present_columns.update(set(names).intersection(self._segment.column_names))
+            result.absent_columns.update(set(names).difference(self._segment.column_names))
+        return result
+
+    def _summarize_query(self, query: InputQuery) -> LevelsResult:
+        roles = create_selection_roles(self._reduced_roles)
+        request = structs.replace(self.request, roles=roles, queries=(query,))
+        result = None
+        if (is_observed := self._observed_entries) is not None and is_observed.any():
+            result = self._summarize_values(query, is_observed)
+        elif is_observed is not None:
+            values = self._list_values(request.list_columns(), self._has_entry)
+            check_data_errors((result := request.summarize_batches([values])).errors)
+        return split_result(request, result or self._read_merged_rows(request))[1]
+
+    def _summarize_values(self, query: InputQuery, is_entry_selected: Mask) -> LevelsResult | None:
+        """Return the summary of `query` in the selected entries, or None if it needs their rows."""
+        expression = resolve_alternatives(query.input.expression, self._segment.column_names)
+        names = list_columns(expression)
+        keys = list_role_names(self._segment, names, "key")
+        if keys and len(names) > 1:
+            return None
+        values = list_key_values(self._segment, is_entry_selected) if keys else {}
+        is_complete = all(values[name].is_complete for name in keys)
+        if not is_complete and (query.kind == "factor" or not is_monotonic(expression)):
+            return None
+        roles = Roles(column_types=self.request.roles.column_types)
+        request = structs.replace(self.request, roles=roles, queries=(query,))
+        all_names = request.list_columns()
+        result = request.summarize_batches([self._list_values(all_names, is_entry_selected)])
+        check_data_errors(result.errors)
+        if not (summary := result.summaries[0]).extremes:  # a number may have the logical type text
+            return result if is_complete else None
+        if (sample := sample_uniformly(self._segment, is_entry_selected, names)) is None:
+            return None
+        (sampled,) = request.summarize_merged_batches([sample]).summaries
+        weight = self._segment.entries.row_counts[is_entry_selected].sum() / sample.intervals.sum()
+        summary.total, summary.square_total = weight * sampled.total, weight * sampled.square_total
+        return result
+
+    @cached_property
+    def _reduced_roles(self) -> Roles:
+        """The roles without those inputs of key columns that are valid, and remove no row."""
+        roles = resolve_roles(self.request.roles, self._segment.column_names)
+
+        def keep_input(item: Input | None, limit: float = 0.0) -> Input | None:
+            if item and list_role_names(self._segment, list_columns(item.expression), "key"):
+                with suppress(RefusalError):  # `where` may exclude the invalid rows
+                    result = self._summarize_values(InputQuery(item, "number"), self._has_entry)
+                    if result and result.summaries[0].extremes.minimum > limit:
+                        return None
+            return item
+
+        return structs.replace(
+            roles,
+            exposure=keep_input(roles.exposure),
+            offset=keep_input(roles.offset, -np.inf),
+            multipliers=tuple(filter(None, map(keep_input, roles.multipliers))),
+        )
+
+    @cached_property
+    def _observed_entries(self) -> Mask | None:
+        """The entries whose rows the model reads, or None if that depends on their keys."""
+        plan = ColumnPlan(create_selection_roles(self._reduced_roles), ())
+        if list_role_names(self._segment, plan.names, "key"):
+            return None
+        selection = Selection(self._list_values(plan.names, self._has_entry), plan)
+        check_data_errors(selection.errors)
+        indices, is_observed = np.flatnonzero(self._has_entry), np.zeros_like(self._has_entry)
+        if selection.row_count:
+            indices = indices if selection.row_indices is None else indices[selection.row_indices]
+            is_observed[indices] = True
+        return is_observed
+
+    def _read_merged_rows(self, request: LevelsRequest) -> LevelsResult:
+        names = [name for name in request.list_columns() if name in self._segment.roles]
+        if list_role_names(self._segment, names, "key"):
+            batches = iterate_merged_batches(self._segment, self.selection.is_selected, names)
+        else:
+            counts = self._segment.entries.row_counts[self._has_entry].astype(np.float64)
+            batches = iter([(self._list_values(names, self._has_entry), counts)])
+
+        def iterate_batches() -> Iterator[tuple[Batch, FloatArray]]:
+            for item in batches:
+                self.check_interrupt()
+                yield item
+
+        result = request.summarize_merged_batches(iterate_batches())
+        check_data_errors(result.errors)
+        return result
+
+    def _list_values(self, names: Sequence[str], is_entry_selected: Mask) -> Batch:
+        """Return a row for each selected entry, with the default values of the sparse columns.
+
+        With key columns, those rows and each key column's values are repeated to a common length.
+        """
+        segment, entries = self._segment, np.flatnonzero(is_entry_selected)
+        keys = list_role_names(segment, names, "key")
+        values = list_key_values(segment, is_entry_selected) if keys else {}
+        rows = np.arange(max([len(entries), *(len(values[x].column.values) for x in keys)]))
+        columns = {
+            name: select_rows(values[name].column, rows % len(values[name].column.values))
+            for name in keys
+        }
+        for name in list_role_names(segment, names, "entry"):
+            columns[name] = select_rows(segment.entries.columns[name], entries[rows % len(entries)])
+        for name in list_role_names(segment, names, *SPARSE_ROLES):
+            columns[name] = repeat_row(segment.fill_columns[name], len(rows))
+        return Batch("", 0, len(rows), columns, segment.column_names)

@@ -1,0 +1,55 @@
+"""Values that are computed from a segment on first use, and kept for as long as it is open."""
+
+import threading
+from collections.abc import Callable, Hashable
+from dataclasses import fields, is_dataclass
+from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from fewround.lru import LruCache
+from fewround.segments.format import Segment
+
+# It holds the sample, and the sampled events of a few responses.
+_MINIMUM_CAPACITY_BYTES = 2**20
+_MAXIMUM_CAPACITY_BYTES = 2**26
+_CAPACITY_BYTES_PER_ROW = 4
+_OBJECT_BYTES = 64
+
+_Value = TypeVar("_Value")
+
+_caches: WeakKeyDictionary[Segment, LruCache[Hashable, tuple[Any, int]]] = WeakKeyDictionary()
+_lock = threading.Lock()
+
+
+def load_derived(segment: Segment, key: Hashable, compute: Callable[[], _Value]) -> _Value:
+    """Return `compute()`, which must depend only on `segment` and `key`, and not refer to it."""
+    with _lock:
+        if (cache := _caches.get(segment)) is None:
+            capacity = _MINIMUM_CAPACITY_BYTES + _CAPACITY_BYTES_PER_ROW * segment.row_count
+            cache = LruCache(min(capacity, _MAXIMUM_CAPACITY_BYTES), lambda entry: entry[1])
+            _caches[segment] = cache
+    if (entry := cache.get_value(key)) is None:
+        value = compute()
+        cache.put_value(key, entry := (value, _count_bytes(value)))
+    return entry[0]
+
+
+def hash_mask(mask: NDArray[np.bool_]) -> int:
+    """Return the part of a key that identifies `mask`."""
+    return xxhash.xxh3_128_intdigest(mask.tobytes())
+
+
+def _count_bytes(value: Any) -> int:
+    if isinstance(value, np.ndarray):
+        return _OBJECT_BYTES + value.nbytes
+    if isinstance(value, bytes):
+        return _OBJECT_BYTES + len(value)
+    if is_dataclass(value):
+        value = [getattr(value, field.name) for field in fields(value)]
+    if isinstance(value, dict):
+        value = list(value.values())
+    return sum(map(_count_bytes, value)) if isinstance(value, list | tuple) else _OBJECT_BYTES

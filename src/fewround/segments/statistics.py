@@ -1,0 +1,132 @@
+"""The distinct values or the extremes of a segment's key columns, in any subset of its entries.
+
+They need no row if all entries are selected, and otherwise one scan of the histories.
+"""
+
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.columns.operations import get_entries, index_column, select_rows
+from fewround.columns.row_loops import find_true_indices, find_used_entries, gather_entries
+from fewround.protocol.rows import Column
+from fewround.segments.codes import join_columns, replace_rows
+from fewround.segments.derived import hash_mask, load_derived
+from fewround.segments.format import INNER_CODE_COUNT, LANE_COUNT, Part, Segment
+
+Mask = NDArray[np.bool_]
+
+
+@dataclass(frozen=True, slots=True)
+class ColumnValues:
+    """Each row of `column` is a value of a selected row. It has a null or a NaN if they have."""
+
+    column: Column
+    is_complete: bool  # whether it has every value; otherwise it has the minimum and the maximum
+
+
+def list_key_values(segment: Segment, is_entry_selected: Mask) -> dict[str, ColumnValues]:
+    """Return the values of each key column. At least one selected entry must have a row."""
+    key = "values", hash_mask(is_entry_selected)
+    return load_derived(segment, key, partial(_list_key_values, segment, is_entry_selected))
+
+
+def find_first_steps(part: Part) -> NDArray[np.int64]:
+    """Return the first step of each slice."""
+    steps = np.cumsum(part.heights, dtype=np.int64)
+    steps -= part.heights
+    return steps
+
+
+def _list_key_values(segment: Segment, is_entry_selected: Mask) -> dict[str, ColumnValues]:
+    names = [name for name, role in segment.roles.items() if role == "key"]
+    parts = [_list_part_values(part, is_entry_selected, names) for part in segment.parts]
+    values = {}
+    for name in names:
+        items = [by_name[name] for by_name in parts if by_name]
+        column = _list_distinct(index_column(join_columns([item.column for item in items])))
+        values[name] = ColumnValues(column, all(item.is_complete for item in items))
+    return values
+
+
+def _list_part_values(
+    part: Part, is_entry_selected: Mask, names: list[str]
+) -> dict[str, ColumnValues]:
+    """Return no column if `part` has no selected row."""
+    is_live = _mark_live_slots(part, is_entry_selected)
+    if not part.slot_count or not (is_live is None or is_live.any()):
+        return {}
+    outer_codes, lane_codes = part.partition_codes, list(part.lane_codes.swapaxes(0, 1))
+    if is_live is not None:
+        words = is_live.view(f"u{LANE_COUNT}")  # one for each step
+        outer_codes = outer_codes[np.bitwise_or.reduceat(words, part.step_starts[:-1]) != 0]
+        is_lane_live = np.bitwise_or.reduceat(words, find_first_steps(part)).view(np.bool_)
+        lane_codes = [codes[is_lane_live.reshape(-1, LANE_COUNT)] for codes in lane_codes]
+    groups: list[tuple[dict[str, Column], NDArray[Any]]] = [(part.outer_group, outer_codes)]
+    for group, codes in zip(part.inner_groups, lane_codes, strict=False):
+        is_used = find_used_entries(codes.ravel(), INNER_CODE_COUNT)
+        groups.append((group, find_true_indices(is_used)))
+    values = {
+        name: ColumnValues(_list_distinct(index_column(select_rows(column, codes))), True)
+        for group, codes in groups
+        for name, column in group.items()
+    }
+    for name in names:
+        if name not in values:
+            values[name] = _list_slot_values(part.columns[name], is_live)
+    return values
+
+
+def _mark_live_slots(part: Part, is_entry_selected: Mask) -> Mask | None:
+    """Return which slots have a selected row, or None if only the padding has none."""
+    is_node_live = part.histories.sum_by_node(is_entry_selected.astype(np.float64)) > 0
+    if is_node_live[1:].all():
+        return None
+    is_live = gather_entries(is_node_live, part.histories.codes[0])
+    for codes in part.histories.codes[1:]:
+        is_live |= gather_entries(is_node_live, codes)
+    return is_live
+
+
+def _list_slot_values(column: Column, is_live: Mask | None) -> ColumnValues:
+    if column.dictionary is not None:
+        return ColumnValues(_list_distinct(_select_live_rows(column, is_live)), True)
+    if column.nulls is None and is_live is None and column.bounds:
+        extremes = np.array(column.bounds, column.values.dtype)
+        return ColumnValues(replace_rows(column, extremes), False)
+    rows = np.array([column.values.argmin(), column.values.argmax()])  # of a NaN, if there is one
+    if column.nulls is None and (is_live is None or is_live[rows].all()):
+        return ColumnValues(select_rows(column, rows), False)
+    column = _select_live_rows(column, is_live)
+    values = column.values if column.nulls is None else column.values[~column.nulls]
+    extremes = np.array([values.min(), values.max()]) if len(values) else values
+    return ColumnValues(_list_entries(column, extremes), False)
+
+
+def _select_live_rows(column: Column, is_live: Mask | None) -> Column:
+    if is_live is None:
+        return column
+    nulls = None if column.nulls is None else column.nulls[is_live]
+    return replace_rows(column, column.values[is_live], column.dictionary, nulls)
+
+
+def _list_distinct(column: Column) -> Column:
+    """Return a row for each value of `column`, which has a dictionary, and one for its nulls."""
+    entries = get_entries(column)
+    if not column.is_dictionary_exact:
+        indices = column.values if column.nulls is None else column.values[~column.nulls]
+        entries = entries[find_used_entries(indices, len(entries))]
+    return _list_entries(column, entries)
+
+
+def _list_entries(column: Column, entries: NDArray[Any]) -> Column:
+    """Return a row for each of `entries`, and a null if `column` has one."""
+    indices = np.arange(len(entries) + (column.nulls is not None), dtype=np.uint32)
+    nulls = indices == len(entries)
+    indices[nulls] = 0
+    return replace_rows(
+        column, indices, entries if len(entries) else get_entries(column)[:1], nulls
+    )
