@@ -46,6 +46,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Periods are declared](declared-periods.md) | Current |
 | [Saved fits are upgraded once, on loading](upgrade-of-saved-fits.md) | Current |
 | [Totals in CSV files](csv-totals.md) | Current |
+| [Reading a CSV file](csv-speed.md) | Current |
 | [Binding a formula to the data](formula-binding.md) | Current |
 | [Splines](splines.md) | Current |
 | [Smooth terms, and one search for all strengths](smooths.md) | Current |

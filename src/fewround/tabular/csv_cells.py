@@ -6,9 +6,12 @@ import io
 import itertools
 import re
 import shutil
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -25,6 +28,9 @@ ENCODING_HINT = (
     "Save it as CSV in UTF-8 or as Parquet, or pass --encoding, such as cp1252 or utf-16."
 )
 BLOCK_BYTES = 2**23  # also the limit for one row
+
+Item = TypeVar("Item")
+Value = TypeVar("Value")
 
 
 class CsvFormat(Struct, frozen=True, kw_only=True):
@@ -75,6 +81,12 @@ class CsvFile:
         return any(cells.is_quoted.take(cells.indices).false_count for cells in self.columns)
 
 
+def map_columns(function: Callable[[Item], Value], items: Iterable[Item]) -> list[Future[Value]]:
+    """Return the completed calls, which run on all cores, since pyarrow releases the GIL."""
+    with ThreadPoolExecutor(pa.cpu_count()) as executor:
+        return [executor.submit(function, item) for item in items]
+
+
 def match_values(values: pa.Array, pattern: str) -> pa.BooleanArray:
     return pc.match_substring_regex(values, f"^(?:{pattern})$")
 
@@ -99,7 +111,12 @@ def read_cells(path: Path, csv_format: CsvFormat, keeps_blank_rows: bool) -> Csv
     body.write(f'""{delimiter * (len(names) - 1)}\n'.encode())  # pyarrow needs at least one row
     chunked_columns = parse_rows(body.getvalue(), delimiter, len(names)).columns
     body.close()
-    columns = [create_cells(name, chunked_columns.pop(0).combine_chunks()[:-1]) for name in names]
+
+    def take_column(index: int) -> Cells:
+        column, chunked_columns[index] = chunked_columns[index].combine_chunks(), None
+        return create_cells(names[index], column[:-1])
+
+    columns = [call.result() for call in map_columns(take_column, range(len(names)))]
     # In a file of one column, writers put "" for a null so that its row is not an empty line.
     is_kept = pc.and_(columns[0].is_quoted, len(columns) == 1).take(columns[0].indices)
     for cells in columns:
@@ -149,7 +166,7 @@ def parse_rows(body: bytes, delimiter: str, column_count: int) -> pa.Table:
     """Return the rows below the header as dictionary-encoded text."""
     if b"\0" in body:
         raise ValueError(f"it has NUL characters. {ENCODING_HINT}")
-    invalid_rows = []
+    invalid_rows: list[pyarrow.csv.InvalidRow] = []
 
     def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
         if row.text.replace(delimiter, "").strip():
@@ -158,21 +175,27 @@ def parse_rows(body: bytes, delimiter: str, column_count: int) -> pa.Table:
         return "skip"
 
     types = {str(index): pa.dictionary(pa.int32(), pa.string()) for index in range(column_count)}
-    try:
+    body = mark_quoted_cells(body, delimiter, column_count, 2)
+
+    def read_rows(use_threads: bool) -> pa.Table:
         return pyarrow.csv.read_csv(
-            pa.BufferReader(mark_quoted_cells(body, delimiter, column_count, 2)),
-            # Threads would leave an invalid row without a number.
+            pa.BufferReader(body),
             pyarrow.csv.ReadOptions(
-                column_names=list(types), block_size=BLOCK_BYTES, use_threads=False
+                column_names=list(types), block_size=BLOCK_BYTES, use_threads=use_threads
             ),
             pyarrow.csv.ParseOptions(
                 delimiter=delimiter,
                 newlines_in_values=True,
                 ignore_empty_lines=column_count > 1,
-                invalid_row_handler=handle_invalid_row,
+                invalid_row_handler=None if use_threads else handle_invalid_row,
             ),
             pyarrow.csv.ConvertOptions(column_types=types),
         )
+
+    with suppress(pa.ArrowInvalid):
+        return read_rows(True)
+    try:
+        return read_rows(False)  # threads leave an invalid row without a number
     except pa.ArrowInvalid as error:
         if not invalid_rows:
             raise ValueError(

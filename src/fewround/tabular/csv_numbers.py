@@ -1,12 +1,12 @@
 """Numbers in CSV cells: the file's decimal mark, and the conversion of a column."""
 
-from collections.abc import Iterable
+from collections.abc import Collection
 from contextlib import suppress
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fewround.tabular.csv_cells import Cells, has_only_matches, match_values
+from fewround.tabular.csv_cells import Cells, has_only_matches, map_columns, match_values
 
 GROUP_MARKS = {".": r"[,' \x{a0}\x{202f}\x{2019}]", ",": r"[.' \x{a0}\x{202f}\x{2019}]"}
 SIGN = r"[-+\x{2212}]?"
@@ -27,26 +27,34 @@ def get_number_pattern(decimal_mark: str) -> str:
     return rf"{SIGN}({digits}|(?i:inf|infinity))"
 
 
-def detect_decimal_mark(columns: Iterable[Cells], delimiter: str) -> str:
+def list_decimal_marks(cells: Cells) -> list[str]:
+    """Return the marks under which the column is numeric, or none for plain integers."""
+    if has_only_matches(cells.values, PLAIN_INTEGER):
+        return []
+    return [m for m in GROUP_MARKS if has_only_matches(cells.values, get_number_pattern(m))]
+
+
+def detect_decimal_mark(columns: Collection[Cells], delimiter: str) -> str:
     """Return the decimal mark, or raise ValueError if the values of a column depend on a guess.
 
     A version such as 1.2 or a list such as 1,2 looks like a fraction. Other columns therefore
     settle a column of values such as 1.250 only if the delimiter's convention agrees with them.
     """
-    examples: dict[str, str] = {}  # by the only mark under which their column is numeric
+    examples: dict[str, Cells] = {}  # by the only mark under which their column is numeric
     ambiguous_columns = []
-    for cells in columns:
-        if has_only_matches(cells.values, PLAIN_INTEGER):
-            continue
-        marks = [m for m in GROUP_MARKS if has_only_matches(cells.values, get_number_pattern(m))]
-        if len(marks) == 1:
-            examples[marks[0]] = cells.describe_first(match_values(cells.values, ".*[.,].*"))
+    for cells, call in zip(columns, map_columns(list_decimal_marks, columns), strict=True):
+        if len(marks := call.result()) == 1:
+            examples[marks[0]] = cells
         elif marks and pc.any(match_values(cells.values, AMBIGUOUS_NUMBER)).as_py():
             ambiguous_columns.append(cells)
     hint = "Pass --decimal with the file's decimal mark, . or ,"
     if len(examples) == 2:
+        point, comma = (
+            examples[mark].describe_first(match_values(examples[mark].values, ".*[.,].*"))
+            for mark in ".,"
+        )
         raise ValueError(
-            f"{examples['.']} implies a decimal point, but {examples[',']} a decimal comma. "
+            f"{point} implies a decimal point, but {comma} a decimal comma. "
             f"{hint} and --text with the name of a column that has labels."
         )
     for cells in ambiguous_columns:

@@ -3,8 +3,12 @@
 import io
 import re
 
+import numpy as np
+from numpy.typing import NDArray
+
 QUOTED_PREFIX = "\0"  # begins the content of each quoted cell; a valid file has no NUL
-_LINE_FEED = ord("\n")
+_CHUNK_BYTES = 2**16
+_LINE_FEED, _QUOTE = b'\n"'
 
 
 def mark_quoted_cells(content: bytes, delimiter: str, column_count: int, first_row: int) -> bytes:
@@ -12,8 +16,8 @@ def mark_quoted_cells(content: bytes, delimiter: str, column_count: int, first_r
 
     Raises `ValueError` for a stray quotation mark, which would join rows into one cell.
     """
-    if b'"' not in content:
-        return content
+    if (marked := _mark_plain_cells(content, delimiter)) is not None:
+        return marked
     mark = re.escape(delimiter.encode())
     spaces = rb"(?:(?!%b)[ \t]|\xc2\xa0)*" % mark
     pattern = re.compile(
@@ -39,6 +43,37 @@ def mark_quoted_cells(content: bytes, delimiter: str, column_count: int, first_r
         position = stop
     output.write(content[position:])
     return output.getvalue()
+
+
+def _mark_plain_cells(content: bytes, delimiter: str) -> bytes | None:
+    """Return the marked content without a Python step for each cell, or None if one needs it."""
+    output, start = io.BytesIO(), 0
+    while start < len(content):
+        stop = content.find(b"\n", start + _CHUNK_BYTES) + 1 or len(content)
+        chunk, start = content[start:stop], stop
+        if _QUOTE in chunk:
+            codes = np.frombuffer(chunk, np.uint8)
+            if (starts := _find_plain_cells(codes, ord(delimiter))) is None:
+                return None
+            chunk = np.insert(codes, starts + 1, ord(QUOTED_PREFIX)).tobytes()
+        output.write(chunk)
+    return output.getvalue()
+
+
+def _find_plain_cells(codes: NDArray[np.uint8], delimiter_code: int) -> NDArray[np.intp] | None:
+    """Return the start of each quoted cell, or None if one has a line feed or needs any repair."""
+    quotes = np.flatnonzero(codes == _QUOTE)
+    line_feeds = np.flatnonzero(codes == _LINE_FEED)
+    if len(quotes) % 2 or (quotes.searchsorted(line_feeds) & 1).any():
+        return None
+    starts, stops = quotes[::2], quotes[1::2] + 1
+    before = np.where(starts > 0, codes[starts - 1], _LINE_FEED)
+    after = codes.take(stops[stops < len(codes)])
+    neighbors = np.concatenate([before, after])
+    is_plain = (
+        (neighbors == delimiter_code) | (neighbors == _LINE_FEED) | (neighbors == _QUOTE)
+    ).all()
+    return starts[before != _QUOTE] if is_plain else None
 
 
 def _mask_cells(pattern: re.Pattern[bytes], content: bytes) -> bytes:

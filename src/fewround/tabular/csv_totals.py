@@ -64,12 +64,14 @@ def has_label(columns: Iterable[pa.Array]) -> bool:
 
 def check_total_labels(cells: Cells, csv_format: CsvFormat) -> None:
     """Raise ValueError if a cell has the label of a total, unless `csv_format` keeps it."""
-    is_total = match_values(cells.values, TOTAL_LABEL)
-    candidates = cells.values.filter(pc.match_substring_regex(cells.values, f"(?i){TOTAL_WORD}"))
-    for pattern in GROUP_TOTAL_LABELS:
+    texts = cells.values.filter(pc.not_equal(pc.ascii_ltrim(cells.values, "0123456789.,-+eE"), ""))
+    labels = [texts.filter(match_values(texts, TOTAL_LABEL))]
+    candidates = texts.filter(pc.match_substring_regex(texts, f"(?i){TOTAL_WORD}"))
+    for pattern in GROUP_TOTAL_LABELS if len(candidates) else ():
         groups = pc.struct_field(pc.extract_regex(candidates, pattern), "group")
-        labels = candidates.filter(pc.is_in(groups, cells.values))
-        is_total = pc.or_(is_total, pc.is_in(cells.values, labels))
+        known_groups = cells.values.filter(pc.is_in(cells.values, groups))
+        labels.append(candidates.filter(pc.is_in(groups, known_groups)))
+    is_total = pc.is_in(cells.values, pa.concat_arrays(labels))
     kept_labels = pa.array(list(csv_format.kept_labels), pa.string())
     is_total = pc.and_not(is_total, pc.is_in(cells.values, kept_labels))
     checked = cells.indices[:-1] if csv_format.keeps_last_row else cells.indices

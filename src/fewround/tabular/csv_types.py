@@ -9,7 +9,14 @@ from dataclasses import replace
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fewround.tabular.csv_cells import Cells, CsvFile, CsvFormat, has_only_matches, match_values
+from fewround.tabular.csv_cells import (
+    Cells,
+    CsvFile,
+    CsvFormat,
+    has_only_matches,
+    map_columns,
+    match_values,
+)
 from fewround.tabular.csv_dates import convert_dates
 from fewround.tabular.csv_numbers import convert_numbers, detect_decimal_mark
 from fewround.tabular.csv_totals import check_last_row, check_total_labels
@@ -21,8 +28,8 @@ BOOLEAN = "(?i)true|false"
 
 def convert_columns(file: CsvFile, csv_format: CsvFormat) -> tuple[pa.Table, str]:
     """Return the table and the decimal mark. Raises ValueError for ambiguous cells or totals."""
-    for cells in file.columns:
-        check_total_labels(cells, csv_format)
+    for check in map_columns(lambda cells: check_total_labels(cells, csv_format), file.columns):
+        check.result()
     candidates = {
         cells.name: replace(cells, values=replace_by_null(cells.values, MISSING))
         for cells in file.columns
@@ -30,17 +37,22 @@ def convert_columns(file: CsvFile, csv_format: CsvFormat) -> tuple[pa.Table, str
     }
     errors = {}  # a row of totals is reported first, since its label may be their cause
     converted = {}
-    for name, cells in list(candidates.items()):
+    calls = map_columns(lambda cells: convert_non_numbers(cells, csv_format), candidates.values())
+    for name, call in zip(list(candidates), calls, strict=True):
         try:
-            converted[name] = convert_non_numbers(cells, csv_format)
+            converted[name] = call.result()
         except ValueError as error:
             errors[name] = error
         if name not in converted or converted[name] is not None:
             del candidates[name]
     mark = csv_format.decimal_mark or detect_decimal_mark(candidates.values(), file.delimiter)
-    for name, cells in candidates.items():
+    calls = map_columns(
+        lambda cells: convert_numbers(cells, mark, cells.name in csv_format.number_columns),
+        candidates.values(),
+    )
+    for name, call in zip(candidates, calls, strict=True):
         try:
-            converted[name] = convert_numbers(cells, mark, name in csv_format.number_columns)
+            converted[name] = call.result()
         except ValueError as error:
             errors[name] = error
     arrays, typed_names = {}, csv_format.typed_columns
