@@ -6,16 +6,17 @@ from collections import Counter
 import pytest
 
 from fewround.coordinator.core.balancing import Shares, assign_evenly
-from fewround.coordinator.core.owners import Owners
-from fewround.coordinator.core.scheduler import Schedule
 from fewround.synthetic.layout import select_holders
+from tests.support.plans import Cluster, assign_candidates
+
+NEW_NIGHT = 50
 
 
 def create_ring(generator, prefix, worker_count=200):
     """Return one file for each worker, with a replica on the next one, in random order."""
     indices = generator.sample(range(worker_count), worker_count)
     return {
-        (f"{prefix}-{index}", 0, generator.randrange(90_000, 110_000)): generator.sample(
+        (f"{prefix:016x}{index:016x}", 0, generator.randrange(90_000, 110_000)): generator.sample(
             [f"worker-{index}", f"worker-{(index + 1) % worker_count}"], 2
         )
         for index in indices
@@ -24,7 +25,7 @@ def create_ring(generator, prefix, worker_count=200):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_each_worker_of_a_ring_reads_one_file(seed):
-    assignment = assign_evenly(create_ring(random.Random(seed), "new"))
+    assignment = assign_evenly(create_ring(random.Random(seed), NEW_NIGHT))
 
     assert [len(ranges) for ranges in assignment.values()] == [1] * 200
 
@@ -46,14 +47,13 @@ def test_each_range_goes_to_one_of_its_holders(seed):
 
 
 def test_schedule_gives_each_worker_one_file_of_a_night():
-    generator, schedule, owners = random.Random(0), Schedule(), Owners()
+    generator, cluster = random.Random(0), Cluster()
     committed = [item for night in range(50) for item in create_ring(generator, night).items()]
-    schedule.add_rows(committed, {}, owners)
+    assign_candidates(cluster, committed)
 
-    schedule.add_rows(list(create_ring(generator, "new").items()), {}, owners)
+    parts = assign_candidates(cluster, list(create_ring(generator, NEW_NIGHT).items())).values()
 
-    parts = [part for _, part in schedule.list_parts()]
-    assert {sum(key.startswith("new") for key, _, _ in part) for part in parts} == {1}
+    assert {sum(int(key[:16], 16) == NEW_NIGHT for key, _, _ in part) for part in parts} == {1}
 
 
 def create_files(file_counts):

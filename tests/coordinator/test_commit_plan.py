@@ -1,7 +1,8 @@
 """The worker that hashes a new file also sums it, so that the file is decoded once."""
 
-from fewround.protocol.datasets import Block, Snapshot
-from tests.coordinator.test_planner import ROW_COUNT, WORKERS, Cluster, create_file, run_steps
+from fewround.coordinator.core.planner import AssignmentPlanner
+from fewround.protocol.datasets import Block, FileEntry, Snapshot
+from tests.support.plans import ROW_COUNT, WORKERS, Cluster, create_file, run_steps
 
 
 def list_workers_by_block(plan):
@@ -28,3 +29,48 @@ def test_plan_keeps_each_block_with_the_worker_that_hashed_it():
         assert list_workers_by_block(plan) == hashed
         counts = [len(part) for _, part in plan.parts]
         assert max(counts) - min(counts) <= 2
+
+
+def commit_months(cluster, months, cohort_count, peer_count=2):
+    """Deliver a file for each month and cohort, and return the workers that hash each cohort."""
+    files = {name: list(item.files) for name, item in cluster.locations.inventories.items()}
+    blocks = [
+        Block(
+            f"{month:016x}{cohort:016x}", f"month=2026-{month:02}/part-{cohort}.parquet", ROW_COUNT
+        )
+        for month in months
+        for cohort in range(cohort_count)
+    ]
+    for block in blocks:
+        for offset in range(peer_count):
+            name = WORKERS[(int(block.id[16:], 16) + offset) % len(WORKERS)]
+            files.setdefault(name, []).append(FileEntry(block.path, block.id, ROW_COUNT))
+    for name, held in files.items():
+        cluster.registry.add_worker(name)
+        cluster.report_files(name, held)
+    work = cluster.planner.create_commit_plan(
+        Snapshot("claims", "c", tuple(blocks)), cluster.locations
+    )
+    workers = [set() for _ in range(cohort_count)]
+    for block_id, name in list_workers_by_block(run_steps(work)).items():
+        workers[int(block_id[16:], 16)].add(name)
+    return blocks, workers
+
+
+def test_series_stays_on_one_worker_across_nights_and_leaders():
+    cluster = Cluster()
+    blocks, expected = commit_months(cluster, range(1, 9), 20)
+    assert sorted(name for names in expected for name in names) == sorted(WORKERS * 4)
+    for month in (9, 10, 11):
+        if month == 10:
+            cluster.planner = AssignmentPlanner(cluster.registry, cluster.budget)
+        run_steps(
+            cluster.planner.prepare_plan(Snapshot("claims", "1", tuple(blocks)), cluster.locations)
+        )
+        added, workers = commit_months(cluster, [month], 20)
+        assert workers == expected
+        blocks += added
+
+
+def test_series_is_cut_if_the_balance_needs_it():
+    assert commit_months(Cluster(), range(1, 13), 1, peer_count=3)[1] == [set(WORKERS[:3])]

@@ -114,7 +114,7 @@ def test_duplicate_is_counted_once():
 def test_paused_worker_is_hedged_on_all_other_holders():
     scenario = Scenario(first="ab", second="cda", third="cdb")
     scenario.open_job()
-    scenario.core.planner.owners.add_cached_blocks("first", ("a", "b"))
+    scenario.core.planner.cached_block_ids["first"] = "a", "b"
     scenario.core.registry.speeds["first"] = 2.0
     scenario.start_exchange()
     assert count_rows(scenario.tasks["first"][0].ranges) == 2 * ROW_COUNT
@@ -430,9 +430,9 @@ def test_state_of_replaced_blocks_is_freed():
         core.handle_event(events.WorkerConnected("only", block_ids))
         core.handle_event(events.MessageReceived("only", reply))
     all_ids = [f"{night}-{index}" for night in range(100) for index in range(10)]
-    assert tuple(filter(core.get_locations("claims").list_holders, all_ids)) == block_ids
-    owners = core.planner.owners.list_block_owners(all_ids)
-    assert owners == [None] * 990 + ["only"] * 10
+    locations = core.get_locations("claims")
+    assert locations.list_holders(all_ids) == [()] * 990 + [("only",)] * 10
+    assert locations.update_index().size < 600
 
 
 def test_tick_in_which_a_delay_begins_does_not_count_towards_its_timeout():

@@ -27,7 +27,7 @@ def test_derived_parts_equal_their_sets(seed):
         for block_id, _, _ in changed[:5]:
             ranges = sorted(rows for rows in expected if rows[0] == block_id)
             assert sorted(part.find_ranges(block_id)) == ranges
-            assert part.has_block(block_id) == bool(ranges)
+        assert [part.has_range(rows) for rows in changed] == [rows in expected for rows in changed]
         earlier, earlier_set = generator.choice([*versions[-2:], generator.choice(versions)])
         difference = tuple(map(set, part.compute_difference(earlier)))
         assert difference == (expected - earlier_set, earlier_set - expected)

@@ -11,7 +11,7 @@ from fewround.coordinator.core.worker_registry import BRIEF_SILENCE_SECONDS
 from fewround.coordinator.standby import DatasetCaches, StandbyPlans
 from fewround.protocol.datasets import Block, Inventory, Snapshot
 from fewround.protocol.messages import OwnRanges, ScanReply
-from tests.coordinator.test_planner import Cluster, check_plan, create_file, list_owners
+from tests.support.plans import Cluster, check_plan, create_file, list_owners
 
 WORKERS = ["v", "w", "x", "y", "z"]
 
@@ -37,7 +37,7 @@ class Followers:
             files = tuple(create_file(x) for x, names in self.holders.items() if name in names)
             self.leader.report_files(name, files)
             reply = ScanReply(-1, "claims", None, self.snapshot.id, Inventory(files))
-            self.standby.record_scan(name, reply, self.snapshot)
+            self.standby.record_scan(name, reply)
 
     def run_job(self):
         plan = self.leader.create_plan(self.snapshot)

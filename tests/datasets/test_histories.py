@@ -17,8 +17,9 @@ from msgspec.structs import replace
 from fewround import key_sets
 from fewround.coordinator.datasets import commit_dataset
 from fewround.coordinator.replica_cache import ReplicaCache
-from fewround.datasets import copies, disk_changes, scan_resolver
+from fewround.datasets import copies, disk_changes, path_index, scan_resolver
 from fewround.datasets.disk_changes import Kind
+from fewround.protocol import block_map, file_table
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.deliveries import Addition, Delivery
@@ -272,7 +273,11 @@ def list_files(files):
 @run_in_event_loop
 async def test_snapshot_has_exactly_the_producers_files(tmp_path, monkeypatch, is_scanned, group):
     if group % 2:  # the code paths of millions of files
-        monkeypatch.setattr(key_sets, "_MAXIMUM_OBJECT_COUNT", 2)
+        monkeypatch.setattr(key_sets, "_MAXIMUM_RECENT_COUNT", 2)
+        monkeypatch.setattr(block_map, "_MAXIMUM_RECENT_COUNT", 3)
+        monkeypatch.setattr(path_index, "_MAXIMUM_RECENT_COUNT", 2)
+        monkeypatch.setattr(copies, "_MINIMUM_MERGED_COUNT", 2)
+        monkeypatch.setattr(file_table, "_CHUNK_SIZE", 1)
         monkeypatch.setattr(disk_changes, "_BATCH_SIZE", 3)
         monkeypatch.setattr(scan_resolver, "_BATCH_SIZE", 2)
         monkeypatch.setattr(copies, "_BATCH_SIZE", 6)

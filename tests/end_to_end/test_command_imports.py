@@ -92,7 +92,7 @@ def test_command_imports_no_slow_module(cluster, tmp_path, words):
     assert "snapshot" in output  # the buffer was flushed before the exit
     modules -= preloaded
     if words[0] == "refit":  # the checksum of its file covers the digest of the blocks
-        modules = {x for x in modules if not x.startswith(("xxhash", "fewround.packed_map"))}
+        modules = {x for x in modules if not x.startswith("xxhash")}
     packages = {name.partition(".")[0] for name in modules}
     assert packages - sys.stdlib_module_names <= {"fewround", "httptools", "msgspec"}
     assert packages.isdisjoint(SLOW_STANDARD_MODULES)

@@ -2,11 +2,10 @@
 
 import random
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fewround.protocol import block_table, packing
+from fewround.protocol import block_table
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks, get_identity
 from fewround.protocol.datasets import Block, FileEntry, Inventory, Snapshot
 from fewround.protocol.file_table import FileTable, compare_files, find_file
@@ -40,24 +39,6 @@ def test_file_table_matches_its_files_after_any_changes():
             changes = compare_files(other, table)
             assert (known - set(changes.removed)) | set(changes.added) == set(table)
         versions.append((table, set(table)))
-
-
-def test_extended_packing_selects_the_keys_of_a_new_one(monkeypatch):
-    monkeypatch.setattr(packing, "_MINIMUM_EXTENDED_COUNT", 0)
-    generator, files, keys, last, extended_count = random.Random(7), [], set(), None, 0
-    for step in range(400):
-        added = [generator.randrange(2000) for _ in range(generator.choice([0, 1, 2, 2, 20]))]
-        files = (files + added)[generator.random() < 0.1 :]
-        keys = (keys | set(added[:1])) & set(files) | ({2000} if step % 50 == 0 else set())
-        arrays = [np.array(sorted(values), np.uint64) for values in (keys, files)]
-        packed = last and last.extend(*arrays, str(step))
-        if packed:
-            extended_count += 1
-            bits = np.unpackbits(np.frombuffer(packed.file_bits, np.uint8), count=len(files))
-            assert arrays[1][bits == 1].tolist() == sorted(keys)
-        if 2000 not in keys:  # no file has it
-            last = packing.Packing(packed or packing.pack_ranges((), *arrays, str(step)), *arrays)
-    assert extended_count > 200
 
 
 def test_delta_that_yields_other_files_than_its_digest_is_rejected():

@@ -8,9 +8,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from fewround.block_ids import pack_ids
+from fewround.key_sets import KeySet
 from fewround.protocol.api import DatasetCreation
 from fewround.store import changelog
-from fewround.store.identities import IdentitySet, pack_identities
 from fewround.store.interface import ConflictError, LeadershipLostError, StoreFormatError
 from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
@@ -248,8 +249,8 @@ async def test_corrupt_or_missing_chunk_is_an_error(tmp_path):
 
 def test_identity_set_distinguishes_identities_with_an_equal_half():
     loaded = [f"{high:016x}{low:016x}" for high in (0, 5, 2**64 - 1) for low in (2**64 - 1, 0)]
-    identities = IdentitySet(pack_identities(loaded))
-    original, identities = identities, identities.merge_new(pack_identities([hash_content(1)]))
+    identities = KeySet.from_sorted(pack_ids(sorted(loaded)))
+    original, identities = identities, identities.add_packed(bytes.fromhex(hash_content(1)))
     assert original == set(loaded)
     assert all(identity in identities for identity in loaded)
     assert f"{5:016x}{2**64 - 2:016x}" not in identities

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from fewround import passes
+from fewround.coordinator.core.parts import Part
 from fewround.passes.registry import AnyRequest, compute_protocol_version
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
@@ -29,7 +30,6 @@ from fewround.protocol.packing import (
     RangeUnpacker,
     get_file_range,
     hash_ranges,
-    pack_ranges,
 )
 from fewround.store.revision_file import RevisionFile
 from fewround.worker import session
@@ -63,8 +63,9 @@ def test_packed_ranges_take_one_bit_per_file_and_name_each_row_once():
     ranges = [(file.block_id, 0, 10) for file in files[:4000:2]]
     ranges += [("p", 2, 7), (files[1].block_id, 3, 10)]
     file_keys = np.sort(hash_ranges(map(get_file_range, files)))
-    packed = pack_ranges(ranges, np.sort(hash_ranges(ranges)), file_keys, "version")
-    assert RangeUnpacker(Inventory(tuple(files))).unpack_ranges(packed) == tuple(ranges)
+    packed = Part(ranges).pack_ranges(file_keys, "version")
+    unpacked = RangeUnpacker(Inventory(tuple(files))).unpack_ranges(packed)
+    assert unpacked == tuple(ranges)
     assert len(encode_value(packed)) < 600
 
 

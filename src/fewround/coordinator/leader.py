@@ -320,11 +320,8 @@ class Leader:
 
     def _record_own_ranges(self, worker: str, report: OwnRanges) -> None:
         """Once this leader has assigned rows, a worker that connects knows no better."""
-        core, owners = self.driver.core, dict.fromkeys(report.added, worker)
-        if self._is_confirmed:
-            core.planner.owners.add_ranges(worker, report.added)
-        else:
-            core.planner.change_owners(report.dataset, owners, core.get_locations(report.dataset))
+        locations = self.driver.core.get_locations(report.dataset)
+        locations.record_own_ranges(worker, report, overrides=not self._is_confirmed)
 
     def _check_revision(self, store_revision: StoreRevision | None, node: str) -> None:
         if store_revision and self.repository.is_behind(store_revision):

@@ -15,7 +15,6 @@ from msgspec.structs import replace
 
 from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.block_locations import BlockLocations
-from fewround.coordinator.core.owners import OwnerReports
 from fewround.coordinator.core.planner import AssignmentPlanner
 from fewround.coordinator.core.work_budget import WorkBudget
 from fewround.coordinator.core.worker_registry import WorkerRegistry
@@ -53,20 +52,13 @@ class StandbyPlans:
         self.planner = AssignmentPlanner(WorkerRegistry(), WorkBudget())
         self.logs: dict[str, tuple[str, LogHead]] = {}  # by dataset, with the id of the snapshot
         self.report_count = 0
-        self._reports = OwnerReports()
 
     def record_own_ranges(self, worker: str, report: OwnRanges) -> None:
         self.report_count += 1
-        owners = self._reports.apply_report(worker, report)
-        self.planner.change_owners(report.dataset, owners, self.locations[report.dataset])
+        self.locations[report.dataset].record_own_ranges(worker, report, overrides=True)
 
-    def record_scan(self, worker: str, reply: ScanReply, snapshot: Snapshot) -> None:
-        locations = self.locations[snapshot.dataset]
-        locations.record_scan(worker, replace(reply, scan_id=0))
-        for block_id in locations.dropped_ids:
-            self.planner.owners.remove_block(block_id)
-        if worker in locations.inventories:
-            locations.list_other_files(worker, snapshot)  # cached for the first job
+    def record_scan(self, worker: str, reply: ScanReply) -> None:
+        self.locations[reply.dataset].record_scan(worker, replace(reply, scan_id=0))
 
     async def update_plan(self, snapshot: Snapshot, workers: Set[str]) -> None:
         """Assign what has changed, and prepare the checkpoint that a first result needs."""
@@ -170,7 +162,7 @@ class DatasetCaches:
         replies = await self.queries.scan_dataset(dataset.name, locations.versions)
         workers = list(replies)
         for worker in workers:
-            self.plans.record_scan(worker, replies.pop(worker), snapshot)
+            self.plans.record_scan(worker, replies.pop(worker))
             await asyncio.sleep(0)
         inventories = {x: locations.inventories[x] for x in workers if x in locations.inventories}
         indexing = await self.prepare_commit(repository, dataset, inventories)

@@ -2,12 +2,14 @@
 
 import asyncio
 import time
+from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 
 from fewround.coordinator import catalog
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.driver import Driver
+from fewround.coordinator.new_files import NewFileFinder
 from fewround.coordinator.uncommitted import (
     Uncommitted,
     describe_uncommitted,
@@ -16,13 +18,12 @@ from fewround.coordinator.uncommitted import (
     has_other_logs,
 )
 from fewround.errors import Reason, create_reason
-from fewround.protocol.datasets import FileEntry, Inventory, Snapshot
+from fewround.protocol.datasets import Inventory
 from fewround.protocol.messages import MAXIMUM_RECONNECT_SECONDS
 from fewround.store.repository import Repository
 
 _RECONNECTION_SECONDS = MAXIMUM_RECONNECT_SECONDS + 0.25
 _POLL_SECONDS = 0.02
-_EXAMINED_FILE_COUNT = 4096  # between two steps of the event loop
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,6 +41,8 @@ class SubmissionCheck:
     def __init__(self, repository: Repository, driver: Driver) -> None:
         self._repository, self._driver = repository, driver
         self._created_at = time.monotonic()
+        # By dataset and `deleted_sequence`, since a deletion resets the committed ids.
+        self._finders: defaultdict[tuple[str, int], NewFileFinder] = defaultdict(NewFileFinder)
 
     async def check_dataset(self, name: str, delay_timeout: float) -> CheckResult:
         """Return a refusal if a worker has a new file, or a later version of a table."""
@@ -89,7 +92,9 @@ class SubmissionCheck:
     async def _find_changes(self, name: str, inventories: Mapping[str, Inventory]) -> Reason | None:
         dataset = catalog.get_dataset(self._repository, name)
         snapshot = await self._repository.load_snapshot(name, dataset.latest_snapshot or "")
-        candidates = await self._list_candidates(snapshot, inventories)
+        committed_ids = await self._repository.load_committed_ids(name)
+        finder = self._finders[name, dataset.deleted_sequence]
+        candidates = await finder.list_new_files(inventories, committed_ids, snapshot)
         has_new_logs = has_other_logs(dataset.table_state, inventories)
         if not (candidates or has_new_logs or any(item.problems for item in inventories.values())):
             return None
@@ -105,18 +110,3 @@ class SubmissionCheck:
 
         changes = await asyncio.to_thread(list_changes)
         return describe_uncommitted(dataset, changes) if changes else None
-
-    async def _list_candidates(
-        self, snapshot: Snapshot, inventories: Mapping[str, Inventory]
-    ) -> dict[str, list[FileEntry]]:
-        """Return by worker the plain files whose blocks `snapshot` lacks."""
-        locations = self._driver.core.get_locations(snapshot.dataset)
-        candidates, total_count = {}, 0
-        for worker in (name for name, inventory in inventories.items() if not inventory.is_table):
-            files, examined_count = locations.list_other_files(worker, snapshot)
-            if files:
-                candidates[worker] = files
-            if (total_count := total_count + examined_count) > _EXAMINED_FILE_COUNT:
-                total_count = 0
-                await asyncio.sleep(0)
-        return candidates

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from fewround.block_ids import pack_ids
 from fewround.datasets.delivery_changes import apply_delivery
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.obstacles import Example, report_examples
@@ -15,7 +16,6 @@ from fewround.datasets.path_index import PathIndex
 from fewround.protocol.block_table import PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import Addition, Delivery
-from fewround.store.identities import pack_identities
 from fewround.store.records import HeldBlock
 
 # With more additions, the next snapshot's table is worth comparing with that of the held blocks.
@@ -67,7 +67,7 @@ def create_candidate(
         blocks, obstacles = applied.blocks, obstacles or applied.obstacles
         if delivery is not deliveries[-1]:
             differences = blocks.entries.compare_entries(parent.entries)
-            added_ids.append(pack_identities(key for key, old, _ in differences if not old))
+            added_ids.append(pack_ids(key for key, old, _ in differences if not old).tobytes())
     missing = [blocks[block_id] for block_id in missing_ids if block_id in blocks]
     if missing:
         blocks = blocks.apply_changes((block.id, None) for block in missing)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from itertools import chain
 
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.key_sets import KeyCollector, Selection
+from fewround.key_sets import KeyCollector, KeySet, Selection
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.records import DatasetRecord, HeldBlock
@@ -30,7 +30,7 @@ class Difference:
         """The latest snapshot's entries of the dropped and the renamed blocks."""
         if not self.renamed:
             return Selection(self.latest, self.dropped)
-        return Selection(self.latest, KeyCollector(chain(self.dropped, self.renamed)).get_keys())
+        return Selection(self.latest, KeySet(chain(self.dropped, self.renamed)))
 
 
 def compute_difference(

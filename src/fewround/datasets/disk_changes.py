@@ -1,17 +1,15 @@
 """How the workers' active files differ from a snapshot. No I/O."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
-from itertools import chain, islice, product
-from typing import Any, Literal, get_args
+from collections.abc import Iterable, Iterator, Sequence, Set
+from itertools import chain, islice
+from typing import Literal, get_args
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
-from fewround.datasets.copies import get_file_identity
-from fewround.datasets.globs import get_literal_prefix, iterate_matches, match_globs
+from fewround.datasets.globs import get_literal_prefix, iterate_matches
 from fewround.datasets.path_index import PathIndex
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.key_sets import update_keys
-from fewround.packed_map import PackedMap
+from fewround.key_sets import NO_KEYS, KeySet
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.records import HeldBlock
 
@@ -26,8 +24,6 @@ Kind = Literal[
     "relocated",  # its recorded placement is outdated
 ]
 _BATCH_SIZE = 2**15  # blocks that are objects at once
-# Beyond these, one pass over the snapshot is faster than a search of each worker's files.
-_MAXIMUM_PREFIX_COUNT, _MAXIMUM_SEARCHED_FILE_COUNT = 3, 2**14
 
 
 class DiskChanges:
@@ -45,7 +41,7 @@ class DiskChanges:
         previous: "DiskChanges | None" = None,
     ) -> None:
         self.replicas, self.blocks, self.committed_ids = replicas, blocks, committed_ids
-        self._keys: dict[str, Mapping[str, Any]] = {kind: {} for kind in get_args(Kind)}
+        self._keys: dict[str, KeySet] = dict.fromkeys(get_args(Kind), NO_KEYS)
         active = replicas.active
         if previous and self._continues(previous):
             self._keys = previous._keys.copy()
@@ -57,15 +53,18 @@ class DiskChanges:
                 previous._keys["new"] if committed_ids is not previous.committed_ids else (),
             )
         elif not (committed_ids or blocks):  # every block is new, and a first commit has millions
-            self._keys["new"], keys = active.whole.create_view(object), chain(active.pieces)
+            self._keys["new"], keys = (
+                KeySet.from_sorted(active.whole.columns.ids),
+                chain(active.pieces),
+            )
         else:
-            different_keys = _iterate_different_keys(active.whole, blocks)
+            different_keys = active.whole.compare_keys(blocks.entries, _get_placement)
             keys = chain(different_keys, active.under_replicated, active.pieces)
-        while batch := dict.fromkeys(islice(keys, _BATCH_SIZE)):
+        while batch := list(dict.fromkeys(islice(keys, _BATCH_SIZE))):
             self._update_keys(batch)
 
     def get_keys(self, kind: Kind) -> Set[str]:
-        return self._keys[kind].keys()
+        return self._keys[kind]
 
     def iterate_held(self, kind: Kind) -> Iterator[tuple[str, HeldBlock]]:
         """Yield the identities of `kind` that have an active file, each as the workers hold it."""
@@ -75,33 +74,13 @@ class DiskChanges:
         return self.replicas.active_blocks.select_items(keys)
 
     def iterate_committed(self, kind: Kind) -> Iterator[tuple[str, HeldBlock]]:
-        return ((key, self.blocks[key]) for key in self._keys[kind])
+        return self.blocks.entries.select_items(self._keys[kind])
 
     def find_matches(self, globs: Sequence[str], paths: PathIndex) -> dict[str, HeldBlock]:
         """Return the snapshot's entries that `globs` match. `paths` must index the snapshot."""
         patterns = [glob for glob in globs if get_literal_prefix(glob) != glob]
         named = {block.id: block for glob in globs for block in paths.find_blocks(glob)}
-        return named | (self._search_patterns(patterns) if patterns else {})
-
-    def _search_patterns(self, globs: Sequence[str]) -> dict[str, HeldBlock]:
-        """Return what `iterate_matches` yields, in time for only the matches if they are few.
-
-        A block that is neither absent, moved nor split has a file at its path, and the workers'
-        files are sorted.
-        """
-        replicas, prefixes = self.replicas, set(map(get_literal_prefix, globs))
-        searches = (
-            list(product(replicas.files.values(), prefixes))
-            if len(prefixes) <= _MAXIMUM_PREFIX_COUNT
-            else []
-        )
-        file_count = sum(files.estimate_prefix_count(prefix) for files, prefix in searches)
-        if not searches or replicas.has_local_paths or file_count > _MAXIMUM_SEARCHED_FILE_COUNT:
-            return dict(iterate_matches(self.blocks, globs))
-        found = (file for files, prefix in searches for file in files.list_prefixed_files(prefix))
-        keys = {*map(get_file_identity, found), *self._keys["absent"], *self._keys["moved"]}
-        blocks = ((key, self.blocks.get(key)) for key in keys.union(replicas.active.pieces))
-        return {key: block for key, block in blocks if block and match_globs(globs, [block.path])}
+        return named | (dict(iterate_matches(self.blocks, patterns)) if patterns else {})
 
     def iterate_placements(self) -> Iterator[tuple[str, HeldBlock]]:
         """Yield the entries of the snapshot whose placement a commit should record."""
@@ -129,30 +108,26 @@ class DiskChanges:
             and known.worker_local_paths == dataset.worker_local_paths
         )
 
-    def _update_keys(self, keys: Iterable[str]) -> None:
-        changes: dict[str, dict[str, bool | None]] = {kind: {} for kind in self._keys}
-        filled = [(kind, known) for kind, known in self._keys.items() if known]
-        for key in keys:
-            kinds = self._list_kinds(key)
-            for kind, known in filled:
-                if key in known:
-                    if kind in kinds:
-                        kinds.remove(kind)
-                    else:
-                        changes[kind][key] = None
-            for kind in kinds:
+    def _update_keys(self, keys: list[str]) -> None:
+        changes: dict[str, dict[str, bool]] = {kind: {} for kind in self._keys}
+        blocks = self.blocks.entries.list_blocks(keys), self.replicas.active.whole.list_blocks(keys)
+        for key, committed, whole in zip(keys, *blocks, strict=True):
+            for kind in self._list_kinds(key, committed, whole):
                 changes[kind][key] = True
-        for kind, updates in changes.items():
-            self._keys[kind] = update_keys(self._keys[kind], updates)
+        for name, updates in changes.items():
+            known = self._keys[name]
+            updates = dict.fromkeys(keys, False) | updates if known else updates
+            self._keys[name] = known.apply_changes(updates)
 
-    def _list_kinds(self, key: str) -> list[Kind]:
-        replicas, committed = self.replicas, self.blocks.get(key) if self.blocks else None
-        active = replicas.active
+    def _list_kinds(
+        self, key: str, committed: HeldBlock | None, whole: HeldBlock | None
+    ) -> list[Kind]:
+        replicas, active = self.replicas, self.replicas.active
         if committed is None:
-            if key not in active.whole and key not in active.pieces:
+            if whole is None and key not in active.pieces:
                 return []
             return ["removed" if self.committed_ids and key in self.committed_ids else "new"]
-        held = whole = active.whole.get(key)
+        held = whole
         replica_count = len(whole.holders) if whole else 0
         if key in active.pieces:
             held = replicas.active_blocks[key]
@@ -182,17 +157,9 @@ class DiskChanges:
         return replace(committed, holders=holders, locations=locations)
 
 
-def _iterate_different_keys(
-    held: PackedMap[HeldBlock], blocks: PackedBlocks[HeldBlock]
-) -> Iterator[str]:
-    """Yield at least the keys whose entries differ in more than `table`, which `held` lacks."""
-    if not blocks.table_block_count or len(held) != len(blocks):
-        yield from held.compare_keys(blocks.entries)
-        return
-    pairs = zip(held.iterate_items(), blocks.entries.iterate_items(), strict=True)
-    for (held_key, held_block), (key, block) in pairs:
-        if astuple(held_block)[:5] != astuple(block)[:5]:
-            yield from (held_key, key)
+def _get_placement(block: HeldBlock) -> object:
+    """Return the fields that the workers' files determine, other than the path and the rows."""
+    return block.id, block.holders, block.locations
 
 
 def _iterate_different_pieces(replicas: ReplicaIndex, previous: ReplicaIndex) -> Iterator[str]:

@@ -1,15 +1,17 @@
 """The globs of a commit's options, and the names of a block that they match."""
 
 import re
-from collections.abc import Iterable, Iterator, Sequence
-from fnmatch import fnmatchcase
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from fnmatch import translate
+from functools import lru_cache
 from os.path import commonprefix
 
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.records import HeldBlock
 
 _WILDCARD = re.compile(r"[*?]|\[.*", re.DOTALL)
-_MAXIMUM_SEARCH_COUNT = 16  # one pass that decodes every entry is faster than more searches
+_MAXIMUM_SEARCH_COUNT = 512  # a search for more literals would be slower than one for their prefix
+_CACHED_PATTERN_COUNT = 16
 
 
 def list_committed_names(block: HeldBlock) -> tuple[str, ...]:
@@ -18,7 +20,7 @@ def list_committed_names(block: HeldBlock) -> tuple[str, ...]:
 
 def match_globs(globs: Sequence[str], names: Iterable[str]) -> bool:
     """A name also matches itself, even if it has characters that are special in a glob."""
-    return any(name == glob or fnmatchcase(name, glob) for name in names for glob in globs)
+    return bool(globs) and any(map(_compile_globs(tuple(globs)), names))
 
 
 def get_literal_prefix(glob: str) -> str:
@@ -28,16 +30,26 @@ def get_literal_prefix(glob: str) -> str:
 def iterate_matches(
     blocks: PackedBlocks[HeldBlock], globs: Sequence[str]
 ) -> Iterator[tuple[str, HeldBlock]]:
-    """Yield the entries with a path or a location that matches. An entry can occur repeatedly.
+    """Yield the entries with a path or a location that matches.
 
     Only the entries that contain a glob's longest literal are decoded.
     """
+    if not globs:
+        return iter(())
     literals = {max(_WILDCARD.split(glob), key=len) for glob in globs}
     if len(literals) > _MAXIMUM_SEARCH_COUNT:
         literals = {commonprefix(list(literals))}  # noqa: RUF071, any common characters will do
-    names, patterns = set(globs), list(filter(_WILDCARD.search, globs))
-    for literal in literals:
-        for key, block in blocks.entries.iterate_items(literal):
-            own_names = list_committed_names(block)
-            if not names.isdisjoint(own_names) or match_globs(patterns, own_names):
-                yield key, block
+    prefix = commonprefix(list(map(get_literal_prefix, globs)))  # noqa: RUF071
+    names, is_match = set(globs), _compile_globs(tuple(filter(_WILDCARD.search, globs)))
+    return (
+        (key, block)
+        for key, block in blocks.entries.iterate_items(*literals, path_prefix=prefix)
+        if any(name in names or is_match(name) for name in list_committed_names(block))
+    )
+
+
+@lru_cache(maxsize=_CACHED_PATTERN_COUNT)
+def _compile_globs(globs: tuple[str, ...]) -> Callable[[str], object]:
+    """Return a function whose result is true for a name that matches any of `globs`."""
+    patterns = [*map(translate, globs), *(re.escape(glob) + r"\Z" for glob in globs)]
+    return re.compile("|".join(patterns) or "(?!)").match

@@ -9,7 +9,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from fewround.datasets.disk_changes import DiskChanges
-from fewround.packed_map import PackedMap
+from fewround.protocol.block_map import BlockMap
 from fewround.protocol.commit import BlockLocation, Change, ChangeKind, CommitOutcome
 from fewround.protocol.truncation import TruncatedList, truncate_locations
 from fewround.store.records import DatasetRecord, HeldBlock
@@ -36,8 +36,8 @@ def create_unchanged_outcome(dataset: DatasetRecord, snapshot_id: str | None) ->
 
 def add_changes(
     outcome: CommitOutcome,
-    previous: PackedMap[HeldBlock],
-    entries: PackedMap[HeldBlock],
+    previous: BlockMap[HeldBlock],
+    entries: BlockMap[HeldBlock],
     was_committed: Callable[[str], bool],
 ) -> CommitOutcome:
     """Return `outcome` with the changes from `previous` to `entries`."""
@@ -72,8 +72,8 @@ def locate_block(item: tuple[str, HeldBlock]) -> BlockLocation:
 
 
 def _iterate_changes(
-    previous: PackedMap[HeldBlock],
-    entries: PackedMap[HeldBlock],
+    previous: BlockMap[HeldBlock],
+    entries: BlockMap[HeldBlock],
     was_committed: Callable[[str], bool],
 ) -> Iterator[Change]:
     """A new block at a location of a dropped one replaces it."""

@@ -1,17 +1,20 @@
 """What the workers hold of a dataset, by block identity. No I/O."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice
 from typing import cast
 
 from msgspec.structs import replace
 
 from fewround.datasets.copies import HeldCopies
-from fewround.packed_map import PackedMap
+from fewround.protocol.block_map import BlockMap
 from fewround.protocol.commit import UnreadableFile
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.protocol.file_table import FileTable, find_file
 from fewround.store.records import DatasetRecord, HeldBlock
+
+_BATCH_SIZE = 2**10  # a caller may need only the first blocks
 
 
 class HeldBlocks:
@@ -52,9 +55,10 @@ class HeldBlocks:
 
     def select_items(self, identities: Iterable[str]) -> Iterator[tuple[str, HeldBlock]]:
         """Yield those of `identities` that are held, each with its block."""
-        if self._whole and isinstance(identities, Set) and len(identities) > len(self._whole) / 2:
-            return (item for item in self._whole.iterate_items() if item[0] in identities)
-        return ((key, block) for key in identities if (block := self.get(key)))
+        remaining = iter(identities)
+        while keys := list(islice(remaining, _BATCH_SIZE)):
+            blocks = map(self.get, keys) if self._whole is None else self._whole.list_blocks(keys)
+            yield from ((key, block) for key, block in zip(keys, blocks, strict=True) if block)
 
     def count_replicas(self, identity: str) -> int:
         """Return the number of workers that hold the block's least replicated row."""
@@ -76,7 +80,7 @@ class ReplicaIndex:
         dataset: DatasetRecord,
         inventories: Mapping[str, Inventory],
         previous: "ReplicaIndex | None" = None,
-        latest: PackedMap[HeldBlock] | None = None,
+        latest: BlockMap[HeldBlock] | None = None,
     ) -> None:
         self.dataset, self.inventories = dataset, inventories
         self.has_local_paths = dataset.worker_local_paths

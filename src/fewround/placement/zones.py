@@ -1,12 +1,11 @@
 """The blocks of a snapshot that would not survive the loss of one zone."""
 
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cache
 from itertools import chain, islice
-from typing import Any
 
 from fewround.datasets.disk_changes import DiskChanges
-from fewround.key_sets import update_keys
+from fewround.key_sets import NO_KEYS
 from fewround.placement.holders import list_segment_holders
 from fewround.store.records import DatasetRecord
 
@@ -37,22 +36,18 @@ class SingleZoneBlocks:
         self, changes: DiskChanges, zones: Zones, previous: "SingleZoneBlocks | None" = None
     ) -> None:
         self.changes, self._zones = changes, zones
-        self._keys: Mapping[str, Any] = {}
+        self.keys = NO_KEYS
         if previous and previous._has_same_zones(zones):
-            self._keys, keys = previous._keys, _iterate_changed_keys(changes, previous.changes)
+            self.keys, keys = previous.keys, _iterate_changed_keys(changes, previous.changes)
         else:
             keys = self._iterate_candidates()
         while batch := dict.fromkeys(islice(keys, _BATCH_SIZE)):
             updates = {
-                key: is_single or None
+                key: is_single
                 for key in batch
-                if (is_single := self._is_single_zone(key)) != (key in self._keys)
+                if (is_single := self._is_single_zone(key)) != (key in self.keys)
             }
-            self._keys = update_keys(self._keys, updates)
-
-    @property
-    def keys(self) -> Set[str]:
-        return self._keys.keys()
+            self.keys = self.keys.apply_changes(updates)
 
     def _has_same_zones(self, zones: Zones) -> bool:
         files = self.changes.replicas.files

@@ -11,19 +11,13 @@ from typing import Any, Generic, Self, TypeVar
 
 import msgspec
 import xxhash
-from msgspec import Struct
 
-from fewround.packed_map import PackedMap
+from fewround.protocol.block_map import Block as Block
+from fewround.protocol.block_map import BlockMap
 
 _SORTED_RUN_LENGTH = 2**15  # one `sorted` call holds the interpreter lock throughout
 _ENCODED_BLOCK_COUNT = 2**8
 _encode = msgspec.msgpack.Encoder().encode
-
-
-class Block(Struct, frozen=True, array_like=True, gc=False):
-    id: str
-    path: str
-    row_count: int
 
 
 _Block = TypeVar("_Block", bound=Block)
@@ -46,7 +40,7 @@ class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
     """Immutable. `digest` is the sum of a hash of each block's id, row count and path."""
 
     def __init__(self, block_type: type[_Block]) -> None:
-        self.entries = PackedMap[_Block](block_type)
+        self.entries = BlockMap(block_type)
         self.row_count = 0
         self.digest = 0
         self.row_digest = 0  # the sum of `hash_row_prefix`, modulo 2**64; paths do not matter
@@ -75,7 +69,7 @@ class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
         """Return the table with each identity set to its block, or removed if that is None."""
         return self.replace_entries(self.entries.apply_changes(changes))
 
-    def replace_entries(self, entries: PackedMap[_Block]) -> Self:
+    def replace_entries(self, entries: BlockMap[_Block]) -> Self:
         """Return the table of `entries`, in time proportional to their difference from these."""
         table = copy(self)
         table.entries, table.empty_ids = entries, self.empty_ids.copy()
@@ -88,10 +82,10 @@ class PackedBlocks(Mapping[str, _Block], Generic[_Block]):
         table.digest, table.row_digest = table.digest % 2**128, table.row_digest % 2**64
         return table
 
-    def share_memory(self, other: PackedMap[Any]) -> Self:
+    def share_memory(self, other: BlockMap[Any]) -> Self:
         """Return an equal table that takes memory only where it differs from `other`."""
         table = copy(self)
-        table.entries = self.entries.share_buckets(other)
+        table.entries = self.entries.share_columns(other)
         return table
 
     def _add_to_totals(self, block: Block, sign: int) -> None:

@@ -15,6 +15,7 @@ from fewround.protocol.tables import TableLog
 
 _DecimalText = Annotated[str, Meta(pattern=r"\A-?[0-9]{1,76}(\.[0-9]{1,76})?\Z")]
 RowRange = tuple[str, int, int]  # block id, start, stop
+FileGroup = tuple[str, int]  # the first path of consecutive files, and their digest
 # It begins the path of a Delta file's second entry, whose block has its directories' values.
 UNCONVERTED_PREFIX = "./"
 

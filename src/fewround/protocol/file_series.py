@@ -8,6 +8,7 @@ import re
 from collections import Counter
 from collections.abc import Sequence
 
+MINIMUM_SERIES_ROW_COUNT = 2**16  # the coordinator does not examine the paths of smaller files
 # A writer's random identifier, as in Spark's `part-00003-<UUID>.c000.parquet`.
 _RANDOM_NAME = re.compile(r"[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{16,}")
 _PERIOD = re.compile(

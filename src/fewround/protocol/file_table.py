@@ -1,21 +1,26 @@
 """A coordinator's copy of a worker's files, and the difference between two versions of them."""
 
+from array import array
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from itertools import chain
+from itertools import chain, compress
 from operator import attrgetter
 from os.path import commonprefix
 from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
 import xxhash
 from msgspec import Struct
 from msgspec.structs import astuple
+from numpy.typing import NDArray
 
-from fewround.protocol.datasets import FileEntry, Piece
+from fewround.block_ids import ID_TYPE, Ids, Mask
+from fewround.protocol.datasets import FileEntry, FileGroup, Piece
 
 _CHUNK_SIZE = 32  # files; a chunk has fewer than twice as many
+_GROUP_SIZE = 8  # chunks with one digest in a `Scan`
 
 
 class FileChanges(NamedTuple):
@@ -25,26 +30,38 @@ class FileChanges(NamedTuple):
     added: Sequence[FileEntry]
 
 
-class _Chunk(Struct, frozen=True, gc=False):
+class _Chunk(Struct, frozen=True, array_like=True, gc=False):
     first_path: str
+    digest: int  # `compute_files_digest` of its files
+    block_ids: bytes
+    row_counts: bytes
+    has_pieces: bool
+    is_ordinary: bool  # each file is whole and active, and has rows
     content: bytes  # the encoded `_Columns`
 
 
 class _Columns(Struct, array_like=True, gc=False):
-    """The fields of a chunk's files. Each path omits the prefix that all of them have."""
+    """The other fields of a chunk's files. Each path omits the prefix that all of them have."""
 
     prefix: str
     paths: list[str]
-    block_ids: bytes
-    row_counts: list[int]
     pieces: list[Piece | None]
     schema_indices: list[int]
     live_flags: list[bool | None]
     removal_flags: list[bool]
 
 
+class _Paths(Struct, array_like=True, gc=False):
+    """The leading fields of `_Columns`."""
+
+    prefix: str
+    paths: list[str]
+
+
 _encode = msgspec.msgpack.Encoder().encode
 _decode_columns = msgspec.msgpack.Decoder(_Columns).decode
+_decode_paths = msgspec.msgpack.Decoder(_Paths).decode
+_decode_chunks = msgspec.msgpack.Decoder(list[_Chunk]).decode
 _get_path = attrgetter("path")
 _get_first_path = attrgetter("first_path")
 
@@ -56,12 +73,12 @@ class FileTable(Sequence[FileEntry]):
     """
 
     def __init__(self, files: Iterable[FileEntry] = ()) -> None:
-        ordered = sorted(files, key=_get_path)
-        self._chunks = _create_chunks(ordered)
-        self._file_count = len(ordered)
-        self.digest = compute_files_digest(ordered)
-        self._version = object()
-        self._last_changes: tuple[object, FileChanges] | None = None  # with the version before
+        self._set_chunks(_create_chunks(sorted(files, key=_get_path)))
+
+    @classmethod
+    def decode_table(cls, content: bytes | memoryview) -> "FileTable":
+        """Return the table of `encode_table`. The caller must have verified a checksum."""
+        return cls()._set_chunks(_decode_chunks(content))
 
     def __len__(self) -> int:
         return self._file_count
@@ -85,29 +102,91 @@ class FileTable(Sequence[FileEntry]):
         changes: defaultdict[int, dict[str, FileEntry | None]] = defaultdict(dict)
         for path, file in chain(((x, None) for x in removed_paths), ((x.path, x) for x in added)):
             changes[self._find_chunk(path)][path] = file
-        chunks, removed = list(self._chunks), []
+        chunks, removed, digest = list(self._chunks), [], self.digest
         for index in sorted(changes, reverse=True):
             files, by_path = _decode_chunk(chunks[index]) if chunks else [], changes[index]
             removed += [file for file in files if file.path in by_path]
             files = [file for file in files if file.path not in by_path]
             files += filter(None, by_path.values())
-            chunks[index : index + 1] = _create_chunks(sorted(files, key=_get_path))
+            created = _create_chunks(sorted(files, key=_get_path))
+            digest += _sum_digests(created) - _sum_digests(chunks[index : index + 1])
+            chunks[index : index + 1] = created
         table = FileTable()
         table._chunks, table._file_count = chunks, len(self) - len(removed) + len(added)
-        table.digest = (
-            self.digest - compute_files_digest(removed) + compute_files_digest(added)
-        ) % 2**64
+        table.digest = digest % 2**64
         if len(removed) + len(added) <= 2 * _CHUNK_SIZE:  # more would take too much memory
             table._last_changes = self._version, FileChanges(removed, added)
         return table
 
-    def estimate_prefix_count(self, prefix: str) -> int:
-        """Return about how many paths start with `prefix`, without decoding any."""
-        return _CHUNK_SIZE * len(self._select_chunks(prefix)[1:])
+    def encode_table(self) -> bytes:
+        return _encode(self._chunks)
+
+    def describe_groups(self) -> tuple[FileGroup, ...]:
+        """Return the first path and the digest of each group of consecutive files."""
+        groups = map(self._get_group, range(-(-len(self._chunks) // _GROUP_SIZE)))
+        return tuple((group[0].first_path, _sum_digests(group)) for group in groups)
+
+    def list_group_files(self, group_indices: Iterable[int]) -> list[FileEntry]:
+        """Return the files of some groups of `describe_groups`."""
+        chunks = chain.from_iterable(map(self._get_group, group_indices))
+        return list(chain.from_iterable(map(_decode_chunk, chunks)))
+
+    def estimate_change_count(self, previous: Sequence[FileEntry]) -> int:
+        """Return an upper bound of the size of `compare_files`, without decoding any file."""
+        if previous is self:
+            return 0
+        if not isinstance(previous, FileTable):
+            return len(self) + len(previous)
+        if self._last_changes and self._last_changes[0] is previous._version:
+            return sum(map(len, self._last_changes[1]))
+        chunks = *_list_unshared_chunks(self, previous), *_list_unshared_chunks(previous, self)
+        return _count_files(chunks)
+
+    @property
+    def has_pieces(self) -> bool:
+        return any(map(attrgetter("has_pieces"), self._chunks))
+
+    def divide_files(self) -> tuple["FileTable", list[FileEntry]]:
+        """Return most of the whole, active files with rows, and all other files."""
+        others = (chunk for chunk in self._chunks if not chunk.is_ordinary)
+        ordinary = FileTable()._set_chunks([chunk for chunk in self._chunks if chunk.is_ordinary])
+        return ordinary, list(chain.from_iterable(map(_decode_chunk, others)))
+
+    def pack_block_ids(self) -> Ids:
+        return np.frombuffer(b"".join(map(attrgetter("block_ids"), self._chunks)), ID_TYPE)
+
+    def pack_row_counts(self) -> NDArray[np.int64]:
+        return np.frombuffer(b"".join(map(attrgetter("row_counts"), self._chunks)), np.int64)
+
+    def list_paths(self) -> list[str]:
+        groups = map(_decode_paths, map(attrgetter("content"), self._chunks))
+        return [*chain.from_iterable(map(group.prefix.__add__, group.paths) for group in groups)]
+
+    def select_files(self, is_selected: Mask) -> list[FileEntry]:
+        """Return the files that a mask in path order selects. Only their chunks are decoded."""
+        if not is_selected.any():
+            return []
+        bounds = np.cumsum([0, *(len(chunk.block_ids) // 16 for chunk in self._chunks)])
+        files, flags = list[FileEntry](), is_selected.tolist()
+        for index in np.flatnonzero(np.logical_or.reduceat(is_selected, bounds[:-1])).tolist():
+            files += compress(
+                _decode_chunk(self._chunks[index]), flags[bounds[index] : bounds[index + 1]]
+            )
+        return files
 
     def list_prefixed_files(self, prefix: str) -> list[FileEntry]:
         files = chain.from_iterable(map(_decode_chunk, self._select_chunks(prefix)))
         return [file for file in files if file.path.startswith(prefix)]
+
+    def _set_chunks(self, chunks: list[_Chunk]) -> "FileTable":
+        self._chunks, self._file_count = chunks, _count_files(chunks)
+        self.digest = _sum_digests(chunks)
+        self._version = object()
+        self._last_changes: tuple[object, FileChanges] | None = None  # with the version before
+        return self
+
+    def _get_group(self, index: int) -> list[_Chunk]:
+        return self._chunks[index * _GROUP_SIZE : (index + 1) * _GROUP_SIZE]
 
     def _select_chunks(self, prefix: str) -> list[_Chunk]:
         stop = bisect_right(self._chunks, prefix, key=lambda x: x.first_path[: len(prefix)])
@@ -151,18 +230,33 @@ def compare_files(previous: Sequence[FileEntry], files: Sequence[FileEntry]) -> 
 
 def compute_files_digest(files: Iterable[FileEntry]) -> int:
     """Return the sum of the files' hashes, so that a change updates it without the other files."""
-    return sum(map(xxhash.xxh3_64_intdigest, map(_encode, files))) % 2**64
+    return sum(hash_files(files)) % 2**64
+
+
+def hash_files(files: Iterable[FileEntry]) -> Iterator[int]:
+    return map(xxhash.xxh3_64_intdigest, map(_encode, files))
 
 
 def _subtract_files(files: Iterable[FileEntry], others: Collection[FileEntry]) -> list[FileEntry]:
     return [file for file in files if file not in others]
 
 
+def _list_unshared_chunks(table: FileTable, other: FileTable) -> list[_Chunk]:
+    shared = dict(zip(map(_get_first_path, other._chunks), other._chunks, strict=True))
+    return [chunk for chunk in table._chunks if shared.get(chunk.first_path) != chunk]
+
+
 def _list_unshared_files(table: FileTable, other: FileTable) -> list[FileEntry]:
-    shared = {chunk.content for chunk in other._chunks}
-    return [
-        x for chunk in table._chunks if chunk.content not in shared for x in _decode_chunk(chunk)
-    ]
+    return list(chain.from_iterable(map(_decode_chunk, _list_unshared_chunks(table, other))))
+
+
+def _count_files(chunks: Iterable[_Chunk]) -> int:
+    return sum(map(len, map(attrgetter("block_ids"), chunks))) // 16
+
+
+def _sum_digests(chunks: Iterable[_Chunk]) -> int:
+    total: int = sum(map(attrgetter("digest"), chunks))
+    return total % 2**64
 
 
 def _create_chunks(files: Sequence[FileEntry]) -> list[_Chunk]:
@@ -171,25 +265,32 @@ def _create_chunks(files: Sequence[FileEntry]) -> list[_Chunk]:
 
 
 def _create_chunk(files: Sequence[FileEntry]) -> _Chunk:
-    paths, block_ids, *others = zip(*map(astuple, files), strict=True)
+    paths, block_ids, row_counts, *others = zip(*map(astuple, files), strict=True)
     prefix = commonprefix([paths[0], paths[-1]])  # noqa: RUF071, any common characters will do
-    suffixes = [path[len(prefix) :] for path in paths]
-    packed_ids = bytes.fromhex("".join(block_ids))
-    content = _encode((prefix, suffixes, packed_ids, *others))
-    # A copy, because the encoder leaves spare capacity in its result.
-    return _Chunk(paths[0], bytes(memoryview(content)))
+    content = _encode((prefix, [path[len(prefix) :] for path in paths], *others))
+    has_pieces, live_flags = any(others[0]), others[2]
+    return _Chunk(
+        paths[0],
+        compute_files_digest(files),
+        bytes.fromhex("".join(block_ids)),
+        array("q", row_counts).tobytes(),
+        has_pieces,
+        all(row_counts) and not has_pieces and False not in live_flags,
+        bytes(memoryview(content)),  # a copy, because the encoder leaves spare capacity
+    )
 
 
 def _find_in_chunk(chunk: _Chunk, path: str) -> FileEntry | None:
-    prefix, suffixes, packed_ids, *others = astuple(_decode_columns(chunk.content))
+    prefix, suffixes, *others = astuple(_decode_columns(chunk.content))
     index = bisect_left(suffixes, path[len(prefix) :])
     if index == len(suffixes) or prefix + suffixes[index] != path:
         return None
-    block_id = packed_ids[16 * index : 16 * index + 16].hex()
-    return FileEntry(path, block_id, *[column[index] for column in others])
+    block_id = chunk.block_ids[16 * index : 16 * index + 16].hex()
+    row_count = memoryview(chunk.row_counts).cast("q")[index]
+    return FileEntry(path, block_id, row_count, *[column[index] for column in others])
 
 
 def _decode_chunk(chunk: _Chunk) -> list[FileEntry]:
-    prefix, suffixes, packed_ids, *others = astuple(_decode_columns(chunk.content))
-    block_ids = packed_ids.hex(" ", 16).split()
-    return list(map(FileEntry, map(prefix.__add__, suffixes), block_ids, *others))
+    prefix, suffixes, *others = astuple(_decode_columns(chunk.content))
+    block_ids, row_counts = chunk.block_ids.hex(" ", 16).split(), array("q", chunk.row_counts)
+    return list(map(FileEntry, map(prefix.__add__, suffixes), block_ids, row_counts, *others))

@@ -10,10 +10,10 @@ import zstandard
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fewround.block_ids import pack_ids
 from fewround.protocol.block_table import Block, PackedBlocks, get_identity
 from fewround.protocol.commit import SnapshotSummary
 from fewround.protocol.schema import Schema
-from fewround.store.identities import pack_identities
 from fewround.store.records import (
     BlockChanges,
     DatasetRecord,
@@ -50,7 +50,7 @@ class LogEntry(Struct, frozen=True):
 
     dataset: DatasetRecord
     changes: bytes  # encoded `BlockChanges`
-    new_identities: bytearray  # as `pack_identities` returns them
+    new_identities: bytearray  # 16 bytes each
     snapshot: SnapshotRecord | None  # None if only holders or members have changed
 
 
@@ -88,7 +88,7 @@ def create_entry(
             yield block
 
     changes = _encode_changes(removed, iterate_updates())
-    new_identities += pack_identities(sorted(empty_ids))
+    new_identities += pack_ids(sorted(empty_ids)).tobytes()
 
     sequence = dataset.sequence + 1
     replay_cost = dataset.replay_cost + len(removed) + updated_count + _ENTRY_COST

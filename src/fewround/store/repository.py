@@ -11,6 +11,7 @@ from typing import Self
 from msgspec.structs import replace
 
 from fewround.errors import suggest_match
+from fewround.key_sets import NO_KEYS, KeySet
 from fewround.lru import LruCache
 from fewround.protocol.api import FINAL_STATES, DatasetCreation, JobStatus
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks
@@ -32,7 +33,6 @@ from fewround.store.changelog import (
 )
 from fewround.store.dataset_index import DatasetIndex, create_deleted_record
 from fewround.store.fenced_store import FencedStore, compress_blob
-from fewround.store.identities import IdentitySet
 from fewround.store.interface import (
     ConflictError,
     Store,
@@ -80,12 +80,12 @@ class Repository(JobRepository):
         self._datasets = DatasetIndex()
         self._cache_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._blocks: dict[str, tuple[int, PackedBlocks[HeldBlock]]] = {}  # with their sequence
-        self._committed_ids: dict[str, IdentitySet] = {}
+        self._committed_ids: dict[str, KeySet] = {}
         self._snapshots = LruCache[tuple[str, str], Snapshot](_CACHED_SNAPSHOT_COUNT)
         self._replayed = LruCache[tuple[str, str], Snapshot](_CACHED_BLOCK_COUNT, _compute_size)
         self._large_change_sequences: dict[str, int] = {}  # by dataset, of the last such commit
         # What an earlier object had loaded, with its sequence. Only later entries are replayed.
-        self._earlier: dict[str, tuple[int, PackedBlocks[HeldBlock], IdentitySet]] = {}
+        self._earlier: dict[str, tuple[int, PackedBlocks[HeldBlock], KeySet]] = {}
         if previous and store.has_revision(previous.store_revision):
             self._earlier = previous._earlier | {
                 name: (sequence, blocks, previous._committed_ids[name])
@@ -302,14 +302,14 @@ class Repository(JobRepository):
             sequence = record.sequence
             yield _create_snapshot(dataset, snapshot_id, blocks)
 
-    async def load_committed_ids(self, name: str) -> Set[str]:
+    async def load_committed_ids(self, name: str) -> KeySet:
         """Return every identity committed so far, as an immutable object."""
         return await self._load_identity_set(name)
 
     async def load_new_ids(self, name: str, sequence: int) -> Set[str]:
         """Return the ids that the log entry `sequence` has added to the committed ids."""
         [content] = await self._read_log(IDENTITY_PREFIX, name, sequence, sequence)
-        return await asyncio.to_thread(IdentitySet(b"").merge_new, content)
+        return await asyncio.to_thread(NO_KEYS.add_packed, content)
 
     @serialize_write
     async def commit_snapshot(
@@ -368,7 +368,7 @@ class Repository(JobRepository):
             *(dataset, previous, blocks, committed_ids, time.time(), schema, submitter, request_id),
             deferred_comparison,
         )
-        committed_ids = await asyncio.to_thread(committed_ids.merge_new, entry.new_identities)
+        committed_ids = await asyncio.to_thread(committed_ids.add_packed, entry.new_identities)
         audit = audit_write(  # here, because a cancelled job does not wait for this write
             "snapshot_committed",
             submitter=submitter,
@@ -467,19 +467,19 @@ class Repository(JobRepository):
             if name == dataset.name and record and record.sequence < first_sequence:
                 self._snapshots.pop_value((name, snapshot_id))
 
-    async def _load_identity_set(self, name: str) -> IdentitySet:
+    async def _load_identity_set(self, name: str) -> KeySet:
         async with self._cache_locks[IDENTITY_PREFIX + name]:
             if name not in self._committed_ids:
                 dataset, earlier = self._datasets[name], self._earlier.get(name)
                 known, identities, last = (
                     dataset.deleted_sequence,
-                    IdentitySet(b""),
+                    NO_KEYS,
                     dataset.sequence,
                 )
                 if earlier and earlier[0] > dataset.deleted_sequence:
                     known, _, identities = earlier
                 content = b"".join(await self._read_log(IDENTITY_PREFIX, name, known + 1, last))
-                self._committed_ids[name] = await asyncio.to_thread(identities.merge_new, content)
+                self._committed_ids[name] = await asyncio.to_thread(identities.add_packed, content)
             return self._committed_ids[name]
 
 

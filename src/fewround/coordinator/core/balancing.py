@@ -20,19 +20,28 @@ Holders = Mapping[RowRange, Sequence[str]]  # at least one for each range, the p
 Shares = Counter[tuple[int, str]]  # a worker's rows, by the hash of their set of holders
 
 
-def assign_evenly(holders: Holders, shares: Shares | None = None) -> dict[str, list[RowRange]]:
-    """Return the ranges of each worker that gets any. A commit's batches update one `shares`."""
+def assign_evenly(
+    holders: Holders, shares: Shares | None = None, groups: Sequence[Sequence[RowRange]] = ()
+) -> dict[str, list[RowRange]]:
+    """Return the ranges of each worker that gets any. A commit's batches update one `shares`.
+
+    Each of `groups` has equal holders. It goes to one of them, unless the balance needs a cut.
+    """
     worker_count = len(set(chain.from_iterable(holders.values()))) or 1
     mean = count_rows(holders) / worker_count
     shares = Shares() if shares is None else shares
     if len(shares) > _MAXIMUM_SHARE_COUNT:
         shares.clear()
-    assignment = _Assignment(holders, shares, len(holders) >= _MINIMUM_DIVIDED_COUNT * worker_count)
-    row_counts = assignment.row_counts
-    while row_counts and (limit := _REDUCTION_RATIO * max(row_counts.values())) >= mean > 0:
-        overloaded = [name for name, count in row_counts.most_common() if count > limit]
-        if not all(assignment.reduce_rows(name, limit) for name in overloaded):
-            break
+    # A range with a negative start stands for a group.
+    members = {(group[0][0], -count_rows(group), 0): group for group in groups if len(group) > 1}
+    grouped = set(chain.from_iterable(members.values()))
+    units = {rows: names for rows, names in holders.items() if rows not in grouped}
+    units |= {rows: holders[group[0]] for rows, group in members.items()}
+    assignment = _Assignment(units, shares, len(units) >= _MINIMUM_DIVIDED_COUNT * worker_count)
+    assignment.reduce_maximum(mean)
+    if members:
+        assignment.expand_groups(members, holders)
+        assignment.reduce_maximum(mean)
     return {name: ranges for name, ranges in assignment.ranges.items() if ranges}
 
 
@@ -59,7 +68,22 @@ class _Assignment:
             expected[worker] += row_count
             self._add_range(worker, rows)
 
-    def reduce_rows(self, worker: str, limit: float) -> bool:
+    def expand_groups(
+        self, members: Mapping[RowRange, Sequence[RowRange]], holders: Holders
+    ) -> None:
+        """Replace each key of `members` by its ranges, which can then move one by one."""
+        self._holders = holders
+        for name, units in self.ranges.items():
+            self.ranges[name] = [rows for unit in units for rows in members.get(unit, [unit])]
+
+    def reduce_maximum(self, mean: float) -> None:
+        row_counts = self.row_counts
+        while row_counts and (limit := _REDUCTION_RATIO * max(row_counts.values())) >= mean > 0:
+            overloaded = [name for name, count in row_counts.most_common() if count > limit]
+            if not all(self._reduce_rows(name, limit) for name in overloaded):
+                break
+
+    def _reduce_rows(self, worker: str, limit: float) -> bool:
         """Return whether `worker` could get down to `limit` rows, without another exceeding it."""
         while self.row_counts[worker] > limit:
             if not (path := self._find_path(worker, limit)):

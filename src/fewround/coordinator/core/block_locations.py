@@ -1,99 +1,66 @@
 """Which workers have which rows of a dataset."""
 
-from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain, islice, pairwise
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import islice, pairwise
 from typing import NamedTuple
 
 import numpy as np
-from xxhash import xxh3_64_intdigest
 
-from fewround.coordinator.core import work_budget
-from fewround.coordinator.core.compact_dict import CompactDict
-from fewround.protocol.datasets import FileEntry, Inventory, Snapshot
-from fewround.protocol.file_table import compare_files, find_file
-from fewround.protocol.messages import RowRange, ScanReply
-from fewround.protocol.packing import (
-    NO_KEYS,
-    RangeKeys,
-    find_keys,
-    get_file_range,
-    hash_range,
-    update_keys,
+from fewround.block_ids import convert_to_text
+from fewround.coordinator.core import owners
+from fewround.coordinator.core.block_index import (
+    NO_INDICES,
+    BlockIndex,
+    Indices,
+    RowCounts,
+    TextIds,
+    pack_text_ids,
 )
+from fewround.coordinator.core.worker_sets import Members, insert_member, remove_member
+from fewround.protocol.datasets import FileEntry, Inventory, Piece
+from fewround.protocol.file_table import FileTable, compare_files
+from fewround.protocol.messages import OwnRanges, RowRange, ScanReply
+from fewround.protocol.packing import NO_KEYS, RangeKeys, find_keys, get_file_range
 
-_WHOLE_INVENTORY_COST = 3  # its files must be decoded, and their look-ups miss the caches
-_BATCH_SIZE = 256  # of the look-ups of a caller that may not need all results
-_MAXIMUM_REMOVED_COUNT = 2**17  # after a larger removal, all files are examined again
-
-
-def hash_block_id(block_id: str) -> int:
-    """Return a key that takes a third of the id's memory.
-
-    A collision can only send a task to a worker that lacks the block, and reports that.
-    """
-    return xxh3_64_intdigest(block_id.encode())
+_BATCH_SIZE = 1024  # of the look-ups of a caller that may not need all results
+_MAXIMUM_PENDING_COUNT = 2**17  # of the files and ranges that one step indexes, in about 50 ms
+_MINIMUM_DISCARDED_COUNT = 2**9  # of removed files, before their blocks lose their indices
 
 
-def hash_block_ids(block_ids: Iterable[str]) -> list[int]:
-    return list(map(xxh3_64_intdigest, map(str.encode, block_ids)))
+class WorkerFiles(NamedTuple):
+    """One item for each of a worker's files, in the order of `keys`, as in `PackedRanges`."""
+
+    keys: RangeKeys
+    indices: Indices
 
 
-class _OtherFiles(NamedTuple):
-    snapshot: Snapshot
-    all_files: Sequence[FileEntry]
-    files: list[FileEntry]  # those of `all_files` whose blocks `snapshot` lacks
-
-
-class _Removal:
-    """The blocks of `previous` that `snapshot` lacks, found in steps."""
-
-    def __init__(self, previous: Snapshot, snapshot: Snapshot) -> None:
-        self.previous, self.snapshot = previous, snapshot
-        self.paths: dict[int, str] = {}  # by `hash_range`
-        self.keys: RangeKeys | None = None  # of `paths`, once it has all of the blocks
-        self._changes = snapshot.table.entries.compare_entries(previous.table.entries)
-        self._is_finished = False
-
-    def compare_blocks(self) -> int:
-        """Return the count of changes that this step has visited."""
-        if self._is_finished:
-            return 0
-        changes = list(islice(self._changes, work_budget.get_slice_size()))
-        removed = [old for _, old, new in changes if old and not new]
-        self.paths.update((hash_range((x.id, 0, x.row_count)), x.path) for x in removed)
-        if 0 in self.paths or len(self.paths) > _MAXIMUM_REMOVED_COUNT:  # 0 is any empty block
-            self._is_finished, self.paths = True, {}
-        elif len(changes) < work_budget.get_slice_size():
-            self._is_finished, self.keys = True, np.sort(np.fromiter(self.paths, np.uint64))
-        return len(changes)
+class _FileChange(NamedTuple):
+    worker: str
+    removed: Sequence[FileEntry]
+    added: Sequence[FileEntry]
 
 
 class BlockLocations:
     """The last inventory of each worker, connected or not, indexed by block.
 
-    An update takes time for the files that have changed.
+    An update takes time for the files that have changed. Those of many workers are indexed
+    together, when a result is needed.
     """
 
     def __init__(self) -> None:
         self.inventories: dict[str, Inventory] = {}
         self.versions: dict[str, str] = {}
-        self.file_keys: dict[str, RangeKeys] = {}  # by worker
-        # By worker, the blocks of which it has gained or lost a copy since the planner took them.
-        # None replaces a long list.
-        self.changed_ids: dict[str, list[str] | None] = {}
-        self.dropped_ids: list[str] = []  # the blocks whose last copy the latest reply removed
         # Workers whose entry in `inventories` predates their retirement.
         self.retired_workers: set[str] = set()
         self.rescanned_at = 0.0  # one rescan serves all the delayed jobs of the dataset
         self._scan_ids: dict[str, int] = {}
-        # By `hash_block_id`, the workers with a whole copy.
-        self._whole = CompactDict[tuple[str, ...]]()
-        self._further_copies: Counter[tuple[str, int]] = Counter()  # by worker and that key
-        self._pieces: dict[str, list[tuple[str, int, int]]] = {}
-        self._piece_counts: Counter[str] = Counter()  # by worker
-        self._other_files: dict[str, _OtherFiles] = {}  # by worker
-        self._removal: _Removal | None = None
+        self._index = BlockIndex()
+        self._files: dict[str, WorkerFiles] = {}  # by worker
+        self._pieces: dict[str, list[tuple[str, int, int]]] = {}  # by block id
+        self._pending_changes: dict[str, _FileChange] = {}  # by worker
+        self._pending_reports: list[owners.Report] = []
+        self._pending_count = 0
+        self._removed_count = 0  # of files, since `_index` was made
 
     def start_leadership(self) -> None:
         """Reset the scan ids and `rescanned_at`, which are valid in only one leadership."""
@@ -103,88 +70,83 @@ class BlockLocations:
     def record_scan(self, worker: str, reply: ScanReply) -> bool:
         """Apply a reply unless a newer one was applied. Return whether it had an inventory."""
         self.retired_workers.discard(worker)
-        self.dropped_ids = []
         if reply.scan_id < self._scan_ids.get(worker, 0) or reply.inventory is None:
             return False
+        if worker in self._pending_changes:
+            self.update_index()
         self._scan_ids[worker] = reply.scan_id
         previous = self.inventories.get(worker, Inventory()).files
-        changes = compare_files(previous, reply.inventory.files)
-        removed, added = list(changes.removed), list(changes.added)
-        if 2 * len(removed) > len(previous):  # the entry would keep `previous`, and save no time
-            self._other_files.pop(worker, None)
-        self._add_copies(worker, added)
-        self._remove_copies(worker, removed)
+        removed, added = compare_files(previous, reply.inventory.files)
         self.inventories[worker], self.versions[worker] = reply.inventory, reply.version
-        keys = self.file_keys.get(worker, NO_KEYS)
-        ranges = (list(map(get_file_range, files)) for files in (removed, added))
-        self.file_keys[worker] = update_keys(keys, *ranges)
-        self.record_changed_blocks(worker, (file.block_id for file in chain(removed, added)))
+        self._pending_changes[worker] = _FileChange(worker, removed, added)
+        self._limit_pending(len(removed) + len(added))
         return True
 
-    def record_changed_blocks(self, worker: str, block_ids: Iterable[str]) -> None:
-        if (changed_ids := self.changed_ids.setdefault(worker, [])) is not None:
-            limit = max(len(self.file_keys.get(worker, ())) // 4, 64)
-            changed_ids += islice(block_ids, limit + 1)
-            if len(changed_ids) > limit:
-                self.changed_ids[worker] = None
+    def record_own_ranges(self, worker: str, report: OwnRanges, overrides: bool) -> None:
+        """Without `overrides`, the worker becomes the owner only of the ranges that have none."""
+        self._pending_reports.append((worker, report, overrides))
+        self._limit_pending(len(report.added) + len(report.removed))
 
-    def list_holders(self, block_id: str) -> Sequence[str]:
-        """Return the workers that have some of the block's rows."""
-        whole = self._whole.get_value(hash_block_id(block_id)) or ()
-        pieces = self._pieces.get(block_id)
-        return (*whole, *(name for name, _, _ in pieces)) if pieces else whole
+    def update_index(self) -> BlockIndex:
+        """Return the index of all that has been recorded. Another object has other indices."""
+        changes, reports = list(self._pending_changes.values()), self._pending_reports
+        self._pending_changes, self._pending_reports, self._pending_count = {}, [], 0
+        if changes:
+            self._apply_changes(changes)
+        if reports:
+            owners.apply_reports(self._index, reports)
+        if changes and self._removed_count > _MINIMUM_DISCARDED_COUNT:
+            file_count = sum(len(files.keys) for files in self._files.values())
+            if self._removed_count > file_count:
+                self._discard_unheld_blocks()
+        return self._index
 
-    def list_whole_holders(self, block_ids: Sequence[str]) -> list[tuple[str, ...] | None]:
-        """Return None for a block that has no copy, or of which any worker has a piece."""
-        holders = self._whole.list_values(hash_block_ids(block_ids))
-        for index, block_id in enumerate(block_ids) if self._pieces else ():
-            if block_id in self._pieces:
-                holders[index] = None
+    def get_files(self, worker: str) -> WorkerFiles:
+        if worker in self._pending_changes:
+            self.update_index()
+        return self._files[worker]
+
+    def list_split_ids(self) -> Iterable[str]:
+        """Return the blocks of which some worker has a piece."""
+        self.update_index()
+        return self._pieces.keys()
+
+    def list_holders(self, block_ids: Sequence[str]) -> list[Sequence[str]]:
+        """Return, for each block, the workers that have some of its rows."""
+        index = self.update_index()
+        numbers = index.holders[index.find_ids(pack_text_ids(block_ids))].tolist()
+        holders: list[Sequence[str]] = list(map(index.workers.sets.__getitem__, numbers))
+        for position, block_id in enumerate(block_ids) if self._pieces else ():
+            if pieces := self._pieces.get(block_id):
+                holders[position] = (*holders[position], *(name for name, _, _ in pieces))
         return holders
 
     def sort_ranges(self, worker: str, ranges: Iterable[RowRange]) -> list[RowRange]:
         """Return first the ranges that the worker computes last."""
         others, files = dict.fromkeys(ranges, True), self.inventories[worker].files
-        return [*[x for x in map(get_file_range, files) if others.pop(x, False)], *others][::-1]
+        ordered = [rows for rows in map(get_file_range, files) if others.pop(rows, False)]
+        return [*ordered, *others][::-1]
 
     def find_holders(self, ranges: Iterable[RowRange]) -> Iterator[tuple[RowRange, Sequence[str]]]:
         """Cut `ranges` at the boundaries of pieces, and yield each part with its holders."""
         remaining = iter(ranges)
         while batch := list(islice(remaining, _BATCH_SIZE)):
-            holders = self._whole.list_values(hash_block_ids([rows[0] for rows in batch]))
+            index, ids = self.update_index(), pack_text_ids([rows[0] for rows in batch])
+            blocks = index.find_ids(ids)
+            found, stops = index.records.take(blocks), [rows[2] for rows in batch]
+            for position in np.flatnonzero((found["id"] != ids) | (found["stop"] < stops)).tolist():
+                blocks[position] = index.find_range(batch[position])
+            holders = map(index.workers.sets.__getitem__, index.holders[blocks].tolist())
             for rows, whole in zip(batch, holders, strict=True):
                 if rows[0] in self._pieces:
-                    yield from self._cut_range(rows, whole or ())
+                    yield from self._cut_range(rows, whole)
                 else:
-                    yield rows, whole or ()
+                    yield rows, whole
 
-    def list_other_files(self, worker: str, snapshot: Snapshot) -> tuple[list[FileEntry], int]:
-        """Return the worker's files whose blocks `snapshot` lacks, and the count of those examined.
-
-        It starts from the worker's previous result, if the files of removed blocks can be found.
-        It omits the files that a Delta table does not have in its latest version.
-        """
-        files = candidates = self.inventories[worker].files
-        compared_count = 0
-        if known := self._other_files.get(worker):
-            copies: list[FileEntry] | None = []
-            if known.snapshot is not snapshot:
-                removal = self._removal
-                if not (
-                    removal and removal.previous is known.snapshot and removal.snapshot is snapshot
-                ):
-                    removal = self._removal = _Removal(known.snapshot, snapshot)
-                compared_count = removal.compare_blocks()
-                copies = self._find_removed_files(worker, removal)
-            if copies is not None:
-                compared_count += len(copies)  # each look-up has decoded a chunk
-                removed, added = compare_files(known.all_files, files)
-                candidates = [*{*known.files}.difference(removed).union(added, copies)]
-        current = (file for file in candidates if file.is_live is not False)
-        others = [file for file in current if not snapshot.has_block(file.block_id)]
-        self._other_files[worker] = _OtherFiles(snapshot, files, others)
-        examined_count = len(candidates) * (_WHOLE_INVENTORY_COST if candidates is files else 1)
-        return others, examined_count + 2 * compared_count * work_budget.FILES_PER_BLOCK
+    def _limit_pending(self, added_count: int) -> None:
+        self._pending_count += added_count + 1
+        if self._pending_count > _MAXIMUM_PENDING_COUNT:
+            self.update_index()
 
     def _cut_range(
         self, row_range: RowRange, whole: Sequence[str]
@@ -196,51 +158,112 @@ class BlockLocations:
             partial = [name for name, first, last in pieces if first <= low and high <= last]
             yield (block_id, low, high), tuple(dict.fromkeys((*whole, *partial)))
 
-    def _find_removed_files(self, worker: str, removal: _Removal) -> list[FileEntry] | None:
-        """Return None unless each of them is whole, and at its block's path."""
-        if removal.keys is None or (removal.paths and self._piece_counts[worker]):
-            return None
-        keys, files = self.file_keys[worker], self.inventories[worker].files
-        keys = keys[find_keys(keys, removal.keys)[1]] if removal.paths else NO_KEYS
-        found = {key: find_file(files, removal.paths[key]) for key in keys.tolist()}
-        copies = [x for key, x in found.items() if x and hash_range(get_file_range(x)) == key]
-        return copies if len(copies) == len(keys) else None
+    def _apply_changes(self, changes: Sequence[_FileChange]) -> None:
+        index = self._index
+        groups = [files for change in changes for files in (change.removed, change.added)]
+        blocks = index.add_blocks(*_collect_blocks(groups))
+        index.is_changed[blocks] = True
+        bounds = np.cumsum(list(map(len, groups))).tolist()
+        ranges, is_whole = blocks.copy(), blocks != 0
+        for position, files in enumerate(groups):
+            worker, is_added = changes[position // 2].worker, position % 2 == 1
+            has_pieces = files.has_pieces if isinstance(files, FileTable) else True
+            for offset, file in enumerate(
+                files if has_pieces else (), bounds[position] - len(files)
+            ):
+                if file.piece and not _is_whole(file.piece):
+                    rows, is_whole[offset] = get_file_range(file), False
+                    ranges[offset] = index.add_range(rows, int(blocks[offset]))
+                    self._record_piece(worker, rows, is_added)
+        keys, is_gained = index.records["key"][ranges], np.zeros(len(ranges), np.bool_)
+        is_lost, start = is_gained.copy(), 0
+        for change, middle, stop in zip(changes, bounds[::2], bounds[1::2], strict=True):
+            known = self._files.get(change.worker) or WorkerFiles(NO_KEYS, NO_INDICES)
+            added = WorkerFiles(keys[middle:stop], ranges[middle:stop])
+            updated = self._files[change.worker] = _update_files(known, keys[start:middle], added)
+            is_gained[middle:stop] = True
+            if middle > start:
+                is_lost[start:middle] = ~find_keys(keys[start:middle], updated.keys)[1]
+                self._removed_count += middle - start
+            start = stop
+        numbers = [index.workers.number_worker(change.worker) for change in changes]
+        workers = np.repeat(np.array(numbers, np.int32), np.diff([0, *bounds[1::2]]))
+        for is_selected, change_set in ((is_gained, insert_member), (is_lost, remove_member)):
+            is_selected &= is_whole
+            _change_holders(index, blocks[is_selected], workers[is_selected], change_set)
+        dropped = blocks[is_lost & (index.holders[blocks] == 0)]
+        if self._pieces:
+            dropped = dropped[~np.isin(dropped, index.find_ids(pack_text_ids(self._pieces)))]
+        index.owners[dropped] = 0
 
-    def _add_copies(self, worker: str, files: Iterable[FileEntry]) -> None:
-        block_ids = []
-        for file in files:
-            if file.piece:
-                piece = worker, file.piece.start, file.piece.stop
-                self._pieces.setdefault(file.block_id, []).append(piece)
-                self._piece_counts[worker] += 1
-            elif file.row_count:  # empty files have one id, and no row to find
-                block_ids.append(file.block_id)
-        keys = hash_block_ids(block_ids)
-        changes: dict[int, tuple[str, ...]] = {}
-        extended: dict[tuple[str, ...] | None, tuple[str, ...]] = {}  # blocks share equal tuples
-        for key, holders in zip(keys, self._whole.list_values(keys), strict=True):
-            if key in changes or (holders and worker in holders):
-                self._further_copies[worker, key] += 1
-            elif holders in extended:
-                changes[key] = extended[holders]
-            else:
-                changes[key] = extended[holders] = (*(holders or ()), worker)
-        self._whole.set_values(changes.items())
+    def _record_piece(self, worker: str, rows: RowRange, is_added: bool) -> None:
+        block_id, start, stop = rows
+        pieces = self._pieces.setdefault(block_id, [])
+        (pieces.append if is_added else pieces.remove)((worker, start, stop))
+        if not pieces:
+            del self._pieces[block_id]
 
-    def _remove_copies(self, worker: str, files: Iterable[FileEntry]) -> None:
-        for file in files:
-            block_id, key = file.block_id, hash_block_id(file.block_id)
-            holders = self._whole.get_value(key) or ()
-            if file.piece:
-                self._pieces[block_id].remove((worker, file.piece.start, file.piece.stop))
-                self._piece_counts[worker] -= 1
-                if not self._pieces[block_id]:
-                    del self._pieces[block_id]
-            elif count := self._further_copies.pop((worker, key), 0):
-                if count > 1:
-                    self._further_copies[worker, key] = count - 1
-            elif file.row_count:
-                holders = tuple(name for name in holders if name != worker)
-                self._whole.set_values([(key, holders or None)])
-            if not holders and block_id not in self._pieces:
-                self.dropped_ids.append(block_id)
+    def _discard_unheld_blocks(self) -> None:
+        is_kept = np.zeros(self._index.size, np.bool_)
+        for files in self._files.values():
+            is_kept[files.indices] = True
+        self._index, renumbered = self._index.retain_blocks(is_kept)
+        for worker, files in self._files.items():
+            self._files[worker] = WorkerFiles(files.keys, renumbered[files.indices])
+        self._removed_count = 0
+
+
+def _is_whole(piece: Piece) -> bool:
+    return piece.stop - piece.start == piece.parent_row_count
+
+
+def _collect_blocks(groups: Iterable[Sequence[FileEntry]]) -> tuple[TextIds, RowCounts]:
+    """Return the id and the row count of each file's block."""
+    columns, listed = list[tuple[TextIds, RowCounts]](), list[FileEntry]()
+
+    def append_listed() -> None:
+        counts = (file.piece.parent_row_count if file.piece else file.row_count for file in listed)
+        ids = pack_text_ids([file.block_id for file in listed])
+        columns.append((ids, np.fromiter(counts, np.int64)))
+        listed.clear()
+
+    for files in groups:
+        if isinstance(files, FileTable) and not files.has_pieces:
+            append_listed()
+            columns.append((convert_to_text(files.pack_block_ids()), files.pack_row_counts()))
+        else:
+            listed += files
+    append_listed()
+    all_ids, all_counts = zip(*columns, strict=True)
+    return np.concatenate(all_ids), np.concatenate(all_counts)
+
+
+def _update_files(files: WorkerFiles, removed_keys: RangeKeys, added: WorkerFiles) -> WorkerFiles:
+    """`files` must have an occurrence for each of `removed_keys`."""
+    keys, indices = files
+    if len(removed_keys):
+        removed_keys = np.sort(removed_keys)
+        ranks = np.arange(len(removed_keys)) - removed_keys.searchsorted(removed_keys)
+        is_kept = np.ones(len(keys), np.bool_)
+        is_kept[keys.searchsorted(removed_keys) + ranks] = False  # `ranks` counts among equals
+        keys, indices = keys[is_kept], indices[is_kept]
+    if len(added.keys):
+        is_extension = len(keys) > len(added.keys)  # a stable sort then takes linear time
+        keys, indices = np.concatenate((keys, added.keys)), np.concatenate((indices, added.indices))
+        order = keys.argsort(kind="stable" if is_extension else None)
+        keys, indices = keys[order], indices[order]
+    return WorkerFiles(keys, indices)
+
+
+def _change_holders(
+    index: BlockIndex, blocks: Indices, workers: Indices, change: Callable[[Members, str], Members]
+) -> None:
+    """Apply `change` for each block and worker. Each pass takes one worker of every block."""
+    chosen = np.empty(index.size if len(blocks) else 0, np.int32)
+    while len(blocks):
+        chosen[blocks] = workers
+        is_chosen = chosen[blocks] == workers
+        changed = blocks[is_chosen]
+        sets = index.workers.change_sets(index.holders[changed], workers[is_chosen], change)
+        index.holders[changed] = sets
+        blocks, workers = blocks[~is_chosen], workers[~is_chosen]

@@ -18,10 +18,9 @@ from fewround.coordinator.core.events import (
     Send,
 )
 from fewround.coordinator.core.inventory_scan import RETRANSMISSION_SECONDS
-from fewround.coordinator.core.owners import Owners
 from fewround.coordinator.core.parts import Part, borrow_ranges, create_part
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
-from fewround.coordinator.core.scheduler import Candidate, Schedule
+from fewround.coordinator.core.scheduler import Candidate, divide_rows
 from fewround.coordinator.core.stragglers import StragglerPolicy
 from fewround.coordinator.core.work_budget import WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
@@ -411,11 +410,8 @@ class ExchangeRun:
             (rows, names if warm.issuperset(names) else [x for x in names if x in warm] or names)
             for rows, names in candidates
         ]
-        schedule = Schedule()
-        schedule.add_rows(preferred, {}, Owners())
-        return [
-            self._create_task(name, borrow_ranges(part)) for name, part in schedule.list_parts()
-        ]
+        divided = divide_rows(preferred).items()
+        return [self._create_task(name, borrow_ranges(ranges)) for name, ranges in divided]
 
     def _reserve_part(self, part: Sequence[RowRange]) -> bool:
         """Return whether `part` may be divided among other holders now, and not at a later tick."""
@@ -475,7 +471,7 @@ class ExchangeRun:
         if self._job.is_commit:  # its few ranges are shorter than a bit for each file
             return _send_ranges(entry)
         worker, part = entry.worker, cast(Part, entry.task.ranges)
-        keys, version = self._locations.file_keys[worker], self._locations.versions[worker]
+        keys, version = self._locations.get_files(worker).keys, self._locations.versions[worker]
         return Send(worker, entry.task, part.pack_ranges(keys, version))
 
 

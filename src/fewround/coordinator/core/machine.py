@@ -92,7 +92,7 @@ class Core:
                 instructions += [Send(worker, probe) for worker in self.registry.start_probes()]
             case WorkerConnected(worker, cached_block_ids, cache_row_count):
                 self.registry.add_worker(worker, cache_row_count)
-                self.planner.owners.add_cached_blocks(worker, cached_block_ids)
+                self.planner.cached_block_ids[worker] = cached_block_ids
                 for scan in self._list_scans():
                     scan.expect_reply(worker)
                 by_dataset = {scan.dataset: scan for scan in self._list_scans()}
@@ -187,8 +187,6 @@ class Core:
             case ScanReply() if message.dataset in self._locations:
                 locations = self._locations[message.dataset]
                 self.registry.version += locations.record_scan(worker, message)
-                for block_id in locations.dropped_ids:
-                    self.planner.owners.remove_block(block_id)
                 if worker in locations.inventories:
                     for scan in self._scans.values():
                         scan.record_reply(worker, message)

@@ -1,152 +1,148 @@
 """The row ranges of one task, with the forms that are derived from them."""
 
-from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from bisect import bisect_left
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
-from itertools import chain, compress
-from typing import Any
-from zlib import crc32
+from itertools import chain, pairwise
+from typing import Any, TypeVar
 
-import msgspec
+import numpy as np
 
+from fewround.coordinator.core.block_index import Indices, Records, create_records, unpack_records
 from fewround.protocol.messages import RowRange, count_rows
-from fewround.protocol.packing import (
-    NO_KEYS,
-    PackedRanges,
-    Packing,
-    RangeKeys,
-    find_keys,
-    hash_ranges,
-    pack_ranges,
-    update_keys,
-)
+from fewround.protocol.packing import PackedRanges, RangeKeys, find_keys, hash_range, hash_ranges
 
-_BUCKET_COUNT = 64
-_MAXIMUM_RECORDED_COUNT = 16  # of the changes from a part's base; more would take much memory
-_encode = msgspec.json.Encoder().encode
-_decode_ranges = msgspec.json.Decoder(list[RowRange]).decode
+_BATCH_SIZE = 64  # ranges that `iterate_ranges` decodes at once
+
+_Key = TypeVar("_Key")
+Difference = tuple[list[RowRange], list[RowRange]]  # the added and the removed ranges
 
 
 class Part(Sequence[RowRange]):
-    """Immutable, disjoint rows for one worker, without a Python object for each range.
+    """Immutable, disjoint rows for one worker, in the order of their `hash_range`.
 
-    Exchanges and jobs share a part, and the next night's shares most of its buckets. A bucket has
-    the ranges of some blocks as JSON arrays, each after a comma.
+    It has only the indices of its ranges, in an array of records that many parts share.
     """
 
     borrowed_block_ids: tuple[str, ...] = ()  # see `Task`
-    row_count = 0
-    _keys = NO_KEYS
-    _packing: Packing | None = None  # the last of this part or of its base
-    # The `_version` of the part that it was derived from, and the added and removed ranges.
-    _last_changes: tuple[object, list[RowRange], list[RowRange]] | None = None
+    _packing: PackedRanges | None = None
+    _last_changes: tuple[RangeKeys, Difference] | None = None  # with the earlier part's `keys`
 
-    def __init__(self, ranges: Iterable[RowRange] = (), base: "Part | None" = None) -> None:
-        self._buckets: dict[int, bytes] = {}
-        self._version = object()
-        if base:
-            self._buckets, self._keys = base._buckets.copy(), base._keys
-            self.row_count, self._packing = base.row_count, base._packing
-        self._add_ranges(list(ranges))
+    def __init__(self, ranges: Iterable[RowRange] = ()) -> None:
+        self._set_records(create_records(ranges))
+
+    @classmethod
+    def from_indices(
+        cls, records: Records, indices: Indices, keys: RangeKeys, row_count: int
+    ) -> "Part":
+        """Return the ranges of `records[indices]`, whose `keys` must ascend."""
+        part = cls.__new__(cls)
+        part._records, part.indices, part.keys, part.row_count = records, indices, keys, row_count
+        return part
 
     def __len__(self) -> int:
-        return len(self._keys)
+        return len(self.keys)
 
     def __iter__(self) -> Iterator[RowRange]:
-        return iter(_decode_bucket(b"".join(self._buckets.values())))
+        return iter(unpack_records(self.get_records()))
 
     def __getitem__(self, index: Any) -> Any:
         return self._first_range if index == 0 else list(self)[index]
 
-    @property
+    @cached_property
     def digest(self) -> int:
         """The sum of `hash_range` over the ranges, modulo 2**64."""
-        return int(self._keys.sum())
+        return int(self.keys.sum())
 
     @cached_property
     def largest_row_count(self) -> int:
-        return max((stop - start for _, start, stop in self), default=0)
+        records = self.get_records()
+        return int((records["stop"] - records["start"]).max(initial=0))
+
+    def get_records(self, selection: Any = slice(None)) -> Records:
+        records: Records = self._records.take(self.indices[selection])
+        return records
+
+    def select_ranges(self, selection: Any) -> "Part":
+        """Return the part with the ranges that a mask or ascending positions select."""
+        records = self.get_records(selection)
+        row_count = int((records["stop"] - records["start"]).sum())
+        indices, keys = self.indices[selection], self.keys[selection]
+        return Part.from_indices(self._records, indices, keys, row_count)
 
     def apply_changes(self, removed: Collection[RowRange], added: Collection[RowRange]) -> "Part":
         """Return another part. This one must have each of `removed`, and none of `added`."""
-        part = Part(added, self)
-        if removed:
-            part._remove_ranges(removed)
-        if len(added) + len(removed) <= _MAXIMUM_RECORDED_COUNT:
-            part._last_changes = self._version, list(added), list(removed)
+        positions, is_found = find_keys(hash_ranges(removed), self.keys)
+        if not is_found.all():
+            raise AssertionError(f"the part lacks the range {list(removed)[is_found.argmin()]}")
+        records = added.get_records() if isinstance(added, Part) else create_records(added)
+        part = Part.__new__(Part)
+        part._set_records(np.concatenate((np.delete(self.get_records(), positions), records)))
         return part
 
-    def has_block(self, block_id: str) -> bool:
-        return _encode(block_id) in self._buckets.get(_find_bucket(block_id), b"")
+    def has_range(self, rows: RowRange) -> bool:
+        keys, key = self.keys.data, hash_range(rows)
+        position = bisect_left(keys, key)
+        return position < len(keys) and keys[position] == key
 
     def find_ranges(self, block_id: str) -> list[RowRange]:
-        bucket = self._buckets.get(_find_bucket(block_id), b"")
-        _, *rests = bucket.split(b",[%b," % _encode(block_id))
-        bounds = (rest.partition(b"]")[0].split(b",") for rest in rests)
-        return [(block_id, int(start), int(stop)) for start, stop in bounds]
-
-    def list_missing_ranges(self, ranges: Sequence[RowRange]) -> list[RowRange]:
-        _, is_found = find_keys(hash_ranges(ranges), self._keys)
-        return list(compress(ranges, ~is_found))
+        return unpack_records(
+            self.get_records(self._records["id"][self.indices] == block_id.encode())
+        )
 
     def iterate_ranges(self, offset: int) -> Iterator[RowRange]:
-        """Decode the ranges lazily, from a bucket that `offset` selects."""
-        buckets = list(self._buckets.values())
-        offset %= len(buckets) or 1
-        return chain.from_iterable(map(_decode_bucket, buckets[offset:] + buckets[:offset]))
+        """Decode the ranges lazily, from a batch that `offset` selects."""
+        starts = list(range(0, len(self), _BATCH_SIZE))
+        offset %= len(starts) or 1
+        batches = (slice(start, start + _BATCH_SIZE) for start in starts[offset:] + starts[:offset])
+        return chain.from_iterable(map(unpack_records, map(self.get_records, batches)))
 
-    def compute_difference(self, earlier: "Part") -> tuple[list[RowRange], list[RowRange]]:
-        """Return the added and the removed ranges. Only the buckets that differ are decoded."""
-        if self._last_changes and self._last_changes[0] is earlier._version:
-            return self._last_changes[1:]
-        new, old = (
-            _decode_bucket(b"".join([x for key, x in ours.items() if theirs.get(key) != x]))
-            for ours, theirs in (
-                (self._buckets, earlier._buckets),
-                (earlier._buckets, self._buckets),
-            )
-        )
-        common = set(new).intersection(old)
-        return [x for x in new if x not in common], [x for x in old if x not in common]
+    def record_difference(self, earlier: "Part", difference: Difference) -> None:
+        """Save the result of `compute_difference(earlier)`."""
+        self._last_changes = earlier.keys, difference
 
-    @property
-    def has_packing(self) -> bool:
-        """Whether `pack_ranges` has an earlier result to start from."""
-        return self._packing is not None
+    def compute_difference(self, earlier: "Part") -> Difference:
+        if self._last_changes and self._last_changes[0] is earlier.keys:
+            return self._last_changes[1]
+        positions, is_kept = find_keys(self.keys, earlier.keys)
+        is_removed = np.ones(len(earlier), np.bool_)
+        is_removed[positions[is_kept]] = False
+        added, removed = self.get_records(~is_kept), earlier.get_records(is_removed)
+        return unpack_records(added), unpack_records(removed)
+
+    def record_packing(self, packed: PackedRanges) -> None:
+        """Save the result of `pack_ranges` for `packed.version`."""
+        self._packing = packed
 
     def pack_ranges(self, file_keys: RangeKeys, version: str) -> PackedRanges:
-        last, keys = self._packing, self._keys
-        if last and last.keys is keys and last.ranges.version == version:
-            return last.ranges
-        packed = last and last.extend(keys, file_keys, version)
-        self._packing = Packing(
-            packed or pack_ranges(self, keys, file_keys, version), keys, file_keys
-        )
-        return self._packing.ranges
+        if self._packing is None or self._packing.version != version:
+            positions, is_file = find_keys(self.keys, file_keys)
+            is_selected = np.zeros(len(file_keys), np.bool_)
+            is_selected[positions[is_file]] = True
+            others = () if is_file.all() else tuple(unpack_records(self.get_records(~is_file)))
+            self._packing = PackedRanges(version, np.packbits(is_selected).tobytes(), others)
+        return self._packing
 
     @cached_property
     def _first_range(self) -> RowRange:
-        return _decode_bucket(next(iter(self._buckets.values())))[0]
+        return unpack_records(self.get_records(slice(1)))[0]
 
-    def _add_ranges(self, ranges: list[RowRange]) -> None:
-        groups: defaultdict[int, list[RowRange]] = defaultdict(list)
-        for rows in ranges:
-            groups[_find_bucket(rows[0])].append(rows)
-        for key, group in groups.items():
-            self._buckets[key] = b"%b,%b" % (self._buckets.get(key, b""), _encode(group)[1:-1])
-        self._keys = update_keys(self._keys, (), ranges)
-        self.row_count += count_rows(ranges)
+    def _set_records(self, records: Records) -> None:
+        self._records, self.indices = records, records["key"].argsort().astype(np.int32)
+        self.keys = records["key"][self.indices]
+        self.row_count = int((records["stop"] - records["start"]).sum())
 
-    def _remove_ranges(self, ranges: Collection[RowRange]) -> None:
-        for rows in ranges:
-            key, content = _find_bucket(rows[0]), b"," + _encode(rows)
-            if content not in self._buckets.get(key, b""):
-                raise AssertionError(f"the part lacks the range {rows}")
-            self._buckets[key] = self._buckets[key].replace(content, b"")
-            if not self._buckets[key]:
-                del self._buckets[key]
-        self._keys = update_keys(self._keys, list(ranges), ())
-        self.row_count -= count_rows(ranges)
+
+def create_parts(ranges: Mapping[_Key, Sequence[RowRange]]) -> list[tuple[_Key, Part]]:
+    """Return each key's part. Many small ones are made faster together than one by one."""
+    records = create_records(chain.from_iterable(ranges.values()))
+    sizes = list(map(len, ranges.values()))
+    indices = np.lexsort((records["key"], np.repeat(np.arange(len(sizes)), sizes))).astype(np.int32)
+    keys, bounds = records["key"][indices], pairwise(np.cumsum([0, *sizes]).tolist())
+    return [
+        (name, Part.from_indices(records, indices[start:stop], keys[start:stop], count_rows(group)))
+        for (name, group), (start, stop) in zip(ranges.items(), bounds, strict=True)
+    ]
 
 
 def create_part(ranges: Iterable[RowRange], borrowed_block_ids: Iterable[str]) -> Part:
@@ -165,16 +161,7 @@ def merge_parts(parts: Iterable[tuple[str, Part]]) -> list[tuple[str, Part]]:
     for worker, part in parts:
         if other := merged.get(worker):
             borrowed_block_ids = other.borrowed_block_ids + part.borrowed_block_ids
-            smaller, larger = sorted((other, part), key=len)
-            part = larger.apply_changes((), smaller)
+            part = other.apply_changes((), part)
             part.borrowed_block_ids = borrowed_block_ids
         merged[worker] = part
     return list(merged.items())
-
-
-def _find_bucket(block_id: str) -> int:
-    return crc32(block_id.encode()) % _BUCKET_COUNT
-
-
-def _decode_bucket(content: bytes) -> list[RowRange]:
-    return _decode_ranges(b"[%b]" % content[1:])

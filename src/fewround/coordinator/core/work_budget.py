@@ -3,18 +3,13 @@
 from collections.abc import Iterator
 
 BLOCKS_PER_TICK = 4096  # about 50 ms
-FILES_PER_BLOCK = 4  # a look-up of this many files takes as long as the assignment of one block
+ARRAY_ITEMS_PER_BLOCK = 64  # NumPy visits this many blocks in the time in which Python visits one
 # Of a tick, for work without a job. A commit's threads may then have the interpreter lock.
 PREPARATION_SHARE = 0.25
 
 # It does one step for each item, which is the number of blocks visited or `NEXT_TICK`.
 Work = Iterator[int]
 NEXT_TICK = -1  # the work waits for something else
-
-
-def get_slice_size() -> int:
-    """Return the blocks in a step of long work. They count twice, since they miss the caches."""
-    return -(BLOCKS_PER_TICK // -2)
 
 
 class WorkBudget:

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 
 import numpy as np
+import xxhash
 from msgspec.structs import replace
 
 from fewround.coordinator.hashing.exchanges import (
@@ -28,6 +29,7 @@ from fewround.hash_index.small_files import (
     plan_hash_search,
 )
 from fewround.passes.row_hashes import HashRequest
+from fewround.protocol.file_series import MINIMUM_SERIES_ROW_COUNT, compute_series_key
 from fewround.protocol.hash_samples import (
     HASH_LIMIT,
     Hashes,
@@ -176,7 +178,6 @@ async def collect_new_samples(
     holders, row_count, counts = set[str](), 0, Counter[bool]()  # by whether a block is small
 
     def iterate_blocks(*kinds: bool) -> Iterator[HeldBlock]:
-        """Yield the new blocks in an order in which every slice involves all workers."""
         for _, block in blocks.entries.select_items(change.added):
             if block.row_count and (block.row_count < row_limit) in kinds:
                 yield block
@@ -191,7 +192,7 @@ async def collect_new_samples(
 
     async def collect_samples(request: HashRequest, is_small: bool) -> None:
         if counts[is_small]:
-            await samples.collect_samples(source, request, iterate_blocks(is_small))
+            await samples.collect_samples(source, request, _order_series(iterate_blocks(is_small)))
 
     def create_request(search_hashes: Hashes) -> HashRequest:
         worker_count = min(counts.total(), len(holders))
@@ -213,3 +214,18 @@ async def collect_new_samples(
         await collect_samples(request, is_small=True)
     await collect_samples(request, is_small=False)
     return samples
+
+
+def _order_series(blocks: Iterable[HeldBlock]) -> Iterator[HeldBlock]:
+    """Yield `blocks`, with those of each series together, so that one task decodes them.
+
+    Like the order of ids, that of the series' hashes involves all workers in every slice.
+    """
+    series: defaultdict[int, list[HeldBlock]] = defaultdict(list)
+    for block in blocks:
+        if block.row_count >= MINIMUM_SERIES_ROW_COUNT and (key := compute_series_key(block.path)):
+            series[xxhash.xxh3_64_intdigest(f"{key}{block.holders}".encode())].append(block)
+        else:
+            yield block
+    for key_hash in sorted(series):
+        yield from series.pop(key_hash)

@@ -6,16 +6,17 @@ from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from fewround.block_ids import pack_ids
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.history.listings import group_tags
 from fewround.coordinator.models.records import list_result_snapshots
 from fewround.datasets.globs import match_globs
 from fewround.errors import abbreviate_names
+from fewround.key_sets import NO_KEYS, KeySet
 from fewround.protocol.api import FINAL_STATES
 from fewround.protocol.block_table import Block
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.history import VacuumOutcome, VacuumRequest
-from fewround.store.identities import IdentitySet, pack_identities
 from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
@@ -52,11 +53,10 @@ def list_unfinished_jobs(repository: Repository, name: str) -> defaultdict[str, 
 
 async def load_needed_ids(repository: Repository, dataset: DatasetRecord) -> Set[str]:
     """Return the id of each block of a snapshot that has not expired."""
-    ids = IdentitySet(b"")
+    ids = NO_KEYS
 
-    def add_ids(known: IdentitySet, blocks: Iterable[Block]) -> IdentitySet:
-        new_ids = {block.id for block in blocks if not known or block.id not in known}
-        return known.merge_new(pack_identities(new_ids))
+    def add_ids(known: KeySet, blocks: Iterable[Block]) -> KeySet:
+        return known.add_packed(pack_ids(block.id for block in blocks).tobytes())
 
     async for _, changes in _iterate_changes(repository, dataset):
         ids = await asyncio.to_thread(add_ids, ids, (new for _, _, new in changes if new))

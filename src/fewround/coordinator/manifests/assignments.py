@@ -16,19 +16,20 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from fewround.block_ids import ID_TYPE, Ids, convert_from_text, get_first_halves, sort_ids
+from fewround.coordinator.core.block_index import unpack_records
 from fewround.coordinator.core.parts import Part
-from fewround.protocol.datasets import RowRange, Snapshot
+from fewround.protocol.datasets import Block, RowRange, Snapshot
+from fewround.protocol.packing import find_keys, hash_range
 
 Slot = tuple[str, int]
-Ids = NDArray[np.bytes_]
 
-_ID_TYPE, _NUMBER_TYPE = np.dtype("S16"), np.dtype("<u4")
+_NUMBER_TYPE = np.dtype("<u4")
 # A checkpoint takes about 1.5 bytes a block, and a changed block 18.
 _CHANGED_BLOCK_COST = 12
 _MINIMUM_CHECKPOINT_COST = 1000
 _ENTRY_COST = 20  # reading one more entry takes as long as replaying this many blocks
 _RECENT_OWNER_COUNT = 20_000
-_BATCH_SIZE = 2**15  # the values of one call that holds the interpreter lock
 
 
 class Entry(Struct, frozen=True, array_like=True):
@@ -53,21 +54,18 @@ class LogHead:
     replay_cost: int = 0  # in blocks, since the last checkpoint
     unsaved_checkpoint: bytes | None = None  # entry 0, if it was computed ahead of its first job
 
-    def find_owners(self, block_ids: Iterable[str]) -> dict[str, Slot]:
+    def find_owners(self, blocks: Iterable[Block]) -> dict[str, Slot]:
         """Only blocks that have not recently changed their slot need a search of the parts."""
-        missing = set(block_ids)
-        owners = {key: self.recent_owners[key] for key in missing if key in self.recent_owners}
-        missing -= owners.keys()
-        for slot, part in self.parts.items():
-            if not missing:
-                break
-            if len(missing) < len(part) // 4:
-                ranges = [rows for key in missing for rows in part.find_ranges(key)]
-            else:
-                ranges = [rows for rows in part if rows[0] in missing]
-            found = {key: slot for key, start, _ in ranges if not start}
-            owners |= found
-            missing.difference_update(found)
+        stops = {block.id: block.row_count for block in blocks}  # of each block's first range
+        owners = {key: self.recent_owners[key] for key in stops if key in self.recent_owners}
+        for key, start, _ in self.tails:
+            if key in stops:
+                stops[key] = min(stops[key], start)
+        missing = {hash_range((key, 0, stops[key])): key for key in stops.keys() - owners.keys()}
+        keys = np.sort(np.fromiter(missing, np.uint64))
+        for slot, part in self.parts.items() if missing else ():
+            found = part.keys[find_keys(part.keys, keys)[1]].tolist()
+            owners |= dict.fromkeys(map(missing.__getitem__, found), slot)
         return owners
 
 
@@ -91,6 +89,9 @@ def append_difference(
     tails = {rows: slot for rows, slot in head.tails.items() if slot in parts}
     added_tails: dict[RowRange, Slot] = {}
     checkpoint_cost = max(snapshot.block_count, _MINIMUM_CHECKPOINT_COST)
+    growth = (max(len(part) - len(head.parts.get(slot, ())), 0) for slot, part in parts.items())
+    if (sum(growth) - len(head.tails)) * _CHANGED_BLOCK_COST > 2 * checkpoint_cost:
+        return None  # without listing the changes
     for slot, part in parts.items():
         if (earlier := head.parts.get(slot)) is part:
             continue
@@ -132,15 +133,12 @@ def append_checkpoint(
     numbers = _number_slots(head, parts)
     ids, tails = [], dict[RowRange, Slot]()
     for slot, part in parts.items():
-        block_ids = []
-        for rows in part:
-            if rows[1]:
-                tails[rows] = slot
-            else:
-                block_ids.append(rows[0])
-        ids.append(pack_ids(block_ids))
+        records = part.get_records()
+        if (is_tail := records["start"] != 0).any():
+            tails |= dict.fromkeys(unpack_records(records[is_tail]), slot)
+        ids.append(convert_from_text(records["id"][~is_tail]))
     owners = np.repeat([numbers[slot] for slot in parts], [len(entry) for entry in ids])
-    ordered = owners.astype(_NUMBER_TYPE)[_sort_ids(np.concatenate(ids))]
+    ordered = owners.astype(_NUMBER_TYPE)[sort_ids(np.concatenate(ids))]
     entry = _create_entry(head, numbers, tails, snapshot.id, b"", ordered)
     return LogHead(head.index + 1, parts, numbers, tails), entry
 
@@ -163,9 +161,9 @@ class Assignment:
         self.slots = [slot for entry in entries for slot in entry.new_slots]
         self.tails = entries[-1].tails
         entries = entries[find_checkpoint(entries) :]
-        changed = [np.frombuffer(entry.block_ids, _ID_TYPE) for entry in entries]
+        changed = [np.frombuffer(entry.block_ids, ID_TYPE) for entry in entries]
         ids = np.concatenate([checkpoint_ids, *changed])
-        order = _sort_ids(ids)
+        order = sort_ids(ids)
         self._ids = ids[order]
         self._first_halves = get_first_halves(self._ids)
         self._slot_numbers = np.concatenate([_unpack_numbers(entry) for entry in entries])[order]
@@ -181,33 +179,15 @@ class Assignment:
 
 
 def list_checkpoint_ids(snapshot: Snapshot) -> Ids:
-    ids = pack_ids(block.id for block in snapshot.table.iterate_blocks() if block.row_count)
-    return ids[_sort_ids(ids)]
-
-
-def get_first_halves(ids: Ids) -> NDArray[np.uint64]:
-    return ids.view(">u8")[::2].astype(np.uint64)
+    columns = snapshot.table.entries.columns
+    return columns.ids[columns.row_counts > 0]
 
 
 def find_checkpoint(entries: Sequence[Entry]) -> int:
     return max(index for index, entry in enumerate(entries) if entry.checkpoint_snapshot)
 
 
-def pack_ids(block_ids: Iterable[str]) -> Ids:
-    remaining, chunks = iter(block_ids), []
-    while text := "".join(islice(remaining, _BATCH_SIZE)):
-        chunks.append(bytes.fromhex(text))
-    return np.frombuffer(b"".join(chunks), _ID_TYPE)
-
-
 decode_entry = msgspec.msgpack.Decoder(Entry).decode
-
-
-def _sort_ids(ids: Ids) -> NDArray[np.intp]:
-    """Return the stable order. Sorting by the first half is faster, and nearly always enough."""
-    high, low = ids.view(">u8").reshape(-1, 2).T.astype(np.uint64)
-    order = np.argsort(high)
-    return order if np.diff(high[order]).all() else np.lexsort((low, high))
 
 
 def _number_slots(head: LogHead, slots: Iterable[Slot]) -> dict[Slot, int]:

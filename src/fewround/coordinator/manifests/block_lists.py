@@ -13,7 +13,8 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.coordinator.manifests.assignments import Ids, list_checkpoint_ids, pack_ids
+from fewround.block_ids import Ids, pack_ids
+from fewround.coordinator.manifests.assignments import list_checkpoint_ids
 from fewround.lru import LruCache
 from fewround.protocol.block_table import Block, get_sort_key, sort_blocks
 from fewround.protocol.datasets import Snapshot

@@ -120,7 +120,7 @@ def _list_read_blocks(
         for key in record.exchange.details.read_blocks or ()
     }
     blocks = list(sort_blocks(filter(None, map(snapshot.get_block, block_ids))))
-    owners = head.find_owners(block.id for block in blocks)
+    owners = head.find_owners(blocks)
     workers = defaultdict(list, {key: [slot[0]] for key, slot in owners.items()})
     for (key, _, _), (worker, _) in sorted(head.tails.items()):
         workers[key].append(worker)

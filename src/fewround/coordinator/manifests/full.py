@@ -15,11 +15,10 @@ import zstandard
 from msgspec import Raw, Struct
 from numpy.typing import NDArray
 
+from fewround.block_ids import get_first_halves, pack_ids
 from fewround.coordinator.manifests.assignments import (
     Assignment,
     assign_slots,
-    get_first_halves,
-    pack_ids,
 )
 from fewround.coordinator.manifests.block_lists import (
     CACHED_BLOCK_COUNT,

@@ -1,0 +1,83 @@
+"""Keeps the files of one series on one worker, which can then merge their rows.
+
+See `protocol.file_series`. All of this affects only the speed of jobs.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import islice
+
+from fewround.coordinator.core import owners, work_budget
+from fewround.coordinator.core.block_locations import BlockLocations
+from fewround.coordinator.core.work_budget import Work
+from fewround.protocol.datasets import Block, RowRange, Snapshot
+from fewround.protocol.file_series import MINIMUM_SERIES_ROW_COUNT, compute_series_key, group_series
+
+# A series' owner gets its next file unless its load exceeds another holder's by this factor.
+_MAXIMUM_LOAD_RATIO = 1.25
+
+_Series = tuple[str, Sequence[str]]  # its key, and all its holders
+
+
+class SeriesOwners:
+    """The workers that own some files of each series of a dataset."""
+
+    def __init__(self) -> None:
+        self.is_complete = False  # `read_snapshot` has ended
+        self._owners: defaultdict[_Series, set[str]] = defaultdict(set)
+
+    def read_snapshot(self, snapshot: Snapshot, locations: BlockLocations) -> Work:
+        """Record the owners of the blocks that another leader has assigned."""
+        blocks = snapshot.table.entries.iterate_large_blocks(MINIMUM_SERIES_ROW_COUNT)
+        while batch := list(islice(blocks, work_budget.BLOCKS_PER_TICK)):
+            ranges = [(block.id, 0, block.row_count) for block in batch]
+            names = owners.list_owners(locations.update_index(), ranges)
+            known = {rows: name for rows, name in zip(ranges, names, strict=True) if name}
+            self.record_owners(batch, known, locations)
+            yield len(batch) // 2
+        self.is_complete = True
+
+    def record_owners(
+        self, blocks: Iterable[Block], workers: Mapping[RowRange, str], locations: BlockLocations
+    ) -> None:
+        for series, members in _find_series(blocks, locations).items():
+            names = (workers.get((block.id, 0, block.row_count)) for block in members)
+            self._owners[series].update(filter(None, names))
+
+    def group_ranges(
+        self,
+        blocks: Iterable[Block],
+        holders: dict[RowRange, list[str]],
+        loads: Mapping[str, tuple[float, str]],
+        locations: BlockLocations,
+    ) -> list[list[RowRange]]:
+        """Return the series among `blocks`, and limit the `holders` of known ones to the owners."""
+        groups = []
+        for series, all_members in _find_series(blocks, locations).items():
+            members = [block for block in all_members if (block.id, 0, block.row_count) in holders]
+            ranges = [(block.id, 0, block.row_count) for block in members]
+            names = holders[ranges[0]] if ranges else []
+            known = self._owners.get(series, ())
+            if preferred := [
+                name
+                for name in names
+                if name in known
+                and loads[name][0]
+                <= _MAXIMUM_LOAD_RATIO * loads[names[0]][0] + len(ranges) * ranges[0][2]
+            ]:
+                holders |= dict.fromkeys(ranges, preferred)
+            for positions in group_series([block.path for block in members]):
+                groups.append([ranges[position] for position in positions])
+        return groups
+
+
+def _find_series(blocks: Iterable[Block], locations: BlockLocations) -> dict[_Series, list[Block]]:
+    """Return those blocks of a series that have several holders."""
+    large = [block for block in blocks if block.row_count >= MINIMUM_SERIES_ROW_COUNT]
+    series: defaultdict[_Series, list[Block]] = defaultdict(list)
+    for block, holders in zip(
+        large, locations.list_holders([item.id for item in large]), strict=True
+    ):
+        if len(holders) > 1 and (key := compute_series_key(block.path)):
+            series[key, holders].append(block)
+    return series
