@@ -7,7 +7,7 @@ import pytest
 
 from fewround.coordinator.core.balancing import Shares, assign_evenly
 from fewround.synthetic.layout import select_holders
-from tests.support.plans import Cluster, assign_candidates
+from tests.support.planners import Cluster, assign_candidates
 
 NEW_NIGHT = 50
 

@@ -2,7 +2,7 @@
 
 from fewround.coordinator.core.planner import AssignmentPlanner
 from fewround.protocol.datasets import Block, FileEntry, Snapshot
-from tests.support.plans import ROW_COUNT, WORKERS, Cluster, create_file, run_steps
+from tests.support.planners import ROW_COUNT, WORKERS, Cluster, create_file, run_steps
 
 
 def list_workers_by_block(plan):

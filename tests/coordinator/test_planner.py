@@ -12,7 +12,7 @@ from fewround.protocol.datasets import FileEntry, Snapshot
 from fewround.protocol.file_table import FileTable
 from fewround.protocol.messages import OwnRanges
 from fewround.protocol.packing import RangeUnpacker
-from tests.support.plans import (
+from tests.support.planners import (
     BLOCKS,
     EMPTY_BLOCK,
     PIECES,

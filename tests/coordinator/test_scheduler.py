@@ -3,7 +3,7 @@
 import random
 
 from fewround.protocol.messages import count_rows
-from tests.support.plans import ROW_COUNT, Cluster, assign_candidates
+from tests.support.planners import ROW_COUNT, Cluster, assign_candidates
 
 
 def assign_ranges(cluster, speeds, candidates=()):

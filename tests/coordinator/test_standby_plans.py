@@ -11,7 +11,7 @@ from fewround.coordinator.core.worker_registry import BRIEF_SILENCE_SECONDS
 from fewround.coordinator.standby import DatasetCaches, StandbyPlans
 from fewround.protocol.datasets import Block, Inventory, Snapshot
 from fewround.protocol.messages import OwnRanges, ScanReply
-from tests.support.plans import Cluster, check_plan, create_file, list_owners
+from tests.support.planners import Cluster, check_plan, create_file, list_owners
 
 WORKERS = ["v", "w", "x", "y", "z"]
 
