@@ -31,7 +31,7 @@ from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID, EngineSettings, describe_error
 from fewround.worker.priority import CoreQueue, QueueEntry, ScanProgress
 from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
-from fewround.worker.segment_packer import SegmentPacker
+from fewround.worker.segment_packer import SCRATCH_SECONDS, SegmentPacker
 from fewround.worker.segments.cache import SegmentCache
 from fewround.worker.segments.records import SegmentRecord
 from fewround.worker.segments.task_segments import TaskSegments
@@ -138,6 +138,8 @@ class TaskRunner:
             return TaskFailure(task.token, task.index, None, describe_error(error))
         finally:
             loop = asyncio.get_running_loop()
+            if isinstance(inspect_request(task.request), PackRequest):
+                loop.call_later(SCRATCH_SECONDS, self._packer.release_scratch)
             if task.rank < _QUIET_RANK:
                 delay = self._queue.add_entry(_QUIET_RANK)
                 self._quiet_entries[task.token.job_id].append(delay)

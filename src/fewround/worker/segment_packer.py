@@ -1,28 +1,26 @@
 """Builds one core's segments: from a commit's batches, from files, and from other segments."""
 
+import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from itertools import chain, groupby
 
 import structlog
 
-from fewround.columns.construction import slice_column
-from fewround.columns.hashing import is_model_input
-from fewround.columns.logical_types import PIECE_TIMESTAMP
-from fewround.columns.operations import get_values
 from fewround.passes.pack_request import PackRequest
 from fewround.passes.row_hashes import HashResult
 from fewround.passes.segment_selection import RemainingRows
 from fewround.protocol.messages import RowRange, count_rows
-from fewround.protocol.rows import Batch, Column
+from fewround.protocol.rows import Batch
 from fewround.segments.builder import SegmentBuilder
-from fewround.segments.format import SegmentMismatchError
-from fewround.storage.records import MAXIMUM_KEPT_ROW_BYTES
+from fewround.segments.format import ColumnPlan, SegmentMismatchError
+from fewround.segments.scratch import Scratch
 from fewround.worker.segments.cache import NewSegment, SegmentCache
+from fewround.worker.segments.columns import COMPARED_ROW_COUNT, choose_columns, is_packable
 from fewround.worker.segments.files import BufferOutput, PackingError
-from fewround.worker.segments.groups import group_ranges
+from fewround.worker.segments.groups import group_ranges, list_series
 from fewround.worker.segments.late_claims import (
     ColumnDigests,
     SparseRewriter,
@@ -30,7 +28,6 @@ from fewround.worker.segments.late_claims import (
     digest_columns,
 )
 from fewround.worker.segments.records import (
-    Choice,
     Ranges,
     SegmentRecord,
     SourceDigest,
@@ -39,9 +36,8 @@ from fewround.worker.segments.records import (
 from fewround.worker.segments.usage import serves_hints
 from fewround.worker.task_rows import TaskRows
 
+SCRATCH_SECONDS = 1.0
 _MAXIMUM_SEGMENT_COUNT = 16  # of one group, whose files may differ in their columns or types
-_EXAMINED_ROW_COUNT = 2**12
-_MAXIMUM_SPARSE_SHARE = 0.06
 
 logger = structlog.get_logger()
 
@@ -56,6 +52,8 @@ class SegmentPacker:
         self.cache = cache
         self.memory_bytes = memory_bytes
         self.row_bytes: dict[str, float] = {}  # by dataset: of the latest segment, per source row
+        self._scratch: Scratch | None = None  # between the steps of a build
+        self._scratch_time = 0.0
 
     def pack_rows(self, request: PackRequest, rows: TaskRows) -> HashResult | None:
         """Return the result of `request.hashing`, or None if that has an error."""
@@ -76,10 +74,11 @@ class SegmentPacker:
             except Exception as error:
                 raise _TaskError from error
 
+        scratch, self._scratch = self._scratch or Scratch(), None
         try:
             for group in group_ranges(rows.ranges, find_files, request.is_replica):
                 with ExitStack() as stack:
-                    writer = _GroupWriter(self, request, rows, group, stack)
+                    writer = _GroupWriter(self, request, rows, group, stack, scratch)
                     batches = read_batches(group if request.hashing else writer.add_segments())
                     writer.add_batches(batches)
                 for _ in batches if request.hashing else ():
@@ -88,7 +87,13 @@ class SegmentPacker:
             if error.__cause__:
                 raise error.__cause__ from None
             return None
+        self._scratch, self._scratch_time = scratch, time.monotonic()
         return result
+
+    def release_scratch(self) -> None:
+        """Free the builders' memory, if the last build ended about `SCRATCH_SECONDS` ago."""
+        if time.monotonic() - self._scratch_time > SCRATCH_SECONDS / 2:
+            self._scratch = None
 
 
 class _GroupWriter:
@@ -101,11 +106,18 @@ class _GroupWriter:
         rows: TaskRows,
         ranges: Ranges,
         stack: ExitStack,
+        scratch: Scratch,
     ) -> None:
+        self._scratch = scratch
         self._packer, self._request, self._rows, self._stack = packer, request, rows, stack
         self._ranges = ranges
         self._remaining_count = count_rows(ranges)
+        with rows.guard_disk():
+            records = [item for item in packer.cache.list_records() if item.dataset == rows.dataset]
+        self._records = [item for item in records if serves_hints(item, request.hints)]
         self._names = request.names
+        if self._names is None and self._records:  # of an earlier step of this build
+            self._names = request.hints.list_names().union(*(item.roles for item in self._records))
         self._has_failed = False
         self._segment_count = 0
         self._current: tuple[SegmentBuilder, NewSegment] | None = None
@@ -114,26 +126,19 @@ class _GroupWriter:
 
     def add_segments(self) -> Ranges:
         """Add the rows that segments already have, without a decode. Return the other rows."""
-        cache, rows, hints = self._packer.cache, self._rows, self._request.hints
-
-        def add_choice(choice: Choice) -> bool:
-            with rows.guard_disk():
-                is_held = cache.has_unchanged_rows(rows.dataset, choice.ranges)
-            if not (opened := is_held and cache.borrow_segment(choice.record, rows.guard_disk)):
-                return False
-            try:
-                self._get_builder().add_segment(opened.segment, choice.is_selected)  # type: ignore[attr-defined]
-            except SegmentMismatchError:
-                return False
-            self._former_records.append(choice.record)
-            self._remaining_count -= count_rows(choice.ranges)
-            return True
-
+        cache, rows, remaining = self._packer.cache, self._rows, RemainingRows(self._ranges)
+        choices, _ = choose_segments(self._records, self._ranges)
         with self._handle_failure():
-            with rows.guard_disk():
-                records = [item for item in cache.list_records() if serves_hints(item, hints)]
-            return choose_segments(records, self._ranges, add_choice)[1]
-        return ()
+            for choice in choices:
+                with rows.guard_disk():
+                    is_held = cache.has_unchanged_rows(rows.dataset, choice.ranges)
+                if opened := is_held and cache.borrow_segment(choice.record, rows.guard_disk):
+                    with suppress(SegmentMismatchError):
+                        self._get_builder().add_segment(opened.segment, choice.is_selected)
+                        self._former_records.append(choice.record)
+                        self._remaining_count -= count_rows(choice.ranges)
+                        remaining.remove_ranges(choice.ranges)
+        return remaining.list_ranges()
 
     def add_batches(self, batches: Iterator[Batch]) -> None:
         """Add `batches` and publish the segments. A failure leaves the later `batches` unread."""
@@ -162,14 +167,19 @@ class _GroupWriter:
     ) -> None:
         first = next(batches)
         first_digests = digest_columns(first)
-        items = chain([(first, first_digests)], ((item, digest_columns(item)) for item in batches))
+        items: Iterator[tuple[Batch, ColumnDigests]] = chain(
+            [(first, first_digests)], ((item, digest_columns(item)) for item in batches)
+        )
         if match := rewriter.find_source(source, first, first_digests):
-            is_single = first.row_count == source[2] - source[1]
-            # After a difference in a later batch, the source is left to the next build.
-            if rewriter.replace_source(*match, source, items) or not is_single:
+            if rewriter.replace_source(*match, source, items):
                 self._remaining_count -= source[2] - source[1]
                 return
-            items = chain([(first, first_digests)])
+            for _ in batches:  # a commit hashes them
+                pass
+            again = self._rows.select_ranges([source], None).iterate_batches(
+                list(first.columns), False
+            )
+            items = ((item, digest_columns(item)) for item in again)
         all_digests = []
         for batch, digests in items:
             self._add_batch(batch)
@@ -178,10 +188,10 @@ class _GroupWriter:
 
     def _add_batch(self, batch: Batch) -> None:
         try:
-            self._get_builder().add_batch(batch)
+            self._get_builder(batch).add_batch(batch)
         except SegmentMismatchError:
             self._finish_segment()
-            self._get_builder().add_batch(batch)
+            self._get_builder(batch).add_batch(batch)
         self._remaining_count -= batch.row_count
 
     def _finish_segment(self) -> None:
@@ -201,7 +211,7 @@ class _GroupWriter:
             digests[source] = combine_digests(self._batch_digests[source], names)
         return list(map(digests.get, record.sources))
 
-    def _get_builder(self) -> SegmentBuilder:
+    def _get_builder(self, first: Batch | None = None) -> SegmentBuilder:
         if self._current is None:
             self._segment_count += 1
             if self._segment_count > _MAXIMUM_SEGMENT_COUNT:
@@ -212,21 +222,49 @@ class _GroupWriter:
                 expected_bytes, request.is_replica, rows.guard_disk, self._stack
             )
             assert isinstance(new.main_file, BufferOutput)
-            limits = packer.memory_bytes, self._remaining_count, rows.check_interrupt
-            builder = SegmentBuilder(new.main_file, new.sparse_file, request.hints, *limits)
+            plan = self._find_plan(first) if first and self._segment_count == 1 else None
+            builder = SegmentBuilder(
+                new.main_file,
+                new.sparse_file,
+                request.hints,
+                packer.memory_bytes,
+                self._remaining_count,
+                rows.check_interrupt,
+                plan,
+                self._scratch,
+            )
             self._current = builder, new
         return self._current[0]
 
+    def _find_plan(self, first: Batch) -> ColumnPlan | None:
+        """Return the plan of the largest similar segment, so that the two can be joined later."""
+        names = self._request.hints.list_names().intersection(first.columns)
+        similar = [
+            item for item in self._records if names <= item.roles.keys() <= first.columns.keys()
+        ]
+        return max(similar, key=lambda item: count_rows(item.sources)).plan if similar else None
+
     def _select_columns(self, batch: Batch) -> Batch:
-        """A wide table has only the columns that jobs have used."""
-        columns = {name: item for name, item in batch.columns.items() if _is_packable(item)}
+        columns = {name: item for name, item in batch.columns.items() if is_packable(item)}
         if self._names is None:
-            inputs = (item for item in columns.values() if is_model_input(item) and _is_dense(item))
-            is_wide = sum(column.values.itemsize for column in inputs) > MAXIMUM_KEPT_ROW_BYTES
-            self._names = self._request.hints.list_names() if is_wide else frozenset(columns)
+            hinted_names = self._request.hints.list_names()
+            self._names = choose_columns(batch, hinted_names, self._read_next_period(batch))
         if not (columns := {name: item for name, item in columns.items() if name in self._names}):
             raise PackingError("The table is wide, and no job has used its columns yet.")
         return replace(batch, columns=columns)
+
+    def _read_next_period(self, first: Batch) -> Batch | None:
+        """Return the first rows of the file that follows that of `first` in its series."""
+        rows = self._rows
+        series, has_periods = list_series(
+            self._ranges, partial(rows.reader.find_files, rows.dataset)
+        )[0]
+        later = [item for item in series if item[0] != series[0][0]]
+        if first.merged_ranges or not (has_periods and later):
+            return None
+        block_id, start, stop = later[0]
+        head = rows.select_ranges([(block_id, start, min(stop, start + COMPARED_ROW_COUNT))], None)
+        return next(head.iterate_batches(list(first.columns), False))
 
     @contextmanager
     def _handle_failure(self) -> Iterator[None]:
@@ -240,18 +278,3 @@ class _GroupWriter:
             logger.exception("segment_not_built", dataset=self._rows.dataset)
         self._has_failed, self._current = True, None
         self._stack.close()
-
-
-def _is_dense(column: Column) -> bool:
-    """Return False if nearly all of the first rows are zero or null, as those of a claim count."""
-    head = slice_column(column, 0, min(len(column.values), _EXAMINED_ROW_COUNT))
-    is_set = get_values(head) != 0
-    return bool(
-        (is_set if head.nulls is None else is_set & ~head.nulls).mean() > _MAXIMUM_SPARSE_SHARE
-    )
-
-
-def _is_packable(column: Column) -> bool:
-    """Return whether `column` has the values that every file with its block's id has."""
-    is_exact = not column.is_digest and column.stored_type != PIECE_TIMESTAMP
-    return is_exact and column.kind != "unsupported"

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Set
+from collections.abc import Hashable, Iterable, Set
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -22,7 +22,7 @@ from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.codec import encode_value
 from fewround.protocol.exchange import Request
-from fewround.protocol.messages import Contribution, RowRange, Task, Token, count_rows
+from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, Token, count_rows
 from fewround.segments.format import SPARSE_ROLES, SegmentHints
 from fewround.storage.derived_store import DerivedStore
 from fewround.storage.scanner import Scanner
@@ -73,7 +73,7 @@ class SegmentPlanner:
         self._outdated_datasets: set[str] = set()
         self._calls: dict[tuple[str, bool], asyncio.Task[None]] = {}  # by dataset and `is_replica`
         self._waiting_counts = Counter[str]()  # by dataset: the jobs since an update was submitted
-        self._retry_times: dict[tuple[RowRange, SegmentHints, bool], float] = {}
+        self._retry_times: dict[tuple[RowRange, Hashable], float] = {}
         self._borrowing_jobs = LruCache[Ranges, set[str]](16)  # by the rows that they have decoded
         self._erased_ids: set[str] = set()  # of the segments that wait for their rewrite
         self._build_lock = asyncio.Lock()  # of the builds that precede a job's task
@@ -104,6 +104,7 @@ class SegmentPlanner:
         _, missing = self.catalog.choose_segments(task.ranges, partial(serves_hints, hints=hints))
         if count_rows(missing) < max(MINIMUM_ROW_COUNT, row_count / 2):
             return task
+        self._usages[task.dataset].owned_ids.update(rows[0] for rows in task.ranges)
         packing = replace(self._create_request(task.dataset), hashing=request)
         return replace(task, request=Raw(encode_value(packing)))
 
@@ -137,12 +138,14 @@ class SegmentPlanner:
     async def record_reply(
         self, task: Task, request: Request[Any], division: Division, reply: Contribution
     ) -> None:
-        """Learn of a commit's segments, or that `request` has declined those with its columns."""
+        """Learn of a commit's segments, or why `request` has not used those with its columns."""
         if isinstance(request, PackRequest):
             await self.refresh_catalog()
         elif any(division.groups_by_core) and not (reply.saved_row_count or request.is_stored):
-            hints = get_segment_hints(request)
-            if hints and self._usages[task.dataset].record_hints(hints):
+            hints, known_count = get_segment_hints(request), len(self.catalog.records)
+            await self.refresh_catalog()
+            is_lost = len(self.catalog.records) < known_count
+            if is_lost or (hints and self._usages[task.dataset].record_hints(hints)):
                 self._submit_update(task.dataset)
 
     async def refresh_catalog(self) -> None:
@@ -277,9 +280,12 @@ class SegmentPlanner:
         _, missing = self.catalog.choose_segments(
             ranges, partial(serves_hints, hints=request.hints)
         )
-        missing = self._omit_failed_ranges(missing, request)
+        missing = self._omit_failed_ranges(missing, (request.hints, request.is_replica))
         if count_rows(missing) >= MINIMUM_ROW_COUNT:
             await self._pack_rows(task, missing, request)
+            is_usable = partial(serves_hints, hints=request.hints)
+            _, missing = self.catalog.choose_segments(missing, is_usable)
+            self._record_failure(missing, (request.hints, request.is_replica))
 
     async def _compact_rows(self, task: Task, ranges: Ranges, request: PackRequest) -> None:
         """The second pass packs what the first has left of segments that had several series."""
@@ -288,11 +294,13 @@ class SegmentPlanner:
             is_usable = partial(serves_hints, hints=request.hints)
             choices, _ = self.catalog.choose_segments(ranges, is_usable)
             fragmented = list_fragmented_ranges(choices, find_files, self.catalog.core_count)
-            if not (fragmented := self._omit_failed_ranges(fragmented, request)):
+            if not (fragmented := self._omit_failed_ranges(fragmented, "compaction")):
                 return
+            known_ids = {record.id for record in self.catalog.records}
             group_count = await self._pack_rows(task, fragmented, request)
-            if len(self.catalog.choose_segments(fragmented, is_usable)[0]) > group_count:
-                self._record_failure(fragmented, request)  # or each job would repeat the attempt
+            choices, _ = self.catalog.choose_segments(fragmented, is_usable)
+            if len(choices) > group_count or any(item.record.id in known_ids for item in choices):
+                self._record_failure(fragmented, "compaction")  # or each job would repeat it
 
     async def _pack_rows(self, template: Task, ranges: Ranges, request: PackRequest) -> int:
         """Pack `ranges` with the token and the rank of `template`. Return the number of groups."""
@@ -302,13 +310,15 @@ class SegmentPlanner:
         known_ids = {record.id for record in self.catalog.records}
         for step in division.list_steps():
             step_task = replace(task, ranges=step, is_streaming=False, borrowed_block_ids=())
-            await self._queue.run_task(step_task, task.rank)
+            reply = await self._queue.run_task(step_task, task.rank)
+            while isinstance(reply, TaskFailure) and reply.block_id in {rows[0] for rows in step}:
+                step = tuple(rows for rows in step if rows[0] != reply.block_id)  # it has changed
+                reply = await self._queue.run_task(replace(step_task, ranges=step), task.rank)
             await self.refresh_catalog()
             await self._remove_unneeded_segments(dataset)
         is_usable = partial(serves_hints, hints=request.hints)
         choices, missing = self.catalog.choose_segments(ranges, is_usable)
         new = [choice.record for choice in choices if choice.record.id not in known_ids]
-        self._record_failure(missing if new else ranges, request)
         logger.info(
             "segments_built",
             dataset=dataset,
@@ -321,11 +331,11 @@ class SegmentPlanner:
         )
         return sum(map(len, division.groups_by_core))
 
-    def _record_failure(self, ranges: Ranges, request: PackRequest) -> None:
+    def _record_failure(self, ranges: Ranges, purpose: Hashable) -> None:
         now = time.monotonic()
         self._retry_times = {key: value for key, value in self._retry_times.items() if value > now}
         for rows in ranges:
-            self._retry_times[rows, request.hints, request.is_replica] = now + _RETRY_SECONDS
+            self._retry_times[rows, purpose] = now + _RETRY_SECONDS
 
     async def _erase_rows(self, record: SegmentRecord) -> None:
         """Replace `record` by a segment without the rows of removed files."""
@@ -398,9 +408,9 @@ class SegmentPlanner:
     def _list_held_ranges(self, dataset: str, ranges: Iterable[RowRange]) -> Ranges:
         return tuple(rows for rows in ranges if self._scanner.find_files(dataset, rows[0]))
 
-    def _omit_failed_ranges(self, ranges: Ranges, request: PackRequest) -> Ranges:
-        now, key = time.monotonic(), (request.hints, request.is_replica)
-        return tuple(rows for rows in ranges if self._retry_times.get((rows, *key), 0.0) < now)
+    def _omit_failed_ranges(self, ranges: Ranges, purpose: Hashable) -> Ranges:
+        now = time.monotonic()
+        return tuple(rows for rows in ranges if self._retry_times.get((rows, purpose), 0.0) < now)
 
 
 def _create_task(dataset: str, ranges: Ranges = (), request: Request[Any] | None = None) -> Task:

@@ -185,7 +185,7 @@ class SegmentCache:
             dataset,
             segment.sources,
             segment.column_names,
-            dict(segment.roles),
+            segment.plan,
             request.hints,
             segment.merged_row_count,
             (files[0].record, files[1].record),

@@ -1,12 +1,14 @@
 """Which row ranges form a segment, and which core packs it."""
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from functools import lru_cache
 from itertools import pairwise
 from math import ceil
 
 from fewround.protocol.file_series import compute_series_key, group_series
 from fewround.protocol.messages import RowRange, count_rows
+from fewround.protocol.schema import decode_schema
 from fewround.storage.records import BlockFile
 from fewround.worker.segments.records import Ranges
 
@@ -22,12 +24,32 @@ _CUT_TOLERANCE = 1 / 10  # of a core's share, by which a cut moves to the end of
 
 def list_series(ranges: Sequence[RowRange], find_files: FileFinder) -> list[tuple[Ranges, bool]]:
     """Return the ranges of each series in the order of time, and whether it has periods."""
-    ranges = sorted(ranges, key=lambda rows: rows[1])
-    paths = [files[0].path if (files := find_files(rows[0])) else "" for rows in ranges]
-    return [
-        (tuple(ranges[index] for index in indices), bool(compute_series_key(paths[indices[0]])))
-        for indices in group_series(paths)
-    ]
+    return [item for part in _divide_by_columns(ranges, find_files) for item in _list_series(part)]
+
+
+def _divide_by_columns(
+    ranges: Sequence[RowRange], find_files: FileFinder
+) -> list[list[tuple[RowRange, str]]]:
+    """Return the ranges and paths of each set of files with equal columns, as in one segment."""
+    parts: dict[Hashable, list[tuple[RowRange, str]]] = {}
+    for rows in sorted(ranges, key=lambda rows: rows[1]):
+        file = next(iter(find_files(rows[0])), None)
+        key = file and (file.column_names, _list_types(file.schema))
+        parts.setdefault(key, []).append((rows, file.path if file else ""))
+    return sorted(parts.values(), key=lambda part: min(path for _, path in part))
+
+
+@lru_cache(1024)
+def _list_types(schema: bytes) -> Hashable:
+    return tuple(
+        (name, item.type.kind, item.stored_type) for name, item in decode_schema(schema).items()
+    )
+
+
+def _list_series(files: Sequence[tuple[RowRange, str]]) -> Iterator[tuple[Ranges, bool]]:
+    for indices in group_series([path for _, path in files]):
+        has_periods = bool(compute_series_key(files[indices[0]][1]))
+        yield tuple(files[index][0] for index in indices), has_periods
 
 
 def group_ranges(
@@ -38,8 +60,13 @@ def group_ranges(
     A pass is faster over larger segments. Those of a replica are smaller, since its series have
     different owners, and a takeover needs only one owner's.
     """
+    parts = _divide_by_columns(ranges, find_files)
+    return [group for part in parts for group in _join_series(_list_series(part), is_replica)]
+
+
+def _join_series(all_series: Iterable[tuple[Ranges, bool]], is_replica: bool) -> list[Ranges]:
     units: list[tuple[Ranges, float]] = []  # with their sizes
-    for series, has_periods in list_series(ranges, find_files):
+    for series, has_periods in all_series:
         step = _MAXIMUM_SOURCE_COUNT if has_periods else 1
         ratio = _MERGING_RATIO if has_periods and not is_replica else 1
         for start in range(0, len(series), step):

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from fewround.passes.segment_selection import RemainingRows
 from fewround.protocol.messages import RowRange, count_rows
-from fewround.segments.format import SPARSE_ROLES, Role, SegmentHints
+from fewround.segments.format import SPARSE_ROLES, ColumnPlan, Role, SegmentHints
 
 Ranges = tuple[RowRange, ...]
 
@@ -34,13 +34,17 @@ class SegmentRecord(Struct, frozen=True):
     dataset: str
     sources: Ranges
     column_names: tuple[str, ...]
-    roles: dict[str, Role]
+    plan: ColumnPlan
     hints: SegmentHints  # with which it was built
     merged_row_count: int
     buffers: tuple[BufferRecord, BufferRecord]  # the main one and the sparse one
     digests: tuple[SourceDigest | None, ...]  # by source
     is_in_memory: bool = False  # only the core that built it has it
     core_index: int | None = None  # of a core that has it open
+
+    @property
+    def roles(self) -> dict[str, Role]:
+        return self.plan.roles
 
     @property
     def byte_count(self) -> int:

@@ -1,0 +1,429 @@
+"""When a worker builds, uses, compacts and removes segments, on real files."""
+
+import asyncio
+import os
+import random
+import signal
+
+import numpy as np
+import pytest
+
+from fewround.passes.newton.sums import SumsRequest
+from fewround.protocol.messages import ReleaseRequest, TaskFailure, count_rows
+from fewround.segments.builder import SegmentBuilder
+from fewround.worker import segment_planner
+from fewround.worker.segments import groups
+from tests.support.segment_workers import FORMULA, ROW_COUNT, SegmentWorker, draw_month, get_path
+from tests.support.stores import run_in_event_loop
+
+COHORTS, MONTHS = range(2), range(6)
+
+
+@pytest.fixture
+def create_worker(tmp_path, monkeypatch):
+    return lambda **options: SegmentWorker(tmp_path, monkeypatch, **options)
+
+
+async def commit_months(worker, cohorts=COHORTS, months=MONTHS):
+    await worker.commit_rows(ranges := worker.write_months(cohorts, months))
+    return ranges
+
+
+def count_merged_rows(worker):
+    return sum(record.merged_row_count for record in worker.records)
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("disk_cache_bytes", [None, 0])
+async def test_commit_decodes_once_and_no_fit_decodes_again(create_worker, disk_cache_bytes):
+    worker = create_worker(disk_cache_bytes=disk_cache_bytes)
+    ranges = await commit_months(worker)
+    assert worker.decoded_row_count == count_rows(ranges) + ROW_COUNT  # and a sample of a month
+    assert worker.reader.cache.used_bytes == 0
+    assert count_merged_rows(worker) <= 1.01 * len(COHORTS) * ROW_COUNT
+    assert len(worker.list_segment_directories()) == (disk_cache_bytes is None)
+    for formula in (FORMULA, "y ~ C(z):x + log(x + 1)"):
+        assert await worker.run_job(ranges, worker.create_request(formula)) == 0
+        assert worker.decoded_row_count == 0
+    assert worker.reply.saved_row_count > count_rows(ranges) / 2
+
+
+@run_in_event_loop
+async def test_task_reads_the_files_of_only_the_rows_that_no_source_has_whole(create_worker):
+    worker = create_worker()
+    ranges = await commit_months(worker)
+    part = ranges[0][0], 5, ROW_COUNT
+    assert await worker.run_job(ranges[3:], waits_for_idle_work=False) == 0
+    assert await worker.run_job([part, *ranges[1:]], waits_for_idle_work=False) == ROW_COUNT
+
+
+@run_in_event_loop
+@pytest.mark.parametrize(("seed", "core_count"), [(0, 1), (1, 1), (2, 1), (3, 3)])
+async def test_every_row_counts_once_in_random_histories(
+    create_worker, monkeypatch, seed, core_count
+):
+    monkeypatch.setattr(groups, "TARGET_ROW_COUNT", 2 * ROW_COUNT if seed % 2 else 2**24)
+    generator, worker = random.Random(seed), create_worker(core_count=core_count)
+    keys = [(cohort, month) for month in range(3) for cohort in range(3)]
+    current = dict(zip(keys, await commit_months(worker, range(3), range(3)), strict=True))
+    for night in range(1, 9):
+        changed = generator.sample(sorted(current), generator.randint(1, len(current) - 1))
+        match action := generator.choice(["add", "claims", "predictors", "remove", "restart"]):
+            case "add":
+                changed = [(cohort, 2 + night) for cohort in range(3)]
+                files = {get_path(*key): draw_month(*key) for key in changed}
+            case "claims" | "predictors":
+                shift = night * 10 * (action == "predictors")
+                files = {get_path(c, m): draw_month(c + shift, m, night) for c, m in changed}
+            case "remove":
+                await worker.remove_files(get_path(*changed[0]))
+                del current[changed[0]]
+                changed, files = [], {}
+            case "restart":
+                await worker.wait_for_idle_work()
+                await worker.restart_process()
+                changed, files = [], {}
+        current |= zip(changed, new := worker.write_files(files), strict=True)
+        if new and generator.random() < 0.5:
+            await worker.commit_rows(new)
+        await worker.follow_removals()
+        ranges = list(current.values())
+        others = generator.sample(ranges, generator.randint(1, len(ranges)))
+        block_id, _, stop = others.pop()
+        others += [(block_id, 0, cut := generator.randrange(1, stop)), (block_id, cut, stop)][
+            : 1 + night % 2
+        ]
+        borrowed_ids = tuple(rows[0] for rows in others[::2])
+        await worker.run_job(others, waits_for_idle_work=False, borrowed_block_ids=borrowed_ids)
+        await worker.run_job(ranges)
+    assert await worker.run_job(ranges) == 0
+    assert worker.reply.saved_row_count > count_rows(ranges) / 2
+    assert {rows[0] for item in worker.records for rows in item.sources} == {
+        rows[0] for rows in ranges
+    }
+
+
+@run_in_event_loop
+async def test_nights_decode_only_their_files_and_are_compacted(create_worker):
+    worker = create_worker()
+    ranges = await commit_months(worker)
+    for month in range(6, 10):
+        ranges = ranges[len(COHORTS) :] + worker.write_months(COHORTS, [month])
+        assert await worker.run_job(ranges) == len(COHORTS) * ROW_COUNT
+        assert worker.decoded_row_count == len(COHORTS) * ROW_COUNT
+        assert await worker.run_job(ranges) == 0
+    for _ in range(3):
+        await worker.run_job(ranges)
+    assert count_merged_rows(worker) <= 1.01 * len(COHORTS) * ROW_COUNT
+    assert [set(record.sources) for record in worker.records] == [set(ranges)]
+
+
+@run_in_event_loop
+async def test_job_on_an_earlier_snapshot_changes_no_segment(create_worker):
+    worker = create_worker()
+    ranges = await commit_months(worker)
+    await worker.run_job(ranges)
+    records = worker.records
+    for rows in (ranges[:4], ranges, ranges[:4], ranges[:4]):
+        assert await worker.run_job(rows) == 0
+    assert worker.records == records
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("disk_cache_bytes", [None, 0])
+async def test_late_claims_reuse_the_predictors(create_worker, monkeypatch, disk_cache_bytes):
+    worker = create_worker(disk_cache_bytes=disk_cache_bytes)
+    ranges = await commit_months(worker)
+    (former,) = worker.records
+    monkeypatch.delattr(SegmentBuilder, "add_batch")
+    restated = worker.write_months(COHORTS, MONTHS[1:], claim_version=1, compression="zstd")
+    await worker.commit_rows(restated)
+    await worker.follow_removals()
+    assert await worker.run_job(ranges[: len(COHORTS)] + restated) == 0
+    (record,) = worker.records
+    assert record.buffers[0] == former.buffers[0]
+    assert record.buffers[1] != former.buffers[1]
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("row", [0, 2 * ROW_COUNT - 1])
+@pytest.mark.parametrize("name", ["x", "z"])
+async def test_one_changed_predictor_prevents_the_reuse(create_worker, name, row):
+    worker, paths = create_worker(), [get_path(0, month) for month in range(3)]
+    files = {path: draw_month(0, month, 0, 2 * ROW_COUNT) for month, path in enumerate(paths)}
+    await worker.commit_rows(worker.write_files(files, row_group_size=ROW_COUNT))
+    files = {path: draw_month(0, month, 1, 2 * ROW_COUNT) for month, path in enumerate(paths)}
+    values = files[paths[1]][name]
+    values[row] = (values[row] + 1) % 4
+    await worker.commit_rows(ranges := worker.write_files(files, row_group_size=ROW_COUNT))
+    request = worker.create_request(f"{FORMULA} + C(z)")
+    assert await worker.run_job(ranges, request) == 0
+
+
+@run_in_event_loop
+async def test_restarted_worker_maps_its_segments_without_a_decode(create_worker):
+    worker = create_worker()
+    await worker.run_job(ranges := await commit_months(worker))
+    await worker.restart_process()
+    await worker.planner.refresh_catalog()
+    assert [record.core_index for record in worker.records] == [0]
+    assert await worker.run_job(ranges) == worker.decoded_row_count == 0
+
+
+@run_in_event_loop
+async def test_restarted_worker_without_a_disk_cache_packs_its_rows_without_a_job(create_worker):
+    worker = create_worker(disk_cache_bytes=0)
+    await worker.run_job(ranges := await commit_months(worker))
+    await worker.restart_process()
+    assert await worker.run_job(ranges) == 0
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("name", ["main", "sparse"])
+@pytest.mark.parametrize("damage", ["flip", "truncate", "swap"])
+async def test_damaged_or_foreign_file_is_a_miss(create_worker, damage, name, restarts):
+    worker = create_worker()
+    await commit_months(worker, [5], MONTHS[:2])
+    ranges = await commit_months(worker, [0], MONTHS[:2])
+    foreign, path = (directory / name for directory in worker.list_segment_directories())
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    os.utime(path, (0, 0)) if restarts else None
+    path.write_bytes(
+        {"flip": content, "truncate": content[:64], "swap": foreign.read_bytes()}[damage]
+    )
+    if restarts:
+        await worker.restart_process()
+    assert await worker.run_job(ranges) == count_rows(ranges)
+    assert not path.exists()
+    assert await worker.run_job(ranges) == 0
+
+
+@run_in_event_loop
+async def test_damaged_records_are_ignored(create_worker):
+    worker = create_worker()
+    await worker.run_job(ranges := await commit_months(worker))
+    worker.planner._writer.shutdown()
+    for path in (worker.list_segment_directories()[0] / "record", worker.data.root / "state/usage"):
+        path.write_bytes(path.read_bytes()[:-1])
+    await worker.restart_process()
+    assert await worker.run_job(ranges) == count_rows(ranges)
+    assert len(worker.list_segment_directories()) == 1
+
+
+@run_in_event_loop
+async def test_segment_that_changes_during_a_task_does_not_reach_its_reply(
+    create_worker, monkeypatch
+):
+    worker = create_worker()
+    ranges = await commit_months(worker)
+    path, add_segments = worker.list_segment_directories()[0] / "main", SumsRequest.add_segments
+
+    def add_wrong_sums(request, result, *arguments):
+        add_segments(request, result, *arguments)
+        result.queries[0].gradient += 1
+        os.utime(path, (0, 0))
+
+    monkeypatch.setattr(SumsRequest, "add_segments", add_wrong_sums)
+    assert await worker.run_job(ranges) == count_rows(ranges)
+
+
+@run_in_event_loop
+async def test_segment_does_not_stand_for_a_changed_file(create_worker):
+    worker = create_worker()
+    ranges = await commit_months(worker)
+    worker.data.write_file(get_path(0, 0), draw_month(0, 0, 1))
+    reply = await worker.service.run_task(worker.create_task(worker.create_request(), ranges))
+    assert isinstance(reply, TaskFailure)
+    assert reply.block_id == ranges[0][0]
+
+
+@run_in_event_loop
+async def test_file_that_changes_before_a_build_costs_no_other_rows(create_worker, monkeypatch):
+    worker = create_worker()
+    monkeypatch.setattr(segment_planner, "_DELAY_SECONDS", 0.5)
+    ranges = worker.write_months(COHORTS, MONTHS)
+    task = worker.create_task(worker.create_request(), ranges)
+    await worker.service.run_task(task)
+    worker.data.write_file(get_path(1, 5), draw_month(0, 0, 1))
+    worker.engine.retain_jobs(set())
+    await worker.wait_for_idle_work()
+    assert await worker.run_job(ranges[:-1]) == 0
+
+
+@run_in_event_loop
+async def test_rows_of_removed_files_leave_the_disk(create_worker):
+    worker = create_worker()
+    ranges = await commit_months(worker, [0])
+    worker.decoded_row_count = 0
+    await worker.remove_files(get_path(0, 0))
+    await worker.wait_for_idle_work()
+    assert [record.sources for record in worker.records] == [ranges[1:]]
+    assert worker.decoded_row_count == 0
+    await worker.remove_files(*(get_path(0, month) for month in MONTHS[1:]))
+    assert not worker.list_segment_directories()
+
+
+@run_in_event_loop
+async def test_replica_takes_over_without_a_decode(create_worker):
+    worker = create_worker()
+    own, held = await commit_months(worker, [0]), worker.write_months([1, 2], MONTHS)
+    await worker.run_job(own)
+    assert [record.core_index for record in worker.records] == [0, None]
+    borrowed = held[::2]
+    assert (
+        await worker.run_job(borrowed, borrowed_block_ids=tuple(item[0] for item in borrowed)) == 0
+    )
+
+
+@run_in_event_loop
+async def test_replicas_never_take_the_space_of_own_rows(create_worker):
+    worker = create_worker()
+    own = await commit_months(worker, [0])
+    worker.settings["disk_cache_bytes"] = int(2.5 * worker.records[0].byte_count)
+    await worker.restart_process()
+    worker.write_months([1], MONTHS)
+    await worker.run_job(own)
+    assert len(worker.records) == 2
+    own += await commit_months(worker, [2])
+    await worker.run_job(own)
+    assert {rows for record in worker.records for rows in record.sources} == set(own)
+    assert not any(record.is_in_memory for record in worker.records)
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("is_borrowed", [False, True])
+async def test_core_that_is_never_idle_packs_beside_its_jobs(create_worker, is_borrowed):
+    worker = create_worker()
+    ranges = worker.write_months([0], MONTHS)
+    worker.engine._queue.add_entry((5, 0.0))
+    fields = {"borrowed_block_ids": tuple(rows[0] for rows in ranges) if is_borrowed else ()}
+    async with asyncio.timeout(120):
+        while not worker.records:
+            await worker.run_job(ranges, waits_for_idle_work=False, **fields)
+    assert await worker.run_job(ranges, waits_for_idle_work=False, **fields) == 0
+
+
+@run_in_event_loop
+async def test_job_that_needs_an_omitted_column_gets_a_segment_with_it(create_worker):
+    worker = create_worker()
+    ranges = await commit_months(worker)
+    request = worker.create_request(f"{FORMULA} + policy")
+    assert await worker.run_job(ranges, request) == count_rows(ranges)
+    assert await worker.run_job(ranges, request) == 0
+    assert await worker.run_job(ranges, worker.create_request("y ~ C(z) + x")) == 0
+    assert len(worker.records) == 1
+
+
+@run_in_event_loop
+async def test_wide_table_packs_the_columns_of_recent_jobs(create_worker):
+    worker, generator = create_worker(), np.random.default_rng(0)
+
+    def write_month(month):
+        others = {f"u{index}": generator.random(ROW_COUNT) for index in range(10)}
+        return worker.write_files({get_path(0, month): draw_month(0, month) | others})
+
+    await worker.commit_rows(ranges := write_month(0) + write_month(1))
+    assert not worker.records
+    await worker.run_job(ranges)
+    await worker.commit_rows(new := write_month(2) + write_month(3))
+    assert await worker.run_job(ranges + new) == 0
+    assert {name for record in worker.records for name in record.roles} == set("yabcx")
+
+
+@run_in_event_loop
+async def test_unused_column_that_prevents_merging_is_omitted(create_worker):
+    worker, generator = create_worker(), np.random.default_rng(0)
+    files = {
+        get_path(0, month): draw_month(0, month) | {"earned": generator.random(ROW_COUNT)}
+        for month in MONTHS
+    }
+    await worker.commit_rows(ranges := worker.write_files(files))
+    assert await worker.run_job(ranges) == 0
+    assert count_merged_rows(worker) <= 1.01 * ROW_COUNT
+
+
+@run_in_event_loop
+async def test_many_small_files_with_changing_columns_are_packed(create_worker):
+    worker = create_worker()
+    files = {
+        get_path(cohort, month): draw_month(cohort, month, 0, 500)
+        | ({"late": np.ones(500)} if month >= 20 else {})
+        for month in range(24)
+        for cohort in range(20)
+    }
+    await worker.commit_rows(ranges := worker.write_files(files))
+    assert await worker.run_job(ranges) == 0
+    assert count_merged_rows(worker) <= 3 * 20 * 500
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("error", [ValueError, MemoryError, OSError])
+async def test_failed_build_does_not_fail_the_commit(create_worker, monkeypatch, error):
+    worker, add_batch, counts = create_worker(), SegmentBuilder.add_batch, []
+
+    def fail_at_third_batch(builder, batch):
+        counts.append(1)
+        if len(counts) >= 3:
+            raise error
+        add_batch(builder, batch)
+
+    monkeypatch.setattr(SegmentBuilder, "add_batch", fail_at_third_batch)
+    ranges = await commit_months(worker)
+    for _ in range(3):
+        assert await worker.run_job(ranges) == count_rows(ranges)
+    assert len(counts) == 4
+    assert not list(worker.data.root.glob("state/derived/*/*/*"))
+
+
+@run_in_event_loop
+async def test_rows_that_fit_in_neither_cache_are_read_from_their_files(create_worker):
+    worker = create_worker(cache_bytes=2**16, disk_cache_bytes=2**16)
+    ranges = await commit_months(worker)
+    assert await worker.run_job(ranges) == count_rows(ranges)
+    assert not worker.records
+    assert worker.reader.cache.capacity_bytes == 2**16
+
+
+@run_in_event_loop
+async def test_segments_precede_columns_and_may_exceed_the_cache(create_worker, monkeypatch):
+    monkeypatch.setattr(groups, "TARGET_ROW_COUNT", ROW_COUNT)
+    worker = create_worker()
+    ranges = await commit_months(worker, range(3))
+    sizes = [record.byte_count for record in worker.records]
+    assert worker.reader.cache.capacity_bytes == 2**28 - sum(sizes)
+    worker.settings["cache_bytes"] = 2 * max(sizes)
+    await worker.restart_process()
+    assert await worker.run_job(ranges) == 0
+    assert 2 * max(sizes) - worker.reader.cache.capacity_bytes in sizes
+
+
+@run_in_event_loop
+async def test_steps_keep_segments_whole_and_ranges_can_be_released(create_worker, monkeypatch):
+    monkeypatch.setattr(groups, "TARGET_ROW_COUNT", ROW_COUNT)
+    worker = create_worker()
+    ranges, request = await commit_months(worker, range(4)), worker.create_request()
+    task = worker.create_task(request, ranges)
+    call = asyncio.create_task(worker.service.run_task(task))
+    await asyncio.sleep(0)
+    (running,) = worker.service._running.values()
+    assert [step for step, _ in running.steps] == [item.sources for item in worker.records[:2]]
+    release = worker.service.release_ranges(ReleaseRequest(task.token, 0, ranges[-4:]))
+    assert set(release.ranges) == set(ranges[-3:])
+    await worker.check_reply(task, request, await call)
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("disk_cache_bytes", [None, 0])
+async def test_each_core_packs_and_reads_a_share_and_a_lost_child_costs_only_time(
+    create_worker, disk_cache_bytes
+):
+    worker = create_worker(core_count=2, disk_cache_bytes=disk_cache_bytes)
+    ranges = await commit_months(worker)
+    assert {(item.core_index, len(item.sources)) for item in worker.records} == {(0, 6), (1, 6)}
+    await worker.run_job(ranges)
+    os.kill(worker.process_ids[0], signal.SIGKILL)
+    for _ in range(2):
+        await worker.run_job(ranges)
+    assert worker.reply.saved_row_count > count_rows(ranges) * 3 / 4
