@@ -170,7 +170,15 @@ def test_the_segment_has_every_kind_of_column(segment):
 def test_each_family_matches_the_oracle(frames, segment, expansions, name):
     response, settings = FAMILY_CASES[name]
     assert_matches_rows(frames, segment, f"{response} ~ {MAIN}", **settings)
-    assert not expansions or "exposure" in settings
+    assert not expansions
+
+
+@pytest.mark.parametrize("period", ["C(year)", "C(month)", "C(year) * fuel"])
+@pytest.mark.parametrize("name", ["logit", "probit", "tweedie", "negative binomial", "gaussian"])
+def test_periods_match_the_oracle_in_other_families(frames, segment, expansions, name, period):
+    response, settings = FAMILY_CASES[name]
+    assert_matches_rows(frames, segment, f"{response} ~ {period} + brand + value", **settings)
+    assert not expansions
 
 
 @pytest.mark.parametrize("terms", TERM_CASES)

@@ -26,6 +26,7 @@ from fewround.kernels.compilation import (
     compile_sums,
 )
 from fewround.kernels.fused.driver import compile_driver
+from fewround.kernels.fused.entry_lists import compile_entry_lists
 from fewround.kernels.fused.expansion import compile_expansion
 from fewround.kernels.partition import compile_partition
 from fewround.node import limit_library_threads
@@ -47,6 +48,7 @@ _STEPS = (
     compile_histograms,
     compile_driver,
     compile_expansion,
+    compile_entry_lists,
     compile_predictor,
     compile_losses,
     compile_splines,

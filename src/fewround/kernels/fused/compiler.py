@@ -9,7 +9,8 @@ import xxhash
 from numba.core.registry import cpu_target
 
 from fewround.jit import read_cache_entry, write_cache_entry
-from fewround.kernels.fused.emitter import FUNCTION_NAME, emit_module
+from fewround.kernels.fused.emitter import emit_module
+from fewround.kernels.fused.function import FUNCTION_NAME
 from fewround.kernels.fused.shape import Shape
 
 _LOCK = threading.Lock()  # a target machine is not thread-safe

@@ -10,8 +10,8 @@ from fewround.columns.construction import slice_column
 from fewround.kernels.fused.compiler import get_kernel
 from fewround.kernels.fused.domains import Domain, Terms
 from fewround.kernels.fused.driver import Tables, add_slices, freeze_array
-from fewround.kernels.fused.emitter import count_tile_floats
 from fewround.kernels.fused.expansion import add_group_products, add_pair_products, add_scores
+from fewround.kernels.fused.function import count_tile_floats
 from fewround.kernels.fused.inputs import ComputedColumn
 from fewround.kernels.fused.plan import UnsupportedModelError
 from fewround.kernels.fused.runs import Run
@@ -38,7 +38,7 @@ from fewround.segments.format import LANE_COUNT, Part
 from fewround.segments.reader import SliceRange
 
 _CHUNK_STEP_COUNT = 2**14  # of a computed column
-_MAXIMUM_MOMENT_COUNT = 96  # in the tables of the groups and the pairs
+_MAXIMUM_MOMENT_COUNT = 128  # in the tables of the groups and the pairs
 _MAXIMUM_TABLE_SIZE = 2**21  # in floats, of all those tables
 
 
@@ -119,20 +119,19 @@ class _Execution:
         )
 
     def _list_buffers(self, part: Part) -> list[Any]:
-        """Return the arrays that `emitter.py` numbers."""
+        """Return the arrays that `function.py` numbers."""
         plan, shape, estimate, run = self._plan, self._shape, self._estimate, self._run
         slopes = plan.outer_terms.compute_effects(estimate, np.arange(len(shape.variables) + 2))
         slopes[-1] = self._options.null_intercept or 0.0
-        class_factors = np.ones(1)
-        if run.class_terms:
-            effects = run.class_terms.compute_effects(estimate, [0])[0]
-            class_factors = self._family.evaluate_rows(0.0, effects)[2]
+        effects = (
+            run.class_terms.compute_effects(estimate, [0])[0] if run.class_terms else np.zeros(1)
+        )
         groups = zip(plan.group_terms, shape.groups, strict=True)
         return [
             part.heights,
             part.lane_codes,
-            run.node_weights,
-            class_factors,
+            plan.node_weights,
+            self._family.evaluate_rows(0.0, effects)[2] if shape.is_proportional else effects,
             np.ascontiguousarray(slopes.T),
             self._tables.lane_sums,
             allocate_aligned(count_tile_floats(shape)),
@@ -195,7 +194,9 @@ class _Execution:
         for terms, table, moments in self._list_groups():
             add_scores(gradient, terms, table, self._index_moments(moments, shape.score_term)[0])
         if class_terms := self._run.class_terms:
-            add_scores(gradient, class_terms, self._sum_classes(), np.zeros(1, np.intp))
+            add_scores(
+                gradient, class_terms, self._sum_classes(shape.score_term), np.zeros(1, np.intp)
+            )
         hessians = list(map(self._expand_hessian, shape.information_terms))
         deviance = pearson = 0.0
         if shape.is_proportional:
@@ -218,8 +219,8 @@ class _Execution:
         expected = hessians[-1] if hessians and options.with_expected else None
         return Sums(0, gradient, hessian, expected, deviance, pearson, null)
 
-    def _sum_classes(self) -> FloatArray:
-        return np.array([[self._get_total(name)] for name in self._shape.class_terms])
+    def _sum_classes(self, term: str) -> FloatArray:
+        return np.array([[self._get_total(name)] for name in self._shape.list_class_terms(term)])
 
     def _expand_hessian(self, term: str) -> FloatArray:
         plan, shape = self._plan, self._shape
@@ -238,10 +239,14 @@ class _Execution:
                     columns = table[:, positions[variable, global_terms.variables]]
                     add_pair(terms, variable, _transpose_terms(global_terms), 0, columns)
                 if class_terms := self._run.class_terms:
-                    indices = [moments.index((name, variable, 0)) for name in shape.class_terms]
+                    indices = [
+                        moments.index((name, variable, 0)) for name in shape.list_class_terms(term)
+                    ]
                     add_pair(terms, variable, class_terms, 0, table[:, indices])
         if class_terms := self._run.class_terms:
-            add_group_products(half, class_terms, self._sum_classes(), np.zeros((1, 1), np.intp))
+            add_group_products(
+                half, class_terms, self._sum_classes(term), np.zeros((1, 1), np.intp)
+            )
         for index, layout in list(enumerate(self._layouts))[len(shape.groups) :]:
             (left, right), table = layout.group_indices, self._get_table(index)
             for first, second in itertools.product(

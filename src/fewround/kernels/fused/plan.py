@@ -11,9 +11,18 @@ import numpy as np
 from fewround.expressions.nodes import Expression
 from fewround.kernels.fused.domains import BoundTerm, Terms, tabulate_terms
 from fewround.kernels.fused.inputs import OUTER, PartInputs
-from fewround.kernels.fused.shape import Argument, Codes, Group, Shape, Value, number_operands
+from fewround.kernels.fused.shape import (
+    Argument,
+    Codes,
+    EntryList,
+    Group,
+    Shape,
+    Value,
+    number_operands,
+)
 from fewround.model.design.design import Design, Term
 from fewround.model.families.families import Family
+from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
 from fewround.segments.format import Part
 
@@ -40,11 +49,18 @@ class SlotModel(NamedTuple):
     offset: Expression | None
 
 
+class NodeWeights(NamedTuple):
+    table: FloatArray  # by node and class, in rows of `pad_width`
+    class_count: int = 1
+    entry_list: EntryList | None = None
+
+
 @dataclass(frozen=True, slots=True)
 class Plan:
     shape: Shape  # with numbered operands
     operands: list[Any]
     constants: Mapping[str, Column]
+    node_weights: FloatArray
     outer_terms: Terms  # by partition
     global_term_count: int  # the first of `outer_terms`, which are equal in all partitions
     group_terms: list[Terms]
@@ -55,13 +71,18 @@ class UnsupportedModelError(Exception):
 
 
 def create_plan(
-    model: SlotModel, part: Part, constants: Mapping[str, Column], class_count: int
+    model: SlotModel, part: Part, constants: Mapping[str, Column], weights: NodeWeights
 ) -> Plan | None:
     """Return None if the conditions of `model` exclude every slot."""
     design, inputs = model.design, PartInputs(model.design, part, constants)
     conditions = [inputs.create_condition(item) for item in model.conditions]
     if any(item is False for item in conditions):
         return None
+    history_codes = [Codes("slot", item.itemsize, Argument(item)) for item in part.histories.codes]
+    class_count, table = weights.class_count, weights.table
+    if len(history_codes) == class_count == 1 and not weights.entry_list and (table[1:] == 1).all():
+        _, size, array = history_codes.pop()  # only padding has the node 0
+        conditions.append(Value("load", settings=(array, f"uint{8 * size}")))
     assignment = _Assignment(design, inputs)
     global_terms, outer_terms = assignment.pop_terms(None), assignment.pop_terms(OUTER)
     groups = sorted(assignment.create_groups(), key=lambda item: repr(item[0]))
@@ -77,8 +98,9 @@ def create_plan(
         Argument(float(model.family.parameter)),
         model.is_proportional,
         len(part.inner_groups),
-        tuple(Codes("slot", codes.itemsize, Argument(codes)) for codes in part.histories.codes),
+        tuple(history_codes),
         class_count,
+        weights.entry_list,
         tuple(item for item in conditions if isinstance(item, Value)),
         tuple(map(inputs.create_number, model.weights)),
         response,
@@ -90,6 +112,7 @@ def create_plan(
     return Plan(
         *number_operands(shape),
         constants,
+        table,
         tabulate_terms(design, len(part.partition_codes), global_terms + outer_terms),
         len(global_terms),
         [terms for _, terms in groups],

@@ -1,9 +1,9 @@
 """The columns of a segment's entries, such as the period and the exposure, in a model.
 
 An input of those columns alone becomes part of the entries' weights, where the loss allows that.
-Otherwise the entries are divided into *classes* with equal inputs. A proportional loss sums all
-classes of the model's terms in one *run* over a part. Any other model takes a run for each class,
-in which those columns are constants.
+Another loss gets lists of a slot's exposures and offsets. For the remaining inputs, the entries are
+divided into *classes*. If those are only terms of the entries alone, one *run* over a part sums all
+classes. Any other model takes a run for each class, in which those columns are constants.
 """
 
 import functools
@@ -19,8 +19,15 @@ from fewround.columns.operations import get_entries, index_column, select_rows
 from fewround.expressions.conditions import split_conjunction
 from fewround.expressions.nodes import Expression, create_constant, list_columns
 from fewround.kernels.fused.domains import BoundTerm, Domain, Terms, tabulate_terms
-from fewround.kernels.fused.plan import Plan, SlotModel, UnsupportedModelError, create_plan
-from fewround.kernels.fused.shape import pad_width
+from fewround.kernels.fused.entry_lists import create_entry_lists
+from fewround.kernels.fused.plan import (
+    NodeWeights,
+    Plan,
+    SlotModel,
+    UnsupportedModelError,
+    create_plan,
+)
+from fewround.kernels.fused.shape import Argument, EntryList, pad_width
 from fewround.model.design.design import Design, Input, Roles, Term
 from fewround.model.families.families import Family
 from fewround.protocol.aggregate import FloatArray
@@ -37,7 +44,6 @@ _MAXIMUM_RUN_COUNT = 12
 @dataclass(frozen=True, slots=True)
 class Run:
     plan: Plan
-    node_weights: FloatArray  # by node and class
     class_terms: Terms | None = None
 
 
@@ -111,6 +117,7 @@ class _RunPlanner:
     ) -> None:
         self._design, self._part, self._columns, self._constants = design, part, columns, constants
         self._weights = is_selected.astype(np.float64)
+        self._listed: dict[str, FloatArray] = {}  # the exposures and offsets of the `EntryLists`
         self._restrict_entries()
 
     def _restrict_entries(self) -> None:
@@ -136,6 +143,21 @@ class _RunPlanner:
                     self._restrict_entries()
         return [item for item in expressions if not self._reads_only_entries(item)]
 
+    def _list_inputs(self, operands: list[Expression], operator: str) -> list[Expression]:
+        """Keep the operands of the entries alone for the `EntryLists`, and return the others."""
+        listed = [
+            item
+            for item in operands
+            if self._reads_only_entries(item) and self._reads_entries(item)
+        ]
+        if len(self._indices) and (expression := _join_operands(listed, operator)):
+            values = self._listed[operator] = np.zeros(len(self._weights))
+            values[self._indices] = self._domain.evaluate_number(expression)
+            if operator == "multiply" and not values[self._indices].all():
+                self._weights[values == 0] = 0.0
+                self._restrict_entries()
+        return [item for item in operands if item not in listed]
+
     def _fold_roles(self, family: Family) -> SlotModel:
         design, roles = self._design, self._design.roles
         conditions = self._fold_inputs(_list_conditions(roles), Domain.evaluate_condition)
@@ -160,6 +182,9 @@ class _RunPlanner:
 
             exposures = self._fold_inputs(exposures, evaluate_exposure)
             offsets = self._fold_inputs(offsets, evaluate_offset)
+        else:
+            exposures = self._list_inputs(exposures, "multiply")
+            offsets = self._list_inputs(offsets, "add")
         exposure, offset = _join_operands(exposures, "multiply"), _join_operands(offsets, "add")
         return SlotModel(
             design, family, is_proportional, conditions, weights, response, exposure, offset
@@ -181,23 +206,21 @@ class _RunPlanner:
         inputs = [item for term in terms for item in self._list_expressions(term)]
         entry_roles = [item for item in roles if item and self._reads_entries(item)]
         classes, first_entries = self._find_classes(inputs + entry_roles)
-        is_separable = (
-            model.is_proportional and not entry_roles and self._reads_only_entries(*inputs)
-        )
+        is_separable = not (entry_roles or self._listed) and self._reads_only_entries(*inputs)
         if is_separable and 1 < len(first_entries) <= _MAXIMUM_CLASS_COUNT:
             others = tuple(term for term in design.terms if term not in terms)
             model = model._replace(design=structs.replace(design, terms=others))
-            if plan := create_plan(model, self._part, self._constants, len(first_entries)):
-                weights = self._sum_weights(classes, range(len(first_entries)))
-                yield Run(plan, weights, self._tabulate_classes(terms, first_entries))
+            weights = self._sum_weights(classes, range(len(first_entries)))
+            if plan := create_plan(model, self._part, self._constants, weights):
+                yield Run(plan, self._tabulate_classes(terms, first_entries))
             return
         if len(first_entries) > _MAXIMUM_RUN_COUNT:
             raise UnsupportedModelError
         for index, entry in enumerate(first_entries):
             weights = self._sum_weights(classes, [index])
             constants = {**self._constants, **self._select_entries(entry[None])}
-            if weights.any() and (plan := create_plan(model, self._part, constants, 1)):
-                yield Run(plan, weights)
+            if weights.table.any() and (plan := create_plan(model, self._part, constants, weights)):
+                yield Run(plan)
 
     def _select_entries(self, indices: NDArray[np.intp]) -> dict[str, Column]:
         return {name: select_rows(item, indices) for name, item in self._domain.columns.items()}
@@ -218,13 +241,23 @@ class _RunPlanner:
         _, first_entries, classes = np.unique(np.stack(keys, 1), True, True, axis=0)
         return classes.ravel(), first_entries
 
-    def _sum_weights(self, classes: NDArray[np.intp], indices: Sequence[int]) -> FloatArray:
+    def _sum_weights(self, classes: NDArray[np.intp], indices: Sequence[int]) -> NodeWeights:
         histories, values = self._part.histories, np.zeros(len(self._weights))
         table = np.zeros((len(histories.parents), pad_width(len(indices))))
         for position, index in enumerate(indices):
             values[self._indices] = np.where(classes == index, self._weights[self._indices], 0.0)
             table[:, position] = histories.sum_by_node(values)
-        return table
+        if not self._listed:
+            return NodeWeights(table, len(indices))
+        distinct, kinds = np.unique(
+            np.stack(list(self._listed.values())), return_inverse=True, axis=1
+        )
+        lists = create_entry_lists(histories, values, kinds.ravel())
+        arrays = {
+            key: Argument(row[lists.kinds]) for key, row in zip(self._listed, distinct, strict=True)
+        }
+        operands = Argument(lists.successors), arrays.get("multiply"), arrays.get("add")
+        return NodeWeights(lists.weights, 1, EntryList(*operands))
 
     def _tabulate_classes(self, terms: list[Term], first_entries: NDArray[np.intp]) -> Terms:
         design = self._design

@@ -66,6 +66,14 @@ class Group(NamedTuple):
         return any(codes.level == "slot" for codes, _ in self.addends)
 
 
+class EntryList(NamedTuple):
+    """Arrays by the items of `EntryLists`, which follow the nodes in the table of their weights."""
+
+    successors: Operand
+    exposures: Operand  # factors of the slot's exposure, or None
+    offsets: Operand  # likewise addends
+
+
 class Shape(NamedTuple):
     family: str
     link: str
@@ -73,9 +81,9 @@ class Shape(NamedTuple):
     # True if every term is a constant multiple of `EXPECTED`, which is then the only one summed.
     is_proportional: bool
     inner_group_count: int  # of the part
-    history_codes: tuple[Codes, ...]
-    # Of a proportional loss. With several, a node has a weight for each class of entries.
-    class_count: int
+    history_codes: tuple[Codes, ...]  # none if every slot has the weight 1, or a false condition
+    class_count: int  # a node has a weight for each class of entries, and a class has an effect
+    entry_list: EntryList | None  # excludes several classes
     conditions: tuple[Value, ...]  # a slot adds nothing where one of them is zero
     weights: tuple[Value, ...]  # factors of the history's weight
     response: Value | None  # None is zero
@@ -86,18 +94,27 @@ class Shape(NamedTuple):
     information_terms: tuple[str, ...] = ()  # none for the score alone
     has_null_model: bool = False
 
+    def list_values(self) -> list[Value]:
+        """Return the inputs and all of their arguments."""
+        roles = filter(None, (self.response, self.exposure, self.offset))
+        values = [*self.conditions, *self.weights, *roles, *self.variables]
+        for value in values:  # it grows
+            values += value.arguments
+        return values
+
     @property
     def score_term(self) -> str:
         return EXPECTED if self.is_proportional else SCORE
 
-    @property
-    def class_terms(self) -> list[str]:
-        """The shares of `EXPECTED` that belong to each class."""
-        return [f"class{index}" for index in range(self.class_count)] * (self.class_count > 1)
+    def list_class_terms(self, term: str) -> list[str]:
+        """Return the names of the classes' shares of `term`, if there are several."""
+        return [f"{term} {index}" for index in range(self.class_count)] * (self.class_count > 1)
 
     @property
     def has_null_weight(self) -> bool:
-        return self.is_proportional or not (self.response or self.exposure or self.offset)
+        return self.is_proportional or not (
+            self.response or self.exposure or self.offset or self.entry_list
+        )
 
 
 class Table(NamedTuple):
@@ -136,9 +153,9 @@ def list_tables(shape: Shape) -> tuple[Table, ...]:
 @functools.lru_cache(maxsize=256)
 def list_outer_moments(shape: Shape) -> tuple[Moment, ...]:
     """Return the moments that are summed for each partition."""
-    totals = shape.class_terms
+    totals = shape.list_class_terms(shape.score_term)
     if shape.information_terms and not shape.is_proportional:
-        totals = [DEVIANCE, PEARSON]
+        totals += [DEVIANCE, PEARSON]
     if shape.has_null_model:
         totals += [NULL_WEIGHT] if shape.has_null_weight else NULL_TERMS
     moments = _list_group_moments(shape, tuple(range(len(shape.variables) + 1)))
@@ -148,8 +165,8 @@ def list_outer_moments(shape: Shape) -> tuple[Moment, ...]:
 def _list_group_moments(shape: Shape, variables: tuple[int, ...]) -> tuple[Moment, ...]:
     moments = _list_products(shape.information_terms, variables, range(len(shape.variables) + 1))
     moments += _list_products([shape.score_term], variables, [0])
-    if shape.information_terms:
-        moments += _list_products(shape.class_terms, variables, [0])
+    for term in shape.information_terms:
+        moments += _list_products(shape.list_class_terms(term), variables, [0])
     return tuple(dict.fromkeys(moments))
 
 

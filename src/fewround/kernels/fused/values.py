@@ -5,18 +5,19 @@ constant     the operand of a float
 load         the operand of an array by slot, and the name of its dtype
 lookup       the operand of an array of float64, and the `Codes` that index it
 spline       the operands of the origins and of the coefficients; the numbers of origins, of
-             powers and of columns; and the column. See `plan_values.py`.
+             powers and of columns; and the column. See `inputs.py`.
 any other    none; it is a key of `FUNCTIONS`
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 from llvmlite import ir
 from numba.core import cgutils
 
-from fewround.kernels.fused.shape import Codes, Value, pad_width
+from fewround.kernels.fused.function import FLOATS, INDEX, SLOPES, KernelFunction
+from fewround.kernels.fused.shape import Codes, Shape, Value, pad_width
 from fewround.kernels.tracing import Traced
 from fewround.kernels.vector_ir import (
     FLOAT,
@@ -31,9 +32,8 @@ from fewround.kernels.vector_ir import (
     store_vector,
     transpose_vectors,
 )
+from fewround.segments.format import LANE_COUNT
 
-INDEX = ir.IntType(64)
-FLOATS = ir.VectorType(FLOAT, REGISTER_WIDTH)
 LANES = range(REGISTER_WIDTH)
 _SMALLEST_NORMAL = float(np.finfo(np.float64).tiny)
 
@@ -74,12 +74,6 @@ FUNCTIONS: dict[str, Callable[..., Any]] = {
 }
 
 
-def varies_in_cell(value: Value) -> bool:
-    if value.operator == "lookup":
-        return bool(value.settings[1].level == "slot")
-    return value.operator == "load" or any(map(varies_in_cell, value.arguments))
-
-
 def list_blocks(width: int) -> list[tuple[int, int]]:
     """Return the start and the length of each vector in a row of `pad_width` floats."""
     starts = range(0, width, REGISTER_WIDTH)
@@ -111,29 +105,33 @@ def convert_to_columns(builder: Any, rows: Sequence[Any]) -> Sequence[Any]:
 
 
 class ValueEmitter:
-    """Emits each value once: a `ValueEmitter` of a step reuses those of its slice, `parent`."""
+    """Emits each value once, for a vector of cells or of slots."""
 
     def __init__(
         self,
-        builder: Any,
-        operands: Any,
-        partition: Any,
+        shape: Shape,
+        function: KernelFunction,
         lane_codes: Any,
         slot: Any = None,
-        parent: "ValueEmitter | None" = None,
+        known: Mapping[Value, Traced] | None = None,
     ) -> None:
         """`lane_codes` points to the first lane's code in the first inner group."""
-        self._builder, self._operands = builder, operands
-        self._partition, self._lane_codes, self._slot = partition, lane_codes, slot
-        self._values: dict[Value, Traced] = dict(parent._values) if parent else {}
+        self._shape, self._function, self._builder = shape, function, function.builder
+        self._lane_codes, self._slot = lane_codes, slot
+        self._values: dict[Value, Traced] = dict(known or {})
         self._splines: dict[Value, list[Any]] = {}
 
     def enter_step(self, slot: Any) -> "ValueEmitter":
-        arguments = self._builder, self._operands, self._partition, self._lane_codes
-        return ValueEmitter(*arguments, slot, self)
+        return ValueEmitter(self._shape, self._function, self._lane_codes, slot)
+
+    def load_slope(self, variable: int) -> Traced:
+        """Return that of the partition."""
+        function, stride = self._function, len(self._shape.variables) + 2
+        slopes = function.advance_pointer(function.load_buffer(SLOPES), function.partition, stride)
+        return self.broadcast(load_scalar(self._builder, slopes, variable))
 
     def load_integer(self, operand: int) -> Any:
-        return load_scalar(self._builder, self._operands, operand)
+        return load_scalar(self._builder, self._function.operands, operand)
 
     def load_pointer(self, operand: int, element: Any = FLOAT) -> Any:
         return self._builder.inttoptr(self.load_integer(operand), element.as_pointer())
@@ -148,9 +146,9 @@ class ValueEmitter:
         """Return a scalar for each lane."""
         builder = self._builder
         if codes.level == "outer":
-            return [self._partition] * REGISTER_WIDTH
+            return [self._function.partition] * REGISTER_WIDTH
         if codes.level == "inner":
-            first = builder.gep(self._lane_codes, [INDEX(8 * codes.index_or_size)])
+            first = builder.gep(self._lane_codes, [INDEX(LANE_COUNT * codes.index_or_size)])
         else:
             array = self.load_pointer(codes.array, ir.IntType(8 * codes.index_or_size))
             first = builder.gep(array, [self._slot])
@@ -212,8 +210,8 @@ class ValueEmitter:
             origin = is_below.select(origin, knot)
             offset = is_below.select(offset, index * power_count * width)
         integers = ir.VectorType(ir.IntType(32), REGISTER_WIDTH)
-        offsets = self._spill_vector(builder.fptosi(argument.convert(offset), integers))
-        distances = self._spill_vector((argument - origin).value)
+        offsets = self.spill_vector(builder.fptosi(argument.convert(offset), integers))
+        distances = self.spill_vector((argument - origin).value)
         table = self.load_pointer(coefficients)
         intervals = [builder.gep(table, [builder.zext(offset, INDEX)]) for offset in offsets]
         columns: list[Any] = []
@@ -231,12 +229,12 @@ class ValueEmitter:
             columns += convert_to_columns(builder, rows)
         return columns
 
-    def _spill_vector(self, vector: Any) -> list[Any]:
+    def spill_vector(self, vector: Any) -> list[Any]:
         """Return its lanes through memory. Unlike extractions, loads need no vector unit."""
         builder = self._builder
         memory = cgutils.alloca_once(builder, vector.type)
         first = builder.bitcast(memory, vector.type.element.as_pointer())
         store_vector(builder, first, vector)
         # LLVM would forward the store to each load at a constant offset.
-        first = builder.gep(first, [builder.lshr(self._partition, INDEX(63))])
+        first = builder.gep(first, [builder.lshr(self._function.partition, INDEX(63))])
         return [load_scalar(builder, first, lane) for lane in LANES]
