@@ -185,3 +185,23 @@ and 0.08% more on four. Levels of two clusters keep R's errors, which are still 
 
 The clusters are counted by HyperLogLog with 16,384 registers: the worst of 400 counts was 2.0% off.
 Hashes of identifiers can be enumerated, so they travel only if there are at most about 1,100.
+
+## The cost of 256 segments
+
+A cluster's score goes into 256 buckets, which makes 15,360 additions with 60 parameters. That loop took 9 of the 10 µs for each cluster, because its
+length was unknown to the compiler, and each tile of 4,096 clusters loaded all 16 MB of buckets from memory in random order.
+
+| Variant | ns for one vector of 8 parameters, on a busy machine |
+|---|---|
+| 0.5.0 | About 4.5, from the whole fit |
+| One vector instruction for each addition, tiles of 2,048 clusters | 7 to 9 |
+| The same with 8,192; with 32,768 | 1.9 to 3.0; 1.5 |
+| Reading each segment in order first, with 2,048; with 32,768 | 2.5; 1.3 |
+| **Four segments for each loaded score, and tiles of 32,768 that span batches** | 1.2 |
+
+Wrong guess: a segment of 32 KiB fits in the first-level cache, so 0.5 ns seemed possible. The scores stream through the same cache and evict it.
+
+A fit of a frame with 4 million rows, in three alternating runs, took 13.9 to 17.6 core-seconds against 0.5.0's 40.8 to 43.9 with one row for each cluster, and
+3.1 to 3.6 against 6.5 to 7.4 with policy-months. The hash is unchanged, and the errors agree to 15 digits. A fit without clusters takes 1 s, so most of the gap remains.
+Fewer segments would close it, but then two colliding clusters of a small level move its error by more than 1%. A first sketch with more buckets and fewer segments
+does not help: 128 segments need 2¹⁹ buckets, and 64 need 2²¹, for the same tail.

@@ -16,7 +16,7 @@ from fewround import Fit
 from fewround.errors import RefusalError
 from fewround.model import sketch
 from fewround.passes.inference.cluster_sketch import SketchRequest
-from fewround.passes.inference.sketch_buckets import add_to_segments
+from fewround.passes.inference.sketch_buckets import SketchBuckets
 from fewround.programs.inference import cluster_sketch
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.results import FitResult, RecomputationResult
@@ -141,13 +141,13 @@ def test_errors_of_levels_with_very_few_clusters_are_within_one_percent(cluster_
 
 def test_errors_of_10000_levels_with_three_clusters_are_within_one_percent():
     generator, errors = np.random.default_rng(0), []
-    scores = np.repeat(np.eye(16), 3, axis=0)
+    scores = np.repeat(np.eye(16), 3, axis=1)
     segment_count = sketch.TOTAL_BUCKET_COUNT // sketch.SEGMENT_BUCKET_COUNT
-    sums = np.zeros((segment_count, sketch.SEGMENT_BUCKET_COUNT, 16))
     for _ in range(625):
-        sums.fill(0)
-        add_to_segments(scores, generator.integers(2**63, size=48, dtype=np.uint64), 1, sums)
-        errors.append(np.sqrt(np.einsum("ijk,ijk->k", sums, sums) / (3 * segment_count)) - 1)
+        buckets = SketchBuckets(16, segment_count, 1)
+        buckets.add_scores(scores, generator.integers(2**63, size=48, dtype=np.uint64))
+        sums = buckets.collect_sums()
+        errors.append(np.sqrt(np.einsum("ij,ij->i", sums, sums) / (3 * segment_count)) - 1)
     assert np.abs(errors).max() < 0.01
 
 

@@ -15,7 +15,6 @@ from fewround.model.sketch import SEGMENT_BUCKET_COUNT, SketchKey, rotate_bucket
 from fewround.passes.contract import ColumnRequest
 from fewround.passes.inference.clusters import ClusterRequest
 from fewround.passes.inference.dense_sums import add_dense_group_scores, compute_dense_scores
-from fewround.passes.inference.sketch_buckets import add_to_segments
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.hash_samples import Hashes
 from fewround.protocol.rows import Batch
@@ -98,6 +97,8 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
 
     @contextmanager
     def accumulate(self, result: Sketch, row_count: int) -> Iterator[Callable[[Batch], None]]:
+        from fewround.passes.inference.sketch_buckets import SketchBuckets
+
         design, encoder = self.design, Encoder(self.design, checks_values=False)
         compute_scores, add_group_scores = self._get_functions()
         known_hashes = np.array(self.cluster_hashes, np.uint64)
@@ -106,7 +107,9 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
         salt = int.from_bytes(self.key.derive_bytes(label, 7), "little")
         selected = _select_parameters(design, range(*self.parameter_range))
         size = len(selected.parameter_names)
-        buckets = np.zeros((self.bucket_count, size))
+        exact_buckets = np.zeros((size, self.bucket_count if len(known_hashes) else 0))
+        segment_count = 0 if len(known_hashes) else self.bucket_count // SEGMENT_BUCKET_COUNT
+        buckets = SketchBuckets(size, segment_count, salt)
         retained: list[tuple[EncodedBatch, FloatArray, Hashes]] = []
 
         def add_batch(batch: Batch) -> None:
@@ -118,13 +121,11 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
             sums = np.zeros((size + 1, len(clusters)))
             add_group_scores(selected, rows, scores, indices.astype(np.uint32), sums)
             has_score = sums[:-1].any(axis=0)
-            clusters, sums = clusters[has_score], np.ascontiguousarray(sums[:-1].T[has_score])
+            clusters, sums = clusters[has_score], sums[:-1].compress(has_score, axis=1)
             if len(known_hashes):
-                buckets[known_hashes[:-1].searchsorted(clusters)] += sums
+                exact_buckets[:, known_hashes[:-1].searchsorted(clusters)] += sums
             else:
-                add_to_segments(
-                    sums, clusters, salt, buckets.reshape(-1, SEGMENT_BUCKET_COUNT, size)
-                )
+                buckets.add_scores(sums, clusters)
             result.task_count = 1
             if self.is_small:
                 retained.append((rows, scores, hashes))
@@ -142,7 +143,8 @@ class KeyedSketchRequest(SketchRequest, frozen=True):
             self.estimate.tolist(),
         )
         context = msgspec.msgpack.encode(settings, order="deterministic")
-        result.buckets = rotate_buckets(buckets.T, self.key, context)
+        totals = exact_buckets if len(known_hashes) else buckets.collect_sums()
+        result.buckets = rotate_buckets(totals, self.key, context)
         if not len(known_hashes):
             result.buckets *= (SEGMENT_BUCKET_COUNT / self.bucket_count) ** 0.5
         if retained:
