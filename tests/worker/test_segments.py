@@ -77,7 +77,7 @@ async def test_random_nights_give_the_sums_of_single_files(tmp_path, monkeypatch
         monkeypatch.setattr(stored_results, "_MEMBER_COUNT", 3)
         actual = await worker.compute_sums(ids, new_ids, borrowed_ids)
         with monkeypatch.context() as patch:
-            patch.setattr(StoredRoundRequest, "uses_segments", False)
+            patch.setattr(StoredRoundRequest, "shares_entries", False)
             expected = await worker.compute_sums(ids, new_ids, root=Path(os.devnull))
         assert actual.validation.selected_row_count == len(ids) * FILE_ROW_COUNT
         assert expected.failure_count == 0

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
+from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -33,6 +34,7 @@ from fewround.segments.format import SPARSE_ROLES, Segment, SegmentHints
 from fewround.segments.reader import iterate_merged_batches
 
 CountedBatch = tuple[Batch, FloatArray]
+_Counts = TypeVar("_Counts", FloatArray, FloatArray | None)
 
 
 def has_sparse_input(segment: Segment, design: Design) -> bool:
@@ -42,17 +44,19 @@ def has_sparse_input(segment: Segment, design: Design) -> bool:
 
 
 def iterate_encoded_rows(
-    design: Design, batches: Iterable[CountedBatch]
-) -> Iterator[tuple[Batch, EncodedBatch, FloatArray]]:
+    design: Design, batches: Iterable[tuple[Batch, _Counts]]
+) -> Iterator[tuple[Batch, EncodedBatch, _Counts]]:
     """Yield each slice of `batches` that has selected rows, those rows, and their counts."""
     encoder = Encoder(design, checks_values=False)
     plan = ColumnPlan(create_selection_roles(design.roles), ())
     for batch, counts in batches:
         for part in slice_batch(batch, encoder.row_limit):
             if (rows := encoder.encode_valid_batch(part)).row_count:
-                selected = counts[part.start - batch.start :][: part.row_count]
-                if rows.row_count < part.row_count:
-                    selected = select_counts(selected, Selection(part, plan, False))
+                selected = counts
+                if counts is not None:
+                    selected = counts[part.start - batch.start :][: part.row_count]
+                    if rows.row_count < part.row_count:
+                        selected = select_counts(selected, Selection(part, plan, False))
                 yield part, rows, selected
 
 

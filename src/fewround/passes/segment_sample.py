@@ -79,4 +79,4 @@ def draw_segment_sample(
         ):
             add_rows((clear_sparse_columns(segment, rows.batch), -rows.intervals))
             add_rows(rows, are_events=True)
-    return Sample(sampler.create_sample().subsamples, selected_count)
+    return Sample(sampler.create_sample().subsamples, selected_count, selected_count)

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from itertools import zip_longest
 from typing import Any, Generic, Protocol, TypeVar, cast
 
-from fewround.passes.contract import SegmentRequest
+from fewround.passes.contract import SegmentRequest, SegmentSelection, split_rows
 from fewround.protocol.aggregate import Aggregate, Label, Result
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.datasets import RowRange
@@ -29,6 +29,7 @@ _MEMBER_COUNT = 32  # the small ranges of an entry, and the entries of a subtota
 # An entry that exceeds both limits would cost about as much to load as its rows.
 _MAXIMUM_ENTRY_BYTES_PER_RANGE = 2**18
 _MAXIMUM_ENTRY_BYTES_PER_ROW = 4
+_DECODING_COST = 8  # of a row, in merged rows of a pass
 _MAXIMUM_MEMBER_BYTES = 2**21  # the members of a subtotal stay in memory until it is complete
 
 
@@ -70,7 +71,7 @@ class BlockRequest(SegmentRequest[Result], Generic[Result, Entry], frozen=True):
         return True
 
     @property
-    def uses_segments(self) -> bool:
+    def shares_entries(self) -> bool:
         """Whether an entry may cover several ranges, which requires `merge_entries`."""
         return False
 
@@ -114,6 +115,11 @@ def split_ranges(ranges: Iterable[RowRange]) -> Iterator[RowRange]:
             end = min(start - start % ENTRY_ROW_COUNT + ENTRY_ROW_COUNT, stop)
             yield block_id, start, end
             start = end
+
+
+def is_worth_a_pass(selection: SegmentSelection) -> bool:
+    """Return whether a pass over the whole segment costs less than decoding the selected rows."""
+    return _DECODING_COST * selection.row_count > selection.segment.merged_row_count
 
 
 def run_block_request(request: BlockRequest[Any, Any], all_rows: RowSource) -> Aggregate:
@@ -168,17 +174,31 @@ class _BlockRun:
                 self._add_member(0, classes[group[0]], group, entry, len(content))
             yield group[0][0], classes[group[0]], entry
 
+    def _locate_blocks(self, ranges: list[RowRange]) -> dict[str, int]:
+        """Return, by block id, the index of a packed segment that has rows of `ranges`."""
+        if not ranges or self._request.get_segment_hints() is None:
+            return {}
+        rows = self._source.select_ranges(ranges, None)
+        selections, _ = split_rows(rows, self._request.can_use_segment)
+        return {rows[0]: index for index, item in enumerate(selections) for rows in item.ranges}
+
     def _group_ranges(self, classes: dict[RowRange, Hashable]) -> list[list[RowRange]]:
+        """The rows of one packed segment share an entry, since a pass reads all of them."""
         groups: list[list[RowRange]] = []
         open_groups: dict[Hashable, list[RowRange]] = {}
+        segment_indices = self._locate_blocks(list(classes))
         for rows, block_class in classes.items():
-            if rows[2] - rows[1] >= SMALL_ROW_COUNT or not self._request.uses_segments:
+            index = segment_indices.get(rows[0])
+            is_large = index is None and rows[2] - rows[1] >= SMALL_ROW_COUNT
+            if is_large or not self._request.shares_entries:
                 groups.append([rows])
                 continue
-            key = block_class, rows[0] in self._borrowed_ids
+            key = block_class, rows[0] in self._borrowed_ids, index
             if not (group := open_groups.setdefault(key, [])):
                 groups.append(group)
             group.append(rows)
+            if index is not None:
+                continue
             if len(group) == _MEMBER_COUNT or count_rows(group) >= _SHARED_ROW_COUNT:
                 del open_groups[key]
         return groups
@@ -192,7 +212,7 @@ class _BlockRun:
         byte_count: int,
     ) -> None:
         is_excluded = byte_count > _MAXIMUM_MEMBER_BYTES or ranges[0][0] in self._borrowed_ids
-        if is_excluded or not self._request.uses_segments:
+        if is_excluded or not self._request.shares_entries:
             return
         members = self._members[level, block_class]
         members.append((ranges, entry))

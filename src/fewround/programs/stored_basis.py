@@ -23,6 +23,7 @@ _MAXIMUM_PARAMETER_COUNT = 256
 # Each rare level adds a Hessian to most entries. See journal/stored-sums.md.
 _RARE_CLAIM_SHARE = 0.0025
 _MAXIMUM_RARE_LEVEL_COUNT = 4
+_RECENT_CLAIM_SHARE = 0.05  # of the periods whose coefficients still move
 # Any other option, including one that is added later, selects the general path.
 _SUPPORTED_OPTIONS = ("formula", "exposure", "offset", "weights", "where", "dispersion", "terms")
 _SUPPORTED_TERM_FIELDS = ("name", "factor_indices", "variable_index", "parameter_indices")
@@ -66,13 +67,22 @@ def create_first_basis(convergence: Convergence) -> SavedBasis | None:
         return None
     root = np.linalg.inv(solution.decomposition.inverse_root)
     intercept = objective.totals.null_intercept
-    return create_basis(objective.design, solution.estimate, root.T @ root, intercept)[0].save()
+    arguments = solution.estimate, root.T @ root, intercept, solution.sums.is_merged
+    return create_basis(objective.design, *arguments)[0].save()
 
 
 def create_basis(
-    design: Design, estimate: FloatArray, event_gram: FloatArray, null_intercept: float
+    design: Design,
+    estimate: FloatArray,
+    event_gram: FloatArray,
+    null_intercept: float,
+    is_merged: bool = False,
 ) -> tuple[SumsBasis, CoreMapping]:
-    """Return the basis at `estimate`. `event_gram` is X'X over the claims, or an estimate of it."""
+    """Return the basis at `estimate`. `event_gram` is X'X over the claims, or an estimate of it.
+
+    `is_merged` says that workers have segments. Their kernel is fast only for common levels, so the
+    only strata are then the last periods.
+    """
     intercept, stratified = find_intercept(design), list_stratified_factors(design)
     assert intercept is not None
     claims = event_gram[intercept.parameter_indices[0]]
@@ -81,13 +91,16 @@ def create_basis(
     candidates: list[tuple[float, str, int]] = []
     for index, parameters in stratified.items():
         factor = design.factors[index]
-        common[factor.name] = []
-        if not any(is_period(factor, level) for level in factor.levels):
-            level_shares = shares[list(parameters)]
-            level_shares[np.array(parameters) < 0] = 1 - level_shares.sum()
+        level_shares = shares[list(parameters)]
+        level_shares[np.array(parameters) < 0] = 1 - level_shares.sum()
+        if any(is_period(factor, level) for level in factor.levels):
+            count = np.count_nonzero(level_shares[::-1].cumsum() > _RECENT_CLAIM_SHARE)
+            common[factor.name] = list(factor.levels[:count]) if is_merged else []
+        else:
             order = np.argsort(-level_shares, kind="stable")
             common[factor.name] = [factor.levels[level] for level in order]
-            candidates += [(level_shares[level], factor.name, level) for level in order[1:]]
+            if not is_merged:
+                candidates += [(level_shares[level], factor.name, level) for level in order[1:]]
     levels = {factor.name: factor.levels for factor in design.factors}
     for share, name, level in sorted(candidates)[:_MAXIMUM_RARE_LEVEL_COUNT]:
         if share < _RARE_CLAIM_SHARE:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from fewround.columns.float32_labels import may_be_rounded
 from fewround.columns.operations import (
+    RowIndices,
     convert_to_labels,
     count_rows,
     find_finite_range,
@@ -82,21 +83,19 @@ class RowTotals:
     row_count: int = 0
     weight_total: float = 0.0  # of the prior weights
     saturated_log_likelihood: float = 0.0  # 0 for a family with a dispersion parameter
+    response_total: float = 0.0  # weighted; likewise
 
     def add_batch(self, batch: EncodedBatch, family: Family) -> None:
         # A recomputation imports this module, and must not import the kernels.
-        from fewround.kernels.likelihood import compute_saturated_log_likelihood
         from fewround.passes.encoded_rows import count_informative_rows, sum_informative_weights
 
         self.row_count += count_informative_rows(batch)
         self.weight_total += sum_informative_weights(batch)
         if not family.has_dispersion_parameter:
-            self.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1.0, [batch])
+            self._add_responses(batch, family, find_nonzero_rows(batch.response))
 
     def add_merged_batch(self, batch: EncodedBatch, family: Family, counts: FloatArray) -> None:
         """Add each row of `batch` as many times as `counts` says."""
-        from fewround.kernels.likelihood import compute_saturated_log_likelihood
-        from fewround.kernels.selection import select_rows
         from fewround.passes.encoded_rows import find_informative_rows
 
         counts = counts * find_informative_rows(batch)
@@ -104,10 +103,19 @@ class RowTotals:
         weights = get_float_values(batch.weights) if batch.weights else None
         self.weight_total += float(counts.sum() if weights is None else counts @ weights)
         if not family.has_dispersion_parameter:
-            indices = find_nonzero_rows(batch.response)  # no other row adds to the likelihood
-            if len(indices := indices.repeat(counts[indices].astype(np.int64))):
-                rows = [select_rows(batch, indices)]
-                self.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1.0, rows)
+            indices = find_nonzero_rows(batch.response)
+            self._add_responses(batch, family, indices.repeat(counts[indices].astype(np.int64)))
+
+    def _add_responses(self, batch: EncodedBatch, family: Family, indices: RowIndices) -> None:
+        """`indices` has each row whose response is not zero. No other row adds to these sums."""
+        from fewround.kernels.likelihood import compute_saturated_log_likelihood
+        from fewround.kernels.selection import select_rows
+
+        if len(indices):
+            rows = select_rows(batch, indices)
+            self.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1.0, [rows])
+            weights = get_float_values(rows.weights) if rows.weights else 1.0
+            self.response_total += float((weights * get_float_values(rows.response)).sum())
 
 
 @dataclass(slots=True)

@@ -24,6 +24,7 @@ from fewround.passes.binding.levels import (
     InputQuery,
     LevelsRequest,
     LevelsResult,
+    RowTotals,
     resolve_roles,
 )
 from fewround.passes.contract import SegmentSelection
@@ -131,13 +132,15 @@ class _SegmentBinder:
             arguments = self.selection, sparse_names, names, self.check_interrupt
             events = request.summarize_batches(iterate_sparse_rows(*arguments))
             check_data_errors(events.errors)
-            likelihood = events.totals.saturated_log_likelihood
-            if result.totals.saturated_log_likelihood:  # as for I(claims + 1)
+            totals, defaults = result.totals, RowTotals()
+            if totals.response_total:  # as for I(claims + 1)
                 batches = iterate_sparse_rows(*arguments)
                 cleared = (clear_sparse_columns(self._segment, batch) for batch in batches)
-                defaults = request.summarize_batches(cleared)
-                likelihood -= defaults.totals.saturated_log_likelihood
-            result.totals.saturated_log_likelihood += likelihood
+                defaults = request.summarize_batches(cleared).totals
+            totals.response_total += events.totals.response_total - defaults.response_total
+            totals.saturated_log_likelihood += (
+                events.totals.saturated_log_likelihood - defaults.saturated_log_likelihood
+            )
         if result.selected_row_count:
             result.present_columns.update(set(names).intersection(self._segment.column_names))
             result.absent_columns.update(set(names).difference(self._segment.column_names))

@@ -76,6 +76,7 @@ class Subsample:
 class Sample:
     subsamples: list[Subsample | None]  # None for a subsample without rows
     row_count: int  # the selected rows from which it is drawn
+    segment_row_count: int = 0  # those of them that are in segments
 
 
 # Rows, and the factor of their sums.
@@ -384,7 +385,11 @@ def join_samples(first: Sample, second: Sample) -> Sample:
         return Subsample(batch, _join_arrays([item.intervals for item in items]), _NO_INDICES)
 
     subsamples = list(map(join_subsamples, first.subsamples, second.subsamples))
-    return Sample(subsamples, first.row_count + second.row_count)
+    return Sample(
+        subsamples,
+        first.row_count + second.row_count,
+        first.segment_row_count + second.segment_row_count,
+    )
 
 
 def _join_arrays(arrays: list[NDArray[Any]]) -> NDArray[Any]:

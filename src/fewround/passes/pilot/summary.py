@@ -35,7 +35,8 @@ class SummaryResult:
     sums: SampleSums
     fits: PilotResult | None  # their displacements are from zero
     unfitted_weights: FloatArray  # the column sums X'W1 of the tasks without fits
-    row_count: int = 0  # of `Sample`
+    row_count: int = 0  # this and `segment_row_count` are those of `Sample`
+    segment_row_count: int = 0
 
 
 class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
@@ -61,7 +62,7 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
             check_interrupt()
             parts.append(sum_subsample(self.design, subsample, self.offset_center))
         sums = result.sums = self._add_parts(parts)
-        result.row_count = sample.row_count
+        result.row_count, result.segment_row_count = sample.row_count, sample.segment_row_count
         if self.settings and result.fits:
             bounds = create_predictor_bounds(self.design)
             if sums.class_counts.min() >= _MINIMUM_EVENTS_PER_PARAMETER * len(bounds.constant):

@@ -13,6 +13,7 @@ from fewround.model.design.selection import create_selection_roles
 from fewround.passes.binding.levels import InputQuery
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.passes.binding.totals import LevelTotalsRequest
+from fewround.passes.contract import SegmentSelection
 from fewround.passes.execution import run_request
 from fewround.passes.row_cache import RowCache
 from fewround.passes.stored_results import BlockRequest, ReadRows
@@ -27,6 +28,7 @@ from fewround.protocol.aggregate import (
     unpack_result,
 )
 from fewround.protocol.rows import RowSource
+from fewround.segments.format import SegmentHints
 
 _UNVALIDATED_LABEL = DataError(
     "invalid_value",
@@ -52,8 +54,14 @@ class StoredBindingRequest(BlockRequest[StoredBindingResult, BindingEntry], froz
     request: SegmentLevelsRequest | LevelTotalsRequest
 
     @property
-    def uses_segments(self) -> bool:
+    def shares_entries(self) -> bool:
         return True
+
+    def get_segment_hints(self) -> SegmentHints | None:
+        return self.request.get_segment_hints()
+
+    def can_use_segment(self, selection: SegmentSelection) -> bool:
+        return self.request.can_use_segment(selection)
 
     def create_result(self) -> StoredBindingResult:
         return StoredBindingResult(self.request.create_result())

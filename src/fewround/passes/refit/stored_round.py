@@ -1,39 +1,46 @@
 """A round of a refit, with its validation, from the stored sums of each block."""
 
 import math
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 
+from fewround.errors import RefusalError
+from fewround.kernels.fused.accumulator import can_sum_segment
 from fewround.model.design.strata import Effects, SumsBasis
 from fewround.model.matrices import get_triangle_shape, pack_triangle, unpack_triangle
 from fewround.passes.binding.levels import LevelsResult
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
+from fewround.passes.contract import SegmentSelection, split_rows
 from fewround.passes.encoded_rows import are_finite
+from fewround.passes.refit.segment_sums import add_segment_strata
 from fewround.passes.refit.stratum_sums import (
-    ACTUAL,
     DEVIANCE,
     GRADIENT,
-    INFORMATIVE_ROWS,
+    NULL_SUM_COUNT,
     PEARSON,
-    TOTAL_COUNT,
     Stratum,
     StratumAccumulator,
     exceeds_memory_limit,
 )
-from fewround.passes.stored_results import BlockRequest, ReadRows
+from fewround.passes.segment_hints import create_design_hints
+from fewround.passes.stored_results import BlockRequest, ReadRows, is_worth_a_pass
 from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import (
+    NO_SUMS,
     Aggregate,
     FloatArray,
+    Label,
     merge_aggregates,
     pack_result,
     unpack_result,
 )
 from fewround.protocol.rows import MERGED_ID_PREFIX, RowSource
+from fewround.segments.format import SegmentHints
 
 # Scaling a stratum's stored sums by exp(shift) multiplies rounding errors by up to exp(|shift|).
 _MAXIMUM_SHIFT = 12.0
@@ -43,8 +50,9 @@ class BlockSums(Struct, array_like=True):
     validation: Aggregate
     strata: list[Stratum]
     sums: FloatArray  # a row for each stratum
-    totals: FloatArray
+    null_sums: FloatArray
     is_complete: bool  # if False, only `validation` is valid
+    is_merged: bool = False  # see `RoundSums`
 
 
 class PreviousFit(Struct, frozen=True):
@@ -61,7 +69,7 @@ class StoredRoundResult:
     validation: LevelsResult
     gradient: FloatArray
     hessian: FloatArray
-    totals: FloatArray
+    null_sums: FloatArray
     deviance: float = 0.0
     pearson: float = 0.0
     magnitude: float = 0.0  # of the terms of which `deviance` is a difference
@@ -71,6 +79,7 @@ class StoredRoundResult:
     new_expected: float = 0.0
     failure_count: int = 0  # if it is positive, only `validation` and `read` are complete
     unprepared_count: int = 0  # if it is positive, no field is complete
+    segment_count: int = 0  # of the entries that include segments
     read: ReadRows = field(default_factory=ReadRows)
 
 
@@ -82,12 +91,19 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
     needs_preparation: bool = False  # a worker that has not prepared the basis reads no row
 
     @property
-    def uses_segments(self) -> bool:
+    def shares_entries(self) -> bool:
         return True
+
+    def get_segment_hints(self) -> SegmentHints | None:
+        return create_design_hints(self.basis.design)
+
+    def can_use_segment(self, selection: SegmentSelection) -> bool:
+        can_sum = can_sum_segment(self.basis.design, selection.segment)
+        return can_sum and self.validation.can_use_segment(selection) and is_worth_a_pass(selection)
 
     def create_result(self) -> StoredRoundResult:
         size = len(self.basis.estimate) + len(self.effects.columns)
-        arrays = np.zeros(size), np.zeros(get_triangle_shape(size)), np.zeros(TOTAL_COUNT)
+        arrays = np.zeros(size), np.zeros(get_triangle_shape(size)), np.zeros(NULL_SUM_COUNT)
         return StoredRoundResult(self.validation.create_result(), *arrays)
 
     def get_entry_type(self) -> type[BlockSums]:
@@ -106,6 +122,17 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         return pack_result(replace(self.create_result(), unprepared_count=1))
 
     def compute_entry(self, source: RowSource) -> tuple[BlockSums, bool]:
+        selections, others = split_rows(source, self.can_use_segment)
+        if selections:
+            with suppress(RefusalError):
+                entries = [self._read_segment(x, source.check_interrupt) for x in selections]
+                entries += [self._read_rows(others, True)] if others.row_count else []
+                if all(x.is_complete for x in entries) and (merged := self.merge_entries(entries)):
+                    return merged, True
+                # Another label or type is no error, and its files would have no sums either.
+                validation = merge_aggregates([item.validation for item in entries])
+                if not validation.errors:
+                    return BlockSums(validation, [], NO_SUMS, NO_SUMS, False), False
         entry = self._read_rows(source, True)
         if any(error.block_id.startswith(MERGED_ID_PREFIX) for error in entry.validation.errors):
             entry = self._read_rows(source, False)  # so that each error names its file
@@ -114,28 +141,35 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
     def _read_rows(self, source: RowSource, merges_blocks: bool) -> BlockSums:
         """Validate and sum in one pass, so that no column is decoded twice."""
         result, accumulator = self.validation.create_result(), StratumAccumulator(self.basis)
-        factors, queries = self.basis.design.factors, self.validation.queries
-        names = {factor.name for factor in factors}
-        pairs = list(zip(queries, result.summaries, strict=True))
-        numbers = [summary for query, summary in pairs if query.input.name not in names]
-        levels = {query.input.name: x.levels for query, x in pairs if query.kind != "number"}
-        labels = {i: levels.get(factors[i].name, set()) for i in self.basis.stratified_indices}
         is_complete = True
         with self.validation.accumulate(result, source.row_count) as validate_batch:
             for batch in source.iterate_batches(self.validation.list_columns(), merges_blocks):
                 validate_batch(batch)
-                is_complete = (
-                    is_complete
-                    and not result.errors
-                    and not any(summary.levels for summary in numbers)  # a numeric input has text
-                    and not any(summary.truncation_count for summary in result.summaries)
-                    and accumulator.add_batch(batch, labels)
-                )
-        sums, totals = np.array(list(accumulator.sums.values())), accumulator.totals
-        validation = pack_result(result)
-        is_complete = is_complete and validation.is_finite()
-        is_complete = is_complete and are_finite([np.append(sums, totals)])
-        return BlockSums(validation, list(accumulator.sums), sums, totals, is_complete)
+                labels = self._list_labels(result) if is_complete else None
+                is_complete = labels is not None and accumulator.add_batch(batch, labels)
+        return _create_entry(pack_result(result), accumulator, is_complete)
+
+    def _read_segment(
+        self, selection: SegmentSelection, check_interrupt: Callable[[], None]
+    ) -> BlockSums:
+        validation = self.validation.read_segments([selection], check_interrupt)
+        labels = self._list_labels(unpack_result(validation, self.validation.create_result()))
+        accumulator = StratumAccumulator(self.basis)
+        is_complete = labels is not None and add_segment_strata(
+            accumulator, selection, labels, check_interrupt
+        )
+        return structs.replace(_create_entry(validation, accumulator, is_complete), is_merged=True)
+
+    def _list_labels(self, result: LevelsResult) -> dict[int, set[Label]] | None:
+        """Return those of each stratified factor, or None if the rows can have no sums."""
+        factors = self.basis.design.factors
+        names = {factor.name for factor in factors}
+        pairs = list(zip(self.validation.queries, result.summaries, strict=True))
+        has_text = any(summary.levels for query, summary in pairs if query.input.name not in names)
+        if result.errors or has_text or any(item.truncation_count for item in result.summaries):
+            return None
+        levels = {query.input.name: x.levels for query, x in pairs if query.kind != "number"}
+        return {i: levels.get(factors[i].name, set()) for i in self.basis.stratified_indices}
 
     def merge_entries(self, entries: Sequence[BlockSums]) -> BlockSums | None:
         by_stratum: dict[Stratum, FloatArray] = {}
@@ -145,10 +179,12 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
             if exceeds_memory_limit(by_stratum):
                 return None
         validation = merge_aggregates([entry.validation for entry in entries])
-        sums, totals = np.array(list(by_stratum.values())), np.sum([x.totals for x in entries], 0)
-        if not (validation.is_finite() and are_finite([np.append(sums, totals)])):
+        sums = np.array(list(by_stratum.values()))
+        null_sums = np.sum([entry.null_sums for entry in entries], 0)
+        if not (validation.is_finite() and are_finite([np.append(sums, null_sums)])):
             return None
-        return BlockSums(validation, list(by_stratum), sums, totals, True)
+        is_merged = any(entry.is_merged for entry in entries)
+        return BlockSums(validation, list(by_stratum), sums, null_sums, True, is_merged)
 
     def combine_entries(
         self, entries: Iterable[tuple[str, Hashable, BlockSums]], read: ReadRows
@@ -168,9 +204,12 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
                 result.failure_count += 1
                 continue
             is_new = bool(block_class)
-            result.totals += entry.totals
-            result.new_row_count += is_new * int(entry.totals[INFORMATIVE_ROWS])
-            result.new_actual += is_new * entry.totals[ACTUAL]
+            result.null_sums += entry.null_sums
+            result.segment_count += entry.is_merged
+            if is_new:
+                totals = unpack_result(entry.validation, result.validation).totals
+                result.new_row_count += totals.row_count
+                result.new_actual += totals.response_total
             for stratum, sums in zip(entry.strata, entry.sums, strict=True):
                 by_stratum[stratum, is_new] = by_stratum.get((stratum, is_new), 0.0) + sums
             if exceeds_memory_limit(by_stratum):
@@ -217,3 +256,13 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
             total *= float(np.exp(self.previous.effects.compute_shift(stratum)))
             result.previous_expected += total
             result.new_expected += is_new * total
+
+
+def _create_entry(
+    validation: Aggregate, accumulator: StratumAccumulator, is_complete: bool
+) -> BlockSums:
+    sums, null_sums = np.array(list(accumulator.sums.values())), accumulator.null_sums
+    is_complete = (
+        is_complete and validation.is_finite() and are_finite([np.append(sums, null_sums)])
+    )
+    return BlockSums(validation, list(accumulator.sums), sums, null_sums, is_complete)

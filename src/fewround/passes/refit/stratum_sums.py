@@ -9,27 +9,24 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from fewround.columns.operations import find_nonzero_rows, get_float_values, get_values
-from fewround.columns.operations import select_rows as select_column_rows
+from fewround.columns.operations import get_float_values, get_values
 from fewround.columns.row_loops import find_true_indices
 from fewround.columns.text import match_unicode_forms
+from fewround.errors import RefusalError
 from fewround.expressions.nodes import find_columns_by_reading
-from fewround.kernels.likelihood import compute_saturated_log_likelihood
 from fewround.kernels.selection import select_rows
-from fewround.kernels.sums import compute_sums
-from fewround.model.design.design import EncodedBatch
-from fewround.model.design.encoding import Encoder, slice_batch
+from fewround.kernels.sums import Sums, compute_sums
+from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.strata import LabelColumn, SumsBasis
 from fewround.model.families.families import get_family
 from fewround.model.matrices import pack_triangle
-from fewround.passes.encoded_rows import count_informative_rows
+from fewround.passes.merged_rows import iterate_encoded_rows
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.rows import Batch, Column
 
 Stratum = tuple[LabelColumn, ...]
 
-# The totals of all strata. The null model's are its gradient, Hessian and deviance.
-INFORMATIVE_ROWS, SATURATED_LOG_LIKELIHOOD, ACTUAL, NULL_MODEL, TOTAL_COUNT = 0, 1, 2, 3, 6
+NULL_SUM_COUNT = 3  # the null model's gradient, Hessian and deviance
 # The sums of a stratum. The packed Hessian follows the gradient.
 DEVIANCE, PEARSON, GRADIENT = range(3)
 
@@ -48,16 +45,19 @@ def exceeds_memory_limit(strata: Mapping[Any, FloatArray]) -> bool:
 class StratumAccumulator:
     def __init__(self, basis: SumsBasis) -> None:
         self.sums: dict[Stratum, FloatArray] = {}
-        self.totals = np.zeros(TOTAL_COUNT)
-        self._basis = basis
+        self.null_sums = np.zeros(NULL_SUM_COUNT)
+        self.basis = basis
         self._family = get_family(basis.design.specification)
 
-    def add_batch(self, batch: Batch, labels: Mapping[int, set[Label]]) -> bool:
-        """Add validated rows. `labels` has their labels, by the index of a stratified factor.
+    def extend_design(
+        self, labels: Mapping[int, set[Label]]
+    ) -> tuple[Design, dict[int, list[Label]]] | None:
+        """Return the core design with the other `labels` as its last levels, and those labels.
 
-        Return False if the basis does not apply to them, or if there are too many strata.
+        `labels` has those of the rows, by the index of a stratified factor. Return None if the
+        basis does not apply to them.
         """
-        design, factors = self._basis.design, list(self._basis.design.factors)
+        design, factors = self.basis.design, list(self.basis.design.factors)
         others: dict[int, list[Label]] = {}
         for index, found in labels.items():
             factor = factors[index]
@@ -65,50 +65,58 @@ class StratumAccumulator:
             matched = set(match_unicode_forms(present, factor.levels))
             is_legacy = find_columns_by_reading([factor.expression])[1]
             if is_legacy and matched != present:  # the other form may be a level of its own
-                return False
+                return None
             if extra := sorted(matched.difference(factor.levels), key=repr):
                 others[index] = extra
                 factors[index] = structs.replace(factor, levels=(*factor.levels, *extra))
-        encoder = Encoder(structs.replace(design, factors=tuple(factors)), checks_values=False)
-        return all(
-            self._add_slice(encoder, x, others) for x in slice_batch(batch, encoder.row_limit)
-        )
+        if math.prod(len(extra) + 1 for extra in others.values()) > _MAXIMUM_CODE:
+            return None
+        return structs.replace(design, factors=tuple(factors)), others
 
-    def _add_slice(
-        self, encoder: Encoder, batch: Batch, others: Mapping[int, Sequence[Label]]
+    def add_batch(
+        self, batch: Batch, labels: Mapping[int, set[Label]], counts: FloatArray | None = None
     ) -> bool:
-        rows, errors = encoder.encode_batch(batch)
-        if errors or math.prod(len(extra) + 1 for extra in others.values()) > _MAXIMUM_CODE:
+        """Add validated rows, each `counts` times. `labels` is the argument of `extend_design`.
+
+        Return False if the basis does not apply to them, or if there are too many strata.
+        """
+        if (extended := self.extend_design(labels)) is None:
             return False
-        if rows.row_count:
-            self._add_totals(rows)
-            for stratum, part in self._split_rows(rows, others):
-                self._add_stratum(stratum, part)
-                if exceeds_memory_limit(self.sums):
-                    self.sums.clear()
-                    return False
+        design, others = extended
+        try:
+            for _, rows, row_counts in iterate_encoded_rows(design, [(batch, counts)]):
+                for stratum, part in self._split_rows(_multiply_weights(rows, row_counts), others):
+                    self._add_rows(stratum, part)
+                    if exceeds_memory_limit(self.sums):
+                        self.sums.clear()
+                        return False
+        except RefusalError:
+            return False
         return True
 
-    def _add_totals(self, rows: EncodedBatch) -> None:
-        indices = find_nonzero_rows(rows.response)
-        responses = get_float_values(select_column_rows(rows.response, indices))
-        if rows.weights is not None:
-            responses = responses * get_float_values(select_column_rows(rows.weights, indices))
-        self.totals[:NULL_MODEL] += (
-            count_informative_rows(rows),
-            compute_saturated_log_likelihood(self._family, 1.0, [rows]),
-            responses.sum(),
-        )
-
-    def _add_stratum(self, stratum: Stratum, rows: EncodedBatch) -> None:
-        basis = self._basis
-        sums = compute_sums(
-            basis.design, self._family, basis.estimate, [rows], null_intercept=basis.null_intercept
-        )
-        self.totals[NULL_MODEL:] += sums.null or 0.0
+    def add_sums(self, stratum: Stratum, sums: Sums) -> None:
+        self.null_sums += sums.null or 0.0
         scalars = sums.deviance, sums.pearson
         values = np.concatenate([scalars, sums.gradient, pack_triangle(sums.hessian)])
         self.sums[stratum] = self.sums.get(stratum, 0.0) + values
+
+    def subtract_sums(self, other: "StratumAccumulator") -> bool:
+        """Return False if the difference has lost more digits than `MERGING_FACTOR` allows."""
+        self.null_sums -= other.null_sums
+        for stratum, sums in other.sums.items():
+            self.sums[stratum] = self.sums.get(stratum, 0.0) - sums
+        remainders, subtracted = (
+            sum((sums[:GRADIENT] for sums in item.sums.values()), np.zeros(GRADIENT))
+            for item in (self, other)
+        )
+        return bool((subtracted <= remainders).all())
+
+    def _add_rows(self, stratum: Stratum, rows: EncodedBatch) -> None:
+        basis = self.basis
+        sums = compute_sums(
+            basis.design, self._family, basis.estimate, [rows], null_intercept=basis.null_intercept
+        )
+        self.add_sums(stratum, sums)
 
     def _split_rows(
         self, rows: EncodedBatch, others: Mapping[int, Sequence[Label]]
@@ -118,7 +126,7 @@ class StratumAccumulator:
         codes: dict[int, NDArray[Any]] = {}  # 0 for a common level, else 1 + the index in `others`
         constant: list[LabelColumn] = []
         for index, extra in others.items():
-            common_count = len(self._basis.design.factors[index].levels)
+            common_count = len(self.basis.design.factors[index].levels)
             if not common_count and len(extra) == 1:
                 constant.append((index, extra[0]))
                 continue
@@ -130,6 +138,13 @@ class StratumAccumulator:
         for row, part in _group_rows(rows, list(codes.values())):
             labels = [(i, others[i][values[row] - 1]) for i, values in codes.items() if values[row]]
             yield tuple(sorted(constant + labels)), part
+
+
+def _multiply_weights(rows: EncodedBatch, counts: FloatArray | None) -> EncodedBatch:
+    if counts is None:
+        return rows
+    weights = counts if rows.weights is None else counts * get_float_values(rows.weights)
+    return replace(rows, weights=Column("float", weights))
 
 
 def _map_levels(column: Column, targets: NDArray[Any]) -> Column:

@@ -37,6 +37,7 @@ class Summary(SampleSums):
 
     sampling: Sampling
     covered_share: float  # of the rows
+    segment_share: float  # of the covered rows, whose score is always exact
     offset_center: float
     fits: PilotResult | None  # around each task's own anchor
     unfitted_weights: FloatArray  # see `SummaryResult`
@@ -137,6 +138,7 @@ def summarize_rows(
         **vars(unpack_result(packed, result.sums)),
         sampling=sampling,
         covered_share=share,
+        segment_share=result.segment_row_count / (result.row_count or 1),
         offset_center=request.offset_center,
         fits=result.fits,
         unfitted_weights=result.unfitted_weights / (share or 1.0),

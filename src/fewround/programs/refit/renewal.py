@@ -41,8 +41,8 @@ class BasisPlanner:
         return solution is not None and solution.is_accurate(self.tolerance, share)
 
     def create_basis(self, target: FloatArray) -> MappedBasis:
-        design = self.step.objective.design
-        return create_basis(design, target, self.step.sums.hessian, self.null_intercept)
+        design, sums = self.step.objective.design, self.step.sums
+        return create_basis(design, target, sums.hessian, self.null_intercept, sums.is_merged)
 
     def propose_next_basis(self, current: MappedBasis) -> SavedBasis | None:
         if self.can_certify(current, self.step.estimate, _RENEWAL_SHARE):

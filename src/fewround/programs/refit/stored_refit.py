@@ -19,9 +19,6 @@ from fewround.passes.refit.stored_round import (
     PreviousFit,
     StoredRoundRequest,
 )
-from fewround.passes.refit.stratum_sums import (
-    ACTUAL,
-)
 from fewround.passes.stored_results import ReadRows
 from fewround.programs.binding.binding import BoundDesign, bind_design, create_validation_request
 from fewround.programs.fit import describe_fit
@@ -156,8 +153,9 @@ class StoredRefit:
                 return None
             rate = summary.response_total / summary.weight_total
             estimate = convert_start(design, self._start)
+            intercept = math.log(rate) - summary.offset_center
             basis, mapping = create_basis(
-                design, estimate, summary.event_gram, math.log(rate) - summary.offset_center
+                design, estimate, summary.event_gram, intercept, summary.segment_share > 0
             )
         return (basis, mapping), (yield from self._run_round(design, basis, mapping, estimate))
 
@@ -205,7 +203,9 @@ class StoredRefit:
             return None
         totals = result.new_row_count, result.new_actual, result.new_expected
         new = None if self._new_ids is None else totals
-        return PreviousTotals((float(result.totals[ACTUAL]), result.previous_expected), new)
+        return PreviousTotals(
+            (result.validation.totals.response_total, result.previous_expected), new
+        )
 
 
 def _exclude_round(entry: StoredRound) -> None:

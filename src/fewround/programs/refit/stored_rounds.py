@@ -17,12 +17,6 @@ from fewround.passes.refit.stored_round import (
     StoredRoundRequest,
     StoredRoundResult,
 )
-from fewround.passes.refit.stratum_sums import (
-    ACTUAL,
-    INFORMATIVE_ROWS,
-    NULL_MODEL,
-    SATURATED_LOG_LIKELIHOOD,
-)
 from fewround.programs.newton.accuracy import AccuracyRule
 from fewround.programs.newton.driver import Iteration, State, SumsSource, run_newton
 from fewround.programs.newton.newton_step import NewtonStep
@@ -66,13 +60,13 @@ def run_stored_rounds(
 
     Return the last basis too, or None if the fit needs the rounds over all rows.
     """
-    totals = first.result.totals
-    count, actual = round(totals[INFORMATIVE_ROWS]), float(totals[ACTUAL])
+    totals = first.result.validation.totals
+    count, actual = totals.row_count, totals.response_total
     if first.result.failure_count or not actual > 0 or count <= len(design.parameter_names):
         return None
     responses = ResponseTotals(
         observation_count=count,
-        saturated_log_likelihood=float(totals[SATURATED_LOG_LIKELIHOOD]),
+        saturated_log_likelihood=totals.saturated_log_likelihood,
         weight_total=count,
         mean_response=actual / count,
         null_intercept=mapped[0].null_intercept,
@@ -115,7 +109,7 @@ class _StoredSource(SumsSource[Iteration]):
         return [correct_intercept(iteration.objective, sums)]
 
     def fit_null_model(self, objective: Objective) -> NullFit:
-        sums = self.latest.result.totals[NULL_MODEL:].tolist()
+        sums = self.latest.result.null_sums.tolist()
         return update_null_fit(objective, NullFit(self.mapped[0].null_intercept), sums)
 
     def create_planner(self, step: NewtonStep) -> BasisPlanner:
@@ -147,7 +141,9 @@ def _convert_sums(entry: StoredRound, mapping: CoreMapping) -> RoundSums:
     half = matrix.T @ unpack_triangle(result.hessian) @ matrix / 2
     hessian, gradient = half + half.T, result.gradient @ matrix
     scalars = result.deviance, result.pearson, result.magnitude
-    return RoundSums(entry.estimate, gradient, hessian, hessian, *scalars)
+    return RoundSums(
+        entry.estimate, gradient, hessian, hessian, *scalars, is_merged=result.segment_count > 0
+    )
 
 
 def _has_claim_free_level(objective: Objective, sums: RoundSums) -> bool:

@@ -1,0 +1,90 @@
+"""The sums of each stratum of a segment's rows. The fused kernel sums the common levels."""
+
+from collections.abc import Callable, Mapping
+
+import numpy as np
+from msgspec.structs import replace
+
+from fewround.columns.operations import get_values, select_rows
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import list_columns
+from fewround.kernels.fused.accumulator import SegmentAccumulator
+from fewround.kernels.sums import SumsOptions
+from fewround.model.design.design import Design, Roles
+from fewround.model.design.encoding import Encoder
+from fewround.model.design.strata import SumsBasis
+from fewround.model.families.families import get_family
+from fewround.passes.contract import SegmentSelection
+from fewround.passes.refit.stratum_sums import StratumAccumulator
+from fewround.passes.sparse_rows import clear_sparse_columns, iterate_sparse_rows, list_role_names
+from fewround.protocol.aggregate import Label
+from fewround.protocol.rows import Batch
+from fewround.segments.format import SPARSE_ROLES
+from fewround.segments.reader import iterate_merged_batches
+from fewround.segments.statistics import Mask
+
+
+def add_segment_strata(
+    accumulator: StratumAccumulator,
+    selection: SegmentSelection,
+    labels: Mapping[int, set[Label]],
+    check_interrupt: Callable[[], None],
+) -> bool:
+    """Like `StratumAccumulator.add_batch`. A `RefusalError` means that the files must be read."""
+    basis, segment = accumulator.basis, selection.segment
+    if (extended := accumulator.extend_design(labels)) is None:
+        return False
+    has_other_labels = _find_other_sources(basis, *extended, selection)
+    if (is_common := selection.is_selected & ~has_other_labels).any():
+        options = SumsOptions(True, False, basis.null_intercept, False)
+        family = get_family(basis.design.specification)
+        fused = SegmentAccumulator(basis.design, family, basis.estimate, options)
+        fused.add_segment(segment, is_common, check_interrupt)
+        accumulator.add_sums((), fused.compute_sums())
+    if not has_other_labels.any():
+        return True
+    names = [name for name in Encoder(basis.design).column_names if name in segment.roles]
+    for batch, counts in iterate_merged_batches(segment, has_other_labels, names):
+        check_interrupt()
+        if not accumulator.add_batch(batch, labels, counts):
+            return False
+    others = SegmentSelection(segment, has_other_labels)
+    sparse_names = list_role_names(segment, names, *SPARSE_ROLES)
+    defaults = StratumAccumulator(basis)
+    for batch in iterate_sparse_rows(others, sparse_names, names, check_interrupt):
+        cleared = clear_sparse_columns(segment, batch)
+        if not (accumulator.add_batch(batch, labels) and defaults.add_batch(cleared, labels)):
+            return False
+    if not accumulator.subtract_sums(defaults):
+        raise RefusalError("invalid_value", "The sparse rows dominate the sums.")
+    return True
+
+
+def _find_other_sources(
+    basis: SumsBasis, design: Design, others: Mapping[int, list[Label]], selection: SegmentSelection
+) -> Mask:
+    """Return the selected sources that may have one of `others`, the labels that are not common.
+
+    `design` has them as its last levels. Only a period tells one source from another.
+    """
+    segment, is_selected = selection.segment, selection.is_selected
+    has_label = np.zeros(len(is_selected), np.bool_)
+    if not others:
+        return has_label
+    factors = tuple(design.factors[index] for index in others)
+    names = list_columns(*(factor.expression for factor in factors))
+    if list_role_names(segment, names, "entry") != names:
+        return is_selected
+    entries = np.flatnonzero(segment.select_entries(is_selected))
+    columns = {name: select_rows(segment.entries.columns[name], entries) for name in names}
+    roles = Roles(column_types=design.roles.column_types)
+    # An entry that `where` excludes may have any label, and counts as common.
+    factors = tuple(replace(factor, fallback_index=0) for factor in factors)
+    encoder = Encoder(replace(design, factors=factors, variables=(), roles=roles), False)
+    rows, errors = encoder.encode_batch(Batch("", 0, len(entries), columns, segment.column_names))
+    if errors:
+        return is_selected
+    for index, column in zip(others, rows.factors, strict=True):
+        is_other = get_values(column) >= len(basis.design.factors[index].levels)
+        has_label[segment.entries.source_indices[entries[is_other]]] = True
+    return has_label
