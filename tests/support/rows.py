@@ -131,6 +131,17 @@ def answer_types(program, sources):
             aggregate = yield exchange
 
 
+def _select_blocks(sources, block_ids):
+    """Yield the parts of `sources` that have `block_ids`. A source with segments has several."""
+    for source in sources:
+        if block_ids is None:
+            yield source
+        elif hasattr(source, "segments"):
+            yield source.select_ranges([x for x in source.ranges if x[0] in block_ids], None)
+        elif source.block_id in block_ids:
+            yield source
+
+
 def run_program(program, sources, exchanges=None):
     """Return the program's value, a `Result` as JSON. Append each `Exchange` to `exchanges`.
 
@@ -150,8 +161,7 @@ def run_program(program, sources, exchanges=None):
             source.new_block_ids = exchange.new_block_ids
         replies = [
             _decode_aggregate(encode_value(compute_reply(request, source)))
-            for source in sources
-            if exchange.block_ids is None or source.block_id in exchange.block_ids
+            for source in _select_blocks(sources, exchange.block_ids)
         ]
         aggregate = merge_aggregates(replies)
         if aggregate.errors:

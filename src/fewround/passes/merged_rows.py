@@ -2,10 +2,11 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fewround.expressions.nodes import list_columns
 from fewround.model.design.design import Design, EncodedBatch
@@ -34,7 +35,7 @@ from fewround.segments.format import SPARSE_ROLES, Segment, SegmentHints
 from fewround.segments.reader import iterate_merged_batches
 
 CountedBatch = tuple[Batch, FloatArray]
-_Counts = TypeVar("_Counts", FloatArray, FloatArray | None)
+_Counts = TypeVar("_Counts", NDArray[Any], NDArray[Any] | None)
 
 
 def has_sparse_input(segment: Segment, design: Design) -> bool:
@@ -44,10 +45,10 @@ def has_sparse_input(segment: Segment, design: Design) -> bool:
 
 
 def iterate_encoded_rows(
-    design: Design, batches: Iterable[tuple[Batch, _Counts]]
+    design: Design, batches: Iterable[tuple[Batch, _Counts]], checks_values: bool = False
 ) -> Iterator[tuple[Batch, EncodedBatch, _Counts]]:
     """Yield each slice of `batches` that has selected rows, those rows, and their counts."""
-    encoder = Encoder(design, checks_values=False)
+    encoder = Encoder(design, checks_values)
     plan = ColumnPlan(create_selection_roles(design.roles), ())
     for batch, counts in batches:
         for part in slice_batch(batch, encoder.row_limit):

@@ -36,7 +36,8 @@ from fewround.passes.pack_request import LoadRequest, PackRequest
 from fewround.passes.pilot.local_fits import PilotRequest
 from fewround.passes.pilot.summary import SummaryRequest
 from fewround.passes.refit.column_means import ColumnMeansRequest
-from fewround.passes.refit.rate_changes import DeliveryRequest, RateChangeRequest
+from fewround.passes.refit.deliveries import DeliveryRequest
+from fewround.passes.refit.rate_changes import RateChangeRequest
 from fewround.passes.refit.response_matches import ResponseMatchRequest
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import StoredRoundRequest

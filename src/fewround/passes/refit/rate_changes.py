@@ -1,4 +1,4 @@
-"""Rows under an earlier fit: how their rates have changed, and their totals in each block."""
+"""Rows under an earlier fit: how their rates have changed."""
 
 import math
 from collections.abc import Callable, Iterator, Sequence
@@ -8,18 +8,16 @@ from dataclasses import dataclass, replace
 import numpy as np
 from msgspec import Struct
 
-from fewround.columns.operations import get_float_values, get_values
+from fewround.columns.operations import get_float_values
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder, limit_batch_rows
 from fewround.model.families.families import get_family
 from fewround.passes.contract import ColumnRequest
 from fewround.passes.inference.likelihood import MAXIMUM_MEAN
-from fewround.protocol.aggregate import FloatArray, Range
+from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Batch
-from fewround.protocol.specification import ModelSpecification
 
-_MAXIMUM_RESIDUAL = math.sqrt(MAXIMUM_MEAN)
 _MAXIMUM_PREDICTOR = math.log(MAXIMUM_MEAN)
 
 
@@ -118,100 +116,6 @@ class RateChangeRequest(ColumnRequest[ChangeSums], frozen=True):
         for index, (old, new) in enumerate(zip(*effects, strict=True)):
             result.term_sums[index] += weights @ (new - old)
             result.term_squares[index] += weights @ (new - old) ** 2
-
-
-@dataclass(slots=True)
-class BlockTotals:
-    actual: FloatArray
-    expected: FloatArray
-    variance: FloatArray  # of `actual`, for a dispersion of 1
-    residual_squares: FloatArray  # the same from the residuals, which one large claim dominates
-    magnitudes: FloatArray  # Σ |value|, by total and by each of `DeliveryRequest.variable_indices`
-    nonzero_counts: FloatArray
-    period_expected: FloatArray  # by total and by each of `FittedModel.sparse_periods`
-    row_count: int = 0
-    ranges: tuple[Range, ...] = ()  # of each of `DeliveryRequest.variable_indices`
-    single_claim_count: int = 0  # with `factor_index`, the rows whose weighted response is 1
-    fractional_count: int = 0  # and those in which it is no integer
-
-
-class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True):
-    """The totals under `model`, whose design must have a level for every label of the rows."""
-
-    model: FittedModel
-    block_ids: tuple[str, ...] = ()  # of each total; empty gives one total
-    factor_index: int | None = None  # gives a total for each of its levels instead
-    variance_model: ModelSpecification | None = None  # replaces the variance function of `model`
-    variable_indices: tuple[int, ...] = ()
-
-    @property
-    def merges_blocks(self) -> bool:
-        return not self.block_ids
-
-    def get_selecting_design(self) -> Design:
-        return self.model.design
-
-    def create_result(self) -> BlockTotals:
-        count = len(self.block_ids) or 1
-        if self.factor_index is not None:
-            count = len(self.model.design.factors[self.factor_index].levels)
-        ranges = tuple(Range() for _ in self.variable_indices)
-        actual, expected, variance, residual_squares = np.zeros((4, count))
-        magnitudes, counts = np.zeros((2, count, len(ranges)))
-        periods = np.zeros((count, len(self.model.sparse_periods)))
-        return BlockTotals(
-            actual, expected, variance, residual_squares, magnitudes, counts, periods, 0, ranges
-        )
-
-    def list_columns(self) -> Sequence[str]:
-        return Encoder(self.model.design).column_names
-
-    @contextmanager
-    def accumulate(self, result: BlockTotals, row_count: int) -> Iterator[Callable[[Batch], None]]:
-        encoder = Encoder(self.model.design)
-        indices = {block_id: index for index, block_id in enumerate(self.block_ids)}
-        family = get_family(self.variance_model or self.model.design.specification)
-
-        def add_values(
-            totals: FloatArray, values: FloatArray, rows: EncodedBatch, index: int
-        ) -> None:
-            if self.factor_index is None:
-                totals[index] += _sum_rows(rows, values)
-            else:
-                weights = 1.0 if rows.weights is None else get_float_values(rows.weights)
-                levels = get_values(rows.factors[self.factor_index])
-                totals += np.bincount(levels, weights * values, len(totals))
-
-        def add_batch(batch: Batch) -> None:
-            if not (rows := encoder.encode_valid_batch(batch)).row_count:
-                return
-            means = self.model.compute_means(rows)[0]
-            residuals = 1 + np.abs(means)  # arbitrary: variance = residual² / Pearson term
-            pearson = family.evaluate_rows(means + residuals, family.apply_link(means))[-1]
-            variances = np.minimum(np.nan_to_num(residuals**2 / pearson), MAXIMUM_MEAN)
-            index = indices.get(batch.block_id, 0)
-            responses = get_float_values(rows.response)
-            weights = 1.0 if rows.weights is None else get_float_values(rows.weights)
-            result.row_count += rows.row_count
-            if self.factor_index is not None:
-                totals = weights * responses
-                result.single_claim_count += int(np.isclose(totals, 1).sum())
-                result.fractional_count += int((~np.isclose(totals, np.rint(totals))).sum())
-            errors = np.clip(responses - means, -_MAXIMUM_RESIDUAL, _MAXIMUM_RESIDUAL)
-            add_values(result.residual_squares, weights * errors**2, rows, index)
-            add_values(result.actual, responses, rows, index)
-            add_values(result.expected, means, rows, index)
-            add_values(result.variance, variances, rows, index)
-            for position, (factor_index, level_index, _) in enumerate(self.model.sparse_periods):
-                is_in_period = get_values(rows.factors[factor_index]) == level_index
-                result.period_expected[index, position] += _sum_rows(rows, means * is_in_period)
-            for position, variable_index in enumerate(self.variable_indices):
-                values = get_float_values(rows.variables[variable_index])
-                result.ranges[position].extend(values.min(), values.max())
-                result.magnitudes[index, position] += np.abs(values).sum()
-                result.nonzero_counts[index, position] += np.count_nonzero(values)
-
-        yield limit_batch_rows(add_batch, encoder)
 
 
 def _sum_rows(rows: EncodedBatch, values: FloatArray) -> float:

@@ -8,7 +8,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.model.design.saved import add_operand_ranges
-from fewround.passes.refit.rate_changes import BlockTotals, DeliveryRequest, FittedModel
+from fewround.passes.refit.deliveries import BlockTotals, DeliveryRequest
+from fewround.passes.refit.rate_changes import FittedModel
 from fewround.programs.refit.delivery_ratio import bound_ratios, compute_usual_ratio, widen_ratios
 from fewround.programs.refit.delivery_units import find_rescaled_columns, select_unit_columns
 from fewround.protocol.datasets import Block

@@ -11,7 +11,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.model.families.families import Family, get_family
-from fewround.passes.refit.rate_changes import DeliveryRequest, FittedModel
+from fewround.passes.refit.deliveries import DeliveryRequest
+from fewround.passes.refit.rate_changes import FittedModel
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange

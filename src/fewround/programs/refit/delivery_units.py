@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fewround.expressions.nodes import Expression, create_constant, find_innermost_argument
 from fewround.model.design.design import Design, Variable
-from fewround.passes.refit.rate_changes import BlockTotals
+from fewround.passes.refit.deliveries import BlockTotals
 from fewround.protocol.aggregate import Range
 from fewround.protocol.results import Delivery
 

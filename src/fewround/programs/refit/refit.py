@@ -11,7 +11,8 @@ from fewround.model.design.design import Design, Factor, Roles
 from fewround.model.design.periods import find_latest_period, select_periods
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.families.families import get_family
-from fewround.passes.refit.rate_changes import DeliveryRequest, FittedModel
+from fewround.passes.refit.deliveries import DeliveryRequest
+from fewround.passes.refit.rate_changes import FittedModel
 from fewround.programs.binding.binding import bind_design
 from fewround.programs.binding.levels import sum_by_level
 from fewround.programs.binding.refit_levels import (

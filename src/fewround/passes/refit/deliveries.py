@@ -1,0 +1,255 @@
+"""The totals of a delivery's blocks under an earlier fit, from which its limits are checked."""
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import cached_property, partial
+from typing import Any
+
+import numpy as np
+from msgspec import structs
+from numpy.typing import NDArray
+
+from fewround.columns.operations import get_float_values, get_values, select_rows
+from fewround.expressions.nodes import list_columns
+from fewround.model.design.design import Design, EncodedBatch, Roles
+from fewround.model.design.encoding import Encoder, check_data_errors, limit_batch_rows, slice_batch
+from fewround.model.design.selection import ColumnPlan, Selection
+from fewround.model.families.families import Family, get_family
+from fewround.passes.contract import ColumnRequest, SegmentSelection
+from fewround.passes.inference.likelihood import MAXIMUM_MEAN
+from fewround.passes.merged_rows import has_sparse_input
+from fewround.passes.refit.entry_sums import list_entry_classes, sum_by_entry
+from fewround.passes.refit.rate_changes import FittedModel
+from fewround.passes.segment_hints import create_design_hints
+from fewround.passes.sparse_rows import (
+    clear_sparse_columns,
+    has_columns,
+    iterate_sparse_rows,
+    list_role_names,
+)
+from fewround.protocol.aggregate import FloatArray, Range
+from fewround.protocol.rows import Batch
+from fewround.protocol.specification import ModelSpecification
+from fewround.segments.format import SPARSE_ROLES, Segment, SegmentHints
+
+_MAXIMUM_RESIDUAL = math.sqrt(MAXIMUM_MEAN)
+# A segment is read if it has more selected rows than this for each merged row and class of entries.
+_MINIMUM_MULTIPLICITY = 0.4
+
+
+@dataclass(slots=True)
+class BlockTotals:
+    actual: FloatArray
+    expected: FloatArray
+    variance: FloatArray  # of `actual`, for a dispersion of 1
+    residual_squares: FloatArray  # the same from the residuals, which one large claim dominates
+    magnitudes: FloatArray  # Σ |value|, by total and by each of `DeliveryRequest.variable_indices`
+    nonzero_counts: FloatArray
+    period_expected: FloatArray  # by total and by each of `FittedModel.sparse_periods`
+    row_count: int = 0
+    ranges: tuple[Range, ...] = ()  # of each of `DeliveryRequest.variable_indices`
+    single_claim_count: int = 0  # with `factor_index`, the rows whose weighted response is 1
+    fractional_count: int = 0  # and those in which it is no integer
+
+
+class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
+    """The totals under `model`, whose design must have a level for every label of the rows."""
+
+    model: FittedModel
+    block_ids: tuple[str, ...] = ()  # of each total; empty gives one total
+    factor_index: int | None = None  # gives a total for each of its levels instead
+    variance_model: ModelSpecification | None = None  # replaces the variance function of `model`
+    variable_indices: tuple[int, ...] = ()
+
+    @property
+    def merges_blocks(self) -> bool:
+        return not self.block_ids
+
+    def get_selecting_design(self) -> Design:
+        return self.model.design
+
+    def create_result(self) -> BlockTotals:
+        count = len(self.block_ids) or 1
+        if self.factor_index is not None:
+            count = len(self.model.design.factors[self.factor_index].levels)
+        ranges = tuple(Range() for _ in self.variable_indices)
+        actual, expected, variance, residual_squares = np.zeros((4, count))
+        magnitudes, counts = np.zeros((2, count, len(ranges)))
+        periods = np.zeros((count, len(self.model.sparse_periods)))
+        return BlockTotals(
+            actual, expected, variance, residual_squares, magnitudes, counts, periods, 0, ranges
+        )
+
+    def list_columns(self) -> Sequence[str]:
+        return Encoder(self.model.design).column_names
+
+    @contextmanager
+    def accumulate(self, result: BlockTotals, row_count: int) -> Iterator[Callable[[Batch], None]]:
+        encoder = Encoder(self.model.design)
+
+        def add_batch(batch: Batch) -> None:
+            if (rows := encoder.encode_valid_batch(batch)).row_count:
+                self._add_rows(result, rows, batch.block_id)
+
+        yield limit_batch_rows(add_batch, encoder)
+
+    def get_segment_hints(self) -> SegmentHints | None:
+        return create_design_hints(self.model.design)
+
+    def can_use_segment(self, selection: SegmentSelection) -> bool:
+        """A night's new rows do not merge, and are in the column cache."""
+        segment, design = selection.segment, self.model.design
+        if self.factor_index is not None or not has_columns(segment, self.list_columns()):
+            return False
+        if has_sparse_input(segment, design) or selection.row_count < 2 * segment.merged_row_count:
+            return False
+        names = Encoder(self._split_exposure(segment)).column_names
+        class_count = len(
+            list_entry_classes(segment, segment.select_entries(selection.is_selected), names)
+        )
+        return selection.row_count > _MINIMUM_MULTIPLICITY * class_count * segment.merged_row_count
+
+    def add_segments(
+        self,
+        result: BlockTotals,
+        selections: Sequence[SegmentSelection],
+        check_interrupt: Callable[[], None],
+    ) -> None:
+        encoder = Encoder(self.model.design)
+        for selection in selections:
+            self._add_merged_rows(result, selection, check_interrupt)
+            segment = selection.segment
+            names = [name for name in encoder.column_names if name in segment.roles]
+            arguments = list_role_names(segment, names, *SPARSE_ROLES), names, check_interrupt
+            for batch in iterate_sparse_rows(selection, *arguments, self.merges_blocks):
+                for sign, item in ((1, batch), (-1, clear_sparse_columns(segment, batch))):
+                    for part in slice_batch(item, encoder.row_limit):
+                        if (rows := encoder.encode_valid_batch(part)).row_count:
+                            self._add_rows(result, rows, batch.block_id, sign)
+
+    @cached_property
+    def _indices(self) -> dict[str, int]:
+        return {block_id: index for index, block_id in enumerate(self.block_ids)}
+
+    @cached_property
+    def _variance_family(self) -> Family:
+        return get_family(self.variance_model or self.model.design.specification)
+
+    def _add_rows(
+        self, result: BlockTotals, rows: EncodedBatch, block_id: str, sign: int = 1
+    ) -> None:
+        values = self._list_row_values(result, rows)
+        result.row_count += sign * rows.row_count
+        if self.factor_index is None:
+            sums = [np.count_nonzero(x) if x.dtype == bool else x.sum(dtype=float) for x in values]
+            _add_sums(result, [self._indices.get(block_id, 0)], sign * np.array([sums]))
+            return
+        levels, count = get_values(rows.factors[self.factor_index]), len(result.actual)
+        table = np.column_stack([np.bincount(levels, item, count) for item in values])
+        _add_sums(result, range(count), table)
+        result.single_claim_count += int(np.isclose(values[0], 1).sum())
+        result.fractional_count += int((~np.isclose(values[0], np.rint(values[0]))).sum())
+
+    def _list_row_values(self, result: BlockTotals, rows: EncodedBatch) -> list[NDArray[Any]]:
+        """Return each row's addends in the order of `_add_sums`, and extend the ranges."""
+        means, responses = self.model.compute_means(rows)[0], get_values(rows.response)
+        errors = np.subtract(responses, means)
+        np.square(np.clip(errors, -_MAXIMUM_RESIDUAL, _MAXIMUM_RESIDUAL, out=errors), out=errors)
+        values = [responses, means, _compute_variances(self._variance_family, means), errors]
+        for factor_index, level_index, _ in self.model.sparse_periods:
+            values.append(means * (get_values(rows.factors[factor_index]) == level_index))
+        if rows.weights is not None:
+            weights = get_float_values(rows.weights)
+            values = [weights * item for item in values]
+            values[3] *= weights
+        for extremes, index in zip(result.ranges, self.variable_indices, strict=True):
+            numbers = get_values(column := rows.variables[index])
+            extremes.extend(*(column.bounds or (numbers.min(), numbers.max())))
+            is_signed = extremes.minimum < 0
+            values += [np.abs(numbers, dtype=float) if is_signed else numbers, numbers != 0]
+        return values
+
+    def _split_exposure(self, segment: Segment) -> Design:
+        """Return the design without its exposure, if each addend is proportional to a power of it.
+
+        The exposures of a policy's months then do not divide its merged row.
+        """
+        design = self.model.design
+        roles, exposure = design.roles, design.roles.exposure
+        if (
+            exposure is None
+            or roles.response is None
+            or roles.response.expression.operator != "column"
+        ):
+            return design
+        names = list_columns(exposure.expression)
+        is_separable = (
+            list_role_names(segment, names, "entry") == names
+            and bool(list_role_names(segment, list_columns(roles.response.expression), "sparse"))
+            and get_family(design.specification).link == "log"
+            and self._variance_family.name in ("poisson", "tweedie")
+        )
+        multipliers = tuple(item for item in roles.multipliers if item != exposure)
+        roles = structs.replace(roles, exposure=None, multipliers=multipliers)
+        return structs.replace(design, roles=roles) if is_separable else design
+
+    def _add_merged_rows(
+        self, result: BlockTotals, selection: SegmentSelection, check_interrupt: Callable[[], None]
+    ) -> None:
+        segment, design = selection.segment, self._split_exposure(selection.segment)
+        is_used, exposures = segment.select_entries(selection.is_selected), np.ones(1)
+        if design is not self.model.design:
+            exposures = _evaluate_exposures(segment, self.model.design.roles, is_used)
+            is_used &= exposures > 0
+        request = structs.replace(self, model=structs.replace(self.model, design=design))
+        table = sum_by_entry(
+            segment, is_used, design, partial(request._list_row_values, result), check_interrupt
+        )
+        if table is None:
+            return
+        power = self._variance_family.parameter or 1.0
+        exponents = [0, 1, power, 2, *[1] * len(self.model.sparse_periods)]
+        table[:, : len(exponents)] *= exposures[:, np.newaxis] ** exponents
+        indices = np.array([self._indices.get(source[0], 0) for source in segment.sources])
+        _add_sums(result, indices[segment.entries.source_indices], table[:, :-1])
+        result.row_count += round(table[:, -1].sum())
+
+
+def _add_sums(result: BlockTotals, indices: Any, sums: NDArray[Any]) -> None:
+    """Add each row of `sums` to the totals with the same position in `indices`."""
+    period_stop = 4 + result.period_expected.shape[1]
+    targets = result.actual, result.expected, result.variance, result.residual_squares
+    pairs = [
+        *zip(targets, sums.T, strict=False),
+        (result.period_expected, sums[:, 4:period_stop]),
+        (result.magnitudes, sums[:, period_stop::2]),
+        (result.nonzero_counts, sums[:, period_stop + 1 :: 2]),
+    ]
+    for totals, addends in pairs:
+        np.add.at(totals, np.asarray(indices), addends)
+
+
+def _compute_variances(family: Family, means: FloatArray) -> FloatArray:
+    if family.name == "poisson" and means.min() >= 0:
+        return means
+    residuals = 1 + np.abs(means)  # arbitrary: variance = residual² / Pearson term
+    pearson = family.evaluate_rows(means + residuals, family.apply_link(means))[-1]
+    return np.asarray(np.minimum(np.nan_to_num(residuals**2 / pearson), MAXIMUM_MEAN))
+
+
+def _evaluate_exposures(
+    segment: Segment, roles: Roles, is_selected: NDArray[np.bool_]
+) -> FloatArray:
+    """Return each entry's, or 0 if it is not selected. An invalid one raises `RefusalError`."""
+    assert roles.exposure is not None
+    plan = ColumnPlan(Roles(exposure=roles.exposure, column_types=roles.column_types), ())
+    entries, exposures = np.flatnonzero(is_selected), np.zeros(len(is_selected))
+    columns = {name: select_rows(segment.entries.columns[name], entries) for name in plan.names}
+    selection = Selection(Batch("", 0, len(entries), columns, segment.column_names), plan)
+    column = selection.evaluate_number(roles.exposure)
+    check_data_errors(selection.errors)
+    assert column is not None
+    exposures[entries] = get_values(column)
+    return np.maximum(exposures, 0.0)  # only `where` can have made a negative one valid

@@ -1,0 +1,114 @@
+"""Sums of any values of a segment's rows for each of its entries, and so for each file.
+
+A merged row is evaluated once for each *class*: the entries that agree in the columns of a design.
+Its values are added to the nodes of its history, and each node passes them on to its entries.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fewround.columns.operations import select_rows
+from fewround.columns.row_loops import find_true_indices, gather_entries, view_bits
+from fewround.jit import define_kernel
+from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.design.encoding import Encoder
+from fewround.passes.merged_rows import iterate_encoded_rows
+from fewround.passes.sparse_rows import list_role_names
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.rows import Batch
+from fewround.segments.codes import repeat_row
+from fewround.segments.format import SPARSE_ROLES, Segment
+from fewround.segments.reader import iterate_slice_ranges
+from fewround.segments.statistics import Mask
+
+
+def list_entry_classes(
+    segment: Segment, is_entry_selected: Mask, names: Sequence[str]
+) -> list[Mask]:
+    """Return the selected entries of each combination of values in the entry columns of `names`."""
+    codes = [np.zeros(len(is_entry_selected), np.int64)]
+    for name in list_role_names(segment, names, "entry"):
+        column = segment.entries.columns[name]  # it has a dictionary
+        nulls = False if column.nulls is None else column.nulls
+        codes.append(np.where(nulls, -1, column.values.astype(np.int64)))
+    classes = np.unique(np.column_stack(codes), axis=0, return_inverse=True)[1]
+    return [is_entry_selected & (classes == x) for x in np.unique(classes[is_entry_selected])]
+
+
+def sum_by_entry(
+    segment: Segment,
+    is_entry_selected: Mask,
+    design: Design,
+    list_values: Callable[[EncodedBatch], Sequence[NDArray[Any]]],
+    check_interrupt: Callable[[], None],
+) -> FloatArray | None:
+    """Return for each entry the sum of each of `list_values`, and then the number of its rows.
+
+    The rows are those that `design` selects, with default values in the sparse columns. Without
+    any, the result is None.
+    """
+    names, table = [x for x in Encoder(design).column_names if x in segment.roles], None
+    key_names = list_role_names(segment, names, "key")
+    fills = {x: segment.fill_columns[x] for x in list_role_names(segment, names, *SPARSE_ROLES)}
+    for is_in_class in list_entry_classes(segment, is_entry_selected, names):
+        first = np.flatnonzero(is_in_class)[:1]
+        constants = fills | {
+            name: select_rows(segment.entries.columns[name], first)
+            for name in list_role_names(segment, names, "entry")
+        }
+        for part in segment.parts:
+            histories, node_sums = part.histories, None
+            is_node_live = histories.sum_by_node(is_in_class.astype(np.float64)) > 0
+            for slices in iterate_slice_ranges(part) if is_node_live.any() else ():
+                check_interrupt()
+                nodes = [codes[slices.first_slot : slices.stop_slot] for codes in histories.codes]
+                is_live = np.logical_or.reduce([gather_entries(is_node_live, x) for x in nodes])
+                if not len(slots := find_true_indices(is_live)):
+                    continue
+                columns = {name: slices.read_column(name, slots) for name in key_names}
+                columns |= {name: repeat_row(x, len(slots)) for name, x in constants.items()}
+                batch = Batch("", 0, len(slots), columns, segment.column_names)
+                for _, rows, selected in iterate_encoded_rows(design, [(batch, slots)], True):
+                    values = np.array([*list_values(rows), np.ones(rows.row_count)], np.float64)
+                    if node_sums is None:
+                        node_sums = np.zeros((len(histories.parents), len(values)))
+                    for codes in nodes:
+                        indices = gather_entries(codes, selected).astype(np.uint32)
+                        _add_to_nodes(indices, values, node_sums)
+            if node_sums is not None:
+                sums = np.zeros((len(is_in_class), node_sums.shape[1]))
+                trie = view_bits(histories.parents), view_bits(histories.entry_indices)
+                _add_to_entries(*trie, node_sums, sums)
+                sums[~is_in_class] = 0.0
+                table = sums if table is None else table + sums
+    return table
+
+
+@define_kernel
+def _add_to_nodes(nodes: NDArray[np.uint32], values: FloatArray, node_sums: FloatArray) -> None:
+    for row in range(len(nodes)):
+        for index in range(len(values)):
+            node_sums[nodes[row], index] += values[index, row]
+
+
+@define_kernel
+def _add_to_entries(
+    parents: NDArray[np.uint32],
+    entry_indices: NDArray[np.uint32],
+    node_sums: FloatArray,
+    sums: FloatArray,
+) -> None:
+    """A node's parent has a smaller index, so each node is complete before its turn."""
+    for node in range(len(parents) - 1, 0, -1):
+        for index in range(sums.shape[1]):
+            sums[entry_indices[node], index] += node_sums[node, index]
+            node_sums[parents[node], index] += node_sums[node, index]
+
+
+def compile_entry_sums() -> None:
+    indices, sums = np.zeros(0, np.uint32), np.zeros((0, 0))
+    _add_to_nodes(indices, sums, sums)
+    _add_to_entries(view_bits(indices), view_bits(indices), sums, sums)
