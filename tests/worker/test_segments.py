@@ -81,7 +81,7 @@ async def test_random_nights_give_the_sums_of_single_files(tmp_path, monkeypatch
             expected = await worker.compute_sums(ids, new_ids, root=Path(os.devnull))
         assert actual.validation.selected_row_count == len(ids) * FILE_ROW_COUNT
         assert expected.failure_count == 0
-        for name in ("gradient", "hessian", "totals", "deviance", "new_actual", "new_expected"):
+        for name in ("gradient", "hessian", "null_sums", "deviance", "new_actual", "new_expected"):
             assert getattr(actual, name) == pytest.approx(getattr(expected, name), 1e-11, 1e-9)
         for left, right in zip(
             actual.validation.summaries, expected.validation.summaries, strict=True
