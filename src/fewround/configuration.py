@@ -6,6 +6,7 @@ from typing import Annotated, Literal, get_args
 from msgspec import Meta, Struct
 
 from fewround.addresses import is_loopback, parse_url
+from fewround.uris import parse_location
 
 Name = Annotated[str, Meta(min_length=1, max_length=255)]
 Zone = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
@@ -100,7 +101,12 @@ class WorkerConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     disk_cache_bytes: Annotated[int, Meta(ge=0)] | None = None  # None: half of the free space
     thread_count: Annotated[int, Meta(ge=1)] | None = None  # None selects every available core
     zone: Zone | None = None  # the workers that can fail together have the same one
+    allowed_locations: list[str] = []  # the URIs below which it may read shared storage
+    # Of its copies of files in shared storage. None selects half of the free space.
+    shared_copy_bytes: Annotated[int, Meta(ge=0)] | None = None
 
     def __post_init__(self) -> None:
+        for uri in self.allowed_locations:
+            parse_location(uri)
         for url in self.coordinators:
             parse_url(url)

@@ -8,11 +8,11 @@ import pytest
 
 from fewround.columns import memory
 from fewround.storage import (
+    block_content,
     cache,
     checksums,
     decoder,
     directories,
-    reader,
     records,
     scan_records,
 )
@@ -38,7 +38,7 @@ def decoded_ranges(monkeypatch):
 @pytest.fixture
 def silent_changes(monkeypatch, inspected_paths):
     """Changes leave no trace in the status of a file, as with bit rot."""
-    for module in (directories, scan_records, reader, records):
+    for module in (directories, scan_records, block_content, records):
         monkeypatch.setattr(module, "get_signature", lambda status: (0, 0, status.st_size, 0, 0))
 
 

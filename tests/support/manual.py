@@ -11,7 +11,8 @@ from tests.support.cluster import create_environment
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 _SEPARATOR = "--- end of example ---"
 # Ids, times, sizes and measured figures differ between runs.
-_VARIABLE_TEXT = r"\b[0-9a-f]{16,32}\b|\d{4}-\d\d-\d\d \d\d:\d\d:\d\d|\d+\.\d+(e-\d+)?|\de-\d+"
+_VARIABLE_TEXT = r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+_VARIABLE_TEXT += r"|\b[0-9a-f]{16,32}\b|\d{4}-\d\d-\d\d \d\d:\d\d:\d\d|\d+\.\d+(e-\d+)?|\de-\d+"
 
 
 def run_examples(pages, directory):

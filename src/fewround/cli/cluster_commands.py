@@ -42,6 +42,12 @@ def add_cluster_up_arguments(parser: ArgumentParser) -> None:
         metavar="N",
         help="put the workers in N zones, in turn (default: none, or as before)",
     )
+    parser.add_argument(
+        "--allow-location",
+        action="append",
+        metavar="URI",
+        help="let the workers read shared storage below this URI (default: none, or as before)",
+    )
     add_dataset_options(parser)
 
 
@@ -54,6 +60,7 @@ def run_cluster_up(arguments: Namespace) -> int:
         arguments.worker_local_paths,
         on_notice=print_notice,
         zone_count=arguments.zones,
+        allowed_locations=arguments.allow_location,
     )
     refused = [name for name, outcome in report.commits.items() if outcome["status"] == "refused"]
     lines = [format_commit(outcome) for outcome in report.commits.values()]

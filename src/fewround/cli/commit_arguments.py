@@ -57,7 +57,12 @@ def add_commit_options(parser: _ActionsContainer) -> None:
         action="append",
         type=_parse_table_version,
         metavar="[TABLE=]N",
-        help="the version of a Delta table to commit (default: the latest)",
+        help="a Delta version, or an Iceberg snapshot id, tag or branch (default: the latest)",
+    )
+    parser.add_argument(
+        "--allow-rollback",
+        action="store_true",
+        help="in shared storage: accept a version that does not continue the committed one",
     )
     parser.add_argument(
         "--table",
@@ -127,6 +132,8 @@ def collect_commit_options(arguments: Namespace) -> dict[str, Any]:
         from fewround.cli.input_files import read_file_list
 
         options["files"] = read_file_list(arguments.files, arguments.incremental)
+    if arguments.allow_rollback:
+        options["allow_rollback"] = True
     if arguments.incremental:
         if "files" not in options:
             raise UsageError("--incremental requires --files LIST, with the new and replaced paths")
@@ -158,8 +165,8 @@ def _parse_column_type(text: str) -> tuple[str, str]:
     return name, value
 
 
-def _parse_table_version(text: str) -> tuple[str, int]:
+def _parse_table_version(text: str) -> tuple[str, int | str]:
     table, _, version = text.rpartition("=")
-    if not version.isdecimal():
+    if not version or version.startswith("-"):
         raise ArgumentTypeError(f"{text!r} does not have the form [TABLE=]N, such as 12")
-    return table, int(version)
+    return table, int(version) if version.isdecimal() else version

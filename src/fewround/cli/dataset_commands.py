@@ -40,7 +40,7 @@ def add_dataset_options(parser: ArgumentParser) -> None:
         type=parse_count,
         default=1,
         metavar="R",
-        help="how many workers hold each file; nothing is copied (default: 1)",
+        help="how many workers hold each file; only shared storage is copied (default: 1)",
     )
     parser.add_argument(
         "--worker-local-paths",
@@ -51,9 +51,14 @@ def add_dataset_options(parser: ArgumentParser) -> None:
 
 def add_dataset_create_arguments(parser: ArgumentParser) -> None:
     add_dataset_show_arguments(parser)
-    parser.add_argument(
-        "--workers", type=parse_count, required=True, metavar="N", help="workers that hold files"
+    files = parser.add_mutually_exclusive_group(required=True)
+    files.add_argument("--workers", type=parse_count, metavar="N", help="workers that hold files")
+    files.add_argument(
+        "--location",
+        metavar="URI",
+        help="s3:// or file://, with Parquet files, a Delta table or an Iceberg metadata file",
     )
+    files.add_argument("--iceberg", metavar="CATALOG:TABLE", help="a table of an Iceberg catalog")
     add_dataset_options(parser)
     add_commit_settings(parser)
 
@@ -88,6 +93,8 @@ def run_dataset_create(arguments: Namespace) -> int:
         key=arguments.key,
         row_identity=arguments.row_identity,
         require_deliveries=arguments.require_deliveries,
+        location=arguments.location,
+        iceberg=arguments.iceberg,
     )
     return print_description(description, arguments)
 

@@ -141,9 +141,15 @@ def format_location(location: dict[str, Any]) -> str:
 
 def format_description(description: dict[str, Any]) -> str:
     key, identity = ", ".join(description["key_columns"]), description["row_identity"]
+    origin = f"{format_count(description['worker_count'], 'worker')} declared"
+    if location := description["location"] or description["iceberg_table"]:
+        version = description["table_version"]
+        origin = f"in {escape_text(location)}" + (
+            "" if version is None else f" at version {version}"
+        )
     lines = [
-        f"Dataset {description['name']}: {format_count(description['worker_count'], 'worker')} "
-        f"declared, {format_count(len(description['members']), 'member')}, "
+        f"Dataset {description['name']}: {origin}, "
+        f"{format_count(len(description['members']), 'member')}, "
         f"{format_count(description['replica_count'], 'replica')}"
         + (", worker-local paths" if description["worker_local_paths"] else "")
         + (f", key ({escape_text(key)})" if key else "")

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from fewround import TYPE_CHECKING
 from fewround.client.connection import Connection, Document, quote_segment
 from fewround.client.errors import ClientError, CommitRefusedError
-from fewround.client.submissions import create_commit_request, list_strings
+from fewround.client.submissions import create_commit_request, list_strings, omit_null_values
 
 if TYPE_CHECKING:
     from typing import Any
@@ -18,18 +18,22 @@ class DatasetMethods(Connection):
     def create_dataset(
         self,
         name: str,
-        worker_count: int,
+        worker_count: int | None = None,
         replica_count: int = 1,
         worker_local_paths: bool = False,
         *,
         key: str | Iterable[str] | None = None,
         row_identity: str | None = None,
         require_deliveries: bool | None = None,
+        location: str | None = None,
+        iceberg: str | None = None,
     ) -> Document:
         """Declare a dataset, and return its description.
 
         `key` names the columns that identify a row. Without one, `row_identity` is "all_columns"
         or "none". With `require_deliveries`, no commit takes its files from a scan.
+        `location` is the URI of files or of a table in shared storage, and `iceberg` names a
+        catalog's table as CATALOG:TABLE. Either replaces `worker_count`.
         """
         creation = {
             "name": name,
@@ -40,6 +44,7 @@ class DatasetMethods(Connection):
             "row_identity": row_identity,
             "require_deliveries": require_deliveries,
         }
+        creation |= omit_null_values({"location": location, "iceberg_table": iceberg})
         if key is not None or row_identity:  # so that a delayed request undoes no later change
             creation["key_version"] = self._fetch_key_version(name)
         return self._send_request("POST", "/v1/datasets", creation)

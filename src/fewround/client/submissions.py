@@ -47,7 +47,8 @@ def create_commit_request(
     delivery: str | os.PathLike[str] | Iterable[str | os.PathLike[str]] | None = None,
     delivery_name: str | None = None,
     previous: str | None = None,
-    table_versions: Mapping[str, int] | int | None = None,
+    table_versions: Mapping[str, int | str] | int | str | None = None,
+    allow_rollback: bool = False,
     tables: Mapping[str, str] | None = None,
     remove_tables: str | Iterable[str] = (),
     expect_rows: int | None = None,
@@ -66,7 +67,8 @@ def create_commit_request(
     `delivery` is the path of a delivery file, or several for a backlog or for parts. Without it,
     a scan or the tables' logs give the delivery, with `delivery_name` and `previous`.
     `table_versions` has the version of each Delta table, or of the only one. `tables` names the
-    worker with each table's authoritative copy.
+    worker with each table's authoritative copy. In shared storage, a version can also be an Iceberg
+    snapshot id, tag or branch, and `allow_rollback` accepts one that is not a later one.
     `files` lists paths, or maps each to its hash: all of the snapshot, or with `incremental`
     only the new and replaced ones. `remove`, `reinstate` and `allow_repeats` are globs.
     Without `delivery`, `parent` defaults to the snapshot that is the latest when the call begins.
@@ -92,6 +94,7 @@ def create_commit_request(
         "previous": previous,
         "availability_timeout": availability_timeout,
         "table_versions": dict(table_versions or {}) or None,
+        "allow_rollback": allow_rollback or None,
         "tables": dict(tables or {}) or None,
         "remove_tables": list_strings(remove_tables) or None,
     }

@@ -61,6 +61,7 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
             cache_bytes=max(cache_share - PROCESS_BYTES, cache_share // 4),
             thread_count=thread_count,
             zone=cluster.layout.worker_zones.get(node.name),
+            allowed_locations=cluster.layout.allowed_locations,
         )
         index = cluster.layout.worker_names.index(node.name)
         os.sched_setaffinity(0, select_worker_cores(cores, worker_count, index))  # inherited

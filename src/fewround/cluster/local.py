@@ -29,6 +29,7 @@ from fewround.cluster.state import (
     lock_directory,
 )
 from fewround.protocol.schema import DatasetName
+from fewround.uris import parse_location
 
 
 @dataclass(frozen=True)
@@ -47,12 +48,18 @@ def start_cluster(
     worker_local_paths: bool = False,
     on_notice: Callable[[str], None] = lambda _: None,
     zone_count: int | None = None,
+    allowed_locations: list[str] | None = None,
 ) -> StartReport:
     """Start the nodes that are not running, and create and commit each new dataset.
 
     `coordinator_count` defaults to that of the existing cluster, or to 1. A new `zone_count`
-    restarts the workers whose zone it changes.
+    restarts the workers whose zone it changes, and new `allowed_locations` restart all of them.
     """
+    try:
+        for uri in allowed_locations or ():
+            parse_location(uri)
+    except ValueError as error:
+        raise ClusterError(f"--allow-location: {error}") from None
     data_root, root = Path(data_root).resolve(), Path(state_directory).resolve()
     worker_names = list_worker_names(data_root, root)
     root.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -63,8 +70,11 @@ def start_cluster(
         if existing is not None:
             check_compatibility(existing, data_root, coordinator_count)
             kept = {x for x in worker_names if zones.get(x) == layout.worker_zones.get(x)}
+            kept = kept if allowed_locations in (None, layout.allowed_locations) else set()
             stop_nodes([node for node in existing.list_nodes("worker") if node.name not in kept])
         layout = replace(layout, zone_count=zone_count or layout.zone_count, worker_zones=zones)
+        if allowed_locations is not None:
+            layout = replace(layout, allowed_locations=allowed_locations)
         if layout.etcd_ports and shutil.which("etcd") is None:
             raise ClusterError("3 coordinators require the program `etcd` (3.4 or later) on PATH")
         cluster = LocalCluster(
@@ -249,6 +259,6 @@ def commit_new_datasets(
         except ClientError as error:
             error.add_note(f"The cluster is running, but the dataset {name!r} is not committed.")
             raise
-    if not (existing or outcomes):
+    if not (existing or outcomes or cluster.layout.allowed_locations):
         on_notice(f"Found no dataset: expected files in {cluster.layout.data_root}/WORKER/DATASET/")
     return outcomes

@@ -38,6 +38,7 @@ class Layout(Struct, frozen=True, kw_only=True):
     dataset_settings: dict[str, tuple[int, int, bool]] = {}
     zone_count: int | None = None
     worker_zones: dict[str, str] = {}
+    allowed_locations: list[str] = []
 
     @property
     def coordinator_urls(self) -> list[str]:

@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Protocol
 
@@ -15,16 +15,23 @@ from fewround.coordinator.access.audit import audit_logger
 from fewround.coordinator.datasets import (
     RowComparison,
     commit_dataset,
+    is_decided_by_name,
     load_committed_outcome,
     record_members,
 )
 from fewround.coordinator.driver import Driver
+from fewround.coordinator.errors import ApiError
 from fewround.coordinator.hashing.collector import HashSampleCollector
 from fewround.coordinator.hashing.deferred import DeferredComparisons
 from fewround.coordinator.replica_cache import ReplicaCache
+from fewround.coordinator.shared.commits import scan_location
+from fewround.coordinator.shared.distributor import Distributor
+from fewround.coordinator.shared.resolver import SharedCommit
+from fewround.coordinator.shared.service import SharedDatasets
 from fewround.coordinator.worker_settings import WorkerSettings
 from fewround.datasets.difference import Difference
 from fewround.datasets.list_resolver import has_all_hashes
+from fewround.datasets.outcome import create_unchanged_outcome
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.lru import LruCache
 from fewround.placement.zones import has_zones
@@ -41,6 +48,7 @@ OnCandidate = Callable[[Snapshot], None]
 # lock and for memory, which makes each of its steps a long stall.
 _MAXIMUM_CANDIDATE_CHANGE_COUNT = 2**13
 _RESCAN_SECONDS = 0.25  # between the scans that wait for a holder
+_AWAITED_CODES = {"missing_blocks", "storage_unavailable"}
 
 
 class Leader(Protocol):
@@ -55,6 +63,7 @@ class Leader(Protocol):
     under_replicated_counts: dict[str, int]
     single_zone_counts: dict[str, int | None]
     workers: WorkerSettings
+    shared: SharedDatasets
     refused_commits: LruCache[tuple[str, str], CommitOutcome]  # by dataset and `request_id`
     accepted_commits: LruCache[tuple[str, str], CommitOutcome]  # those that made a snapshot
 
@@ -88,16 +97,26 @@ async def run_commit(
             await leader.repository.confirm_leadership()
             if earlier := await _find_earlier_outcome(leader, name, request):
                 return earlier
-            inventories = await _scan_workers(leader, name, request)
-            # Holding `inventories` keeps the ids of its objects unique.
-            state = leader.repository.datasets[name].sequence, list(map(id, inventories.values()))
-            if examined is None or state != examined[0]:
-                examined, outcome = (state, inventories), await commit_inventories(inventories)
-            if outcome.status == "refused" and (absent := _list_absent(leader, name, inventories)):
-                inventories = await _scan_workers(leader, name, request, absent.union(inventories))
-                if not absent.isdisjoint(inventories):
-                    outcome = await commit_inventories(inventories)
-            is_waiting = {obstacle.code for obstacle in outcome.obstacles} == {"missing_blocks"}
+            is_shared = leader.repository.datasets[name].shared is not None
+            if is_shared and (distributor := leader.shared.get_distributor(name)):
+                outcome = await _commit_location(leader, distributor, request, commit_inventories)
+            else:
+                _check_local_options(request)
+                inventories = await _scan_workers(leader, name, request)
+                # Holding `inventories` keeps the ids of its objects unique.
+                sequence = leader.repository.datasets[name].sequence
+                state = sequence, list(map(id, inventories.values()))
+                if examined is None or state != examined[0]:
+                    examined, outcome = (state, inventories), await commit_inventories(inventories)
+                is_refused = outcome.status == "refused"
+                if is_refused and (absent := _list_absent(leader, name, inventories)):
+                    inventories = await _scan_workers(
+                        leader, name, request, absent.union(inventories)
+                    )
+                    if not absent.isdisjoint(inventories):
+                        outcome = await commit_inventories(inventories)
+            codes = {obstacle.code for obstacle in outcome.obstacles}
+            is_waiting = codes and codes <= _AWAITED_CODES
             if not is_waiting or time.monotonic() >= deadline:
                 await _record_outcome(leader, request, outcome)
                 break
@@ -157,6 +176,43 @@ async def _record_outcome(leader: Leader, request: CommitRequest, outcome: Commi
         leader.refused_commits.put_value(key, outcome)
 
 
+def _check_local_options(request: CommitRequest) -> None:
+    if request.allow_rollback or any(isinstance(x, str) for x in request.table_versions.values()):
+        raise ApiError(
+            "invalid_request",
+            "--allow-rollback, tags and branches need a dataset in shared storage. For a table on "
+            "the workers' disks, pass a version's number, and --table to roll it back.",
+        )
+
+
+async def _commit_location(
+    leader: Leader,
+    distributor: Distributor,
+    request: CommitRequest,
+    commit_inventories: Callable[..., Awaitable[CommitOutcome]],
+) -> CommitOutcome:
+    """Commit a dataset in shared storage. The repetition of a name needs no access to it."""
+    repository, name, shared = leader.repository, distributor.name, distributor.get_dataset().shared
+    label = shared.label if shared else ""
+    if await asyncio.to_thread(is_decided_by_name, repository, name, request):
+        outcome = await commit_dataset(repository, name, request, {})
+    elif isinstance(
+        scan := await scan_location(leader.shared, distributor, repository, request), list
+    ):
+        dataset = repository.datasets[name]
+        outcome = create_unchanged_outcome(dataset, dataset.latest_snapshot)
+        return replace(outcome, status="refused", obstacles=scan)
+    else:
+        outcome = await commit_inventories(scan[1], scan[0])
+        if outcome.status == "dry_run" and (table := scan[0].listed.listing.table):
+            return replace(outcome, table_versions={label: table.version})
+    dataset = repository.datasets[name]
+    table = dataset.shared.table if dataset.shared else None
+    if table and outcome.status != "refused" and outcome.snapshot == dataset.latest_snapshot:
+        return replace(outcome, table_versions={label: table.version})
+    return outcome
+
+
 async def _scan_workers(
     leader: Leader, name: str, request: CommitRequest, awaited: frozenset[str] = frozenset()
 ) -> dict[str, Inventory]:
@@ -191,6 +247,7 @@ async def _commit_inventories(
     submitter: str | None,
     on_candidate: OnCandidate,
     inventories: dict[str, Inventory],
+    shared: SharedCommit | None = None,
 ) -> CommitOutcome:
     leader.check_serving()  # a worker that connected during the scan may know a later store
 
@@ -226,4 +283,5 @@ async def _commit_inventories(
         leader.replicas,
         submitter,
         leader.workers.zones,
+        shared,
     )

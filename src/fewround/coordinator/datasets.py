@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fewround.coordinator.history.reverts import omit_reverted_removals
 from fewround.coordinator.replica_cache import ReplicaCache
+from fewround.coordinator.shared.resolver import SharedCommit
 from fewround.datasets import backlogs
 from fewround.datasets.backlogs import BacklogError
 from fewround.datasets.candidates import Candidate, check_row_count, create_candidate
@@ -21,6 +22,7 @@ from fewround.datasets.list_resolver import has_all_hashes
 from fewround.datasets.obstacles import describe_path, report_examples
 from fewround.datasets.outcome import add_changes, add_findings, create_unchanged_outcome
 from fewround.datasets.partition_spellings import check_partition_spellings
+from fewround.datasets.path_index import PathIndex
 from fewround.datasets.resolution import Resolution
 from fewround.datasets.resolvers import resolve_request
 from fewround.datasets.schema_rule import SchemaChange, compare_column_types
@@ -68,11 +70,13 @@ async def commit_dataset(
     cache: ReplicaCache | None = None,
     submitter: str | None = None,
     zones: Zones = NO_ZONES,
+    shared: SharedCommit | None = None,
 ) -> CommitOutcome:
     """Commit `request`, given the workers that answered. Members that it lacks are silent.
 
     `compare_rows` is None only if the inventories describe no real files.
     """
+    resolve = shared.resolve_request if shared else resolve_request
     cache, dataset = cache or ReplicaCache(), repository.datasets[name]
     if (job := repository.jobs.get(request.request_id or "")) and job.snapshot:
         return create_unchanged_outcome(dataset, job.snapshot)  # a resumed job has committed
@@ -83,7 +87,10 @@ async def commit_dataset(
         return replace(outcome, status="refused", obstacles=[error.obstacle])
     if isinstance(statement, DeliveryRecord):
         outcome = create_unchanged_outcome(dataset, statement.snapshot)
-        if obstacles := await _check_reused_key(repository, request, outcome, inventories, cache):
+        obstacles = await _check_reused_key(
+            repository, request, outcome, inventories, cache, resolve
+        )
+        if obstacles:
             return replace(outcome, status="refused", obstacles=obstacles)
         return replace(outcome, delivery=statement.name)
 
@@ -93,7 +100,7 @@ async def commit_dataset(
     deliveries, obstacles = await omit_reverted_removals(repository, dataset, statement.deliveries)
     resolution = Resolution(obstacles=obstacles)
     if not deliveries:
-        resolution = await asyncio.to_thread(resolve_request, request, changes, paths)
+        resolution = await asyncio.to_thread(resolve, request, changes, paths)
         deliveries = [resolution.delivery] if resolution.delivery else []
     candidate = await asyncio.to_thread(
         create_candidate, deliveries, resolution.block_tables, changes, paths
@@ -106,6 +113,8 @@ async def commit_dataset(
             candidate = await asyncio.to_thread(
                 create_candidate, deliveries, matched.block_tables, changes, paths
             )
+    if shared:
+        candidate = await asyncio.to_thread(shared.attach_sources, candidate)
     difference = await asyncio.to_thread(
         _create_difference, request, deliveries, resolution, changes, candidate
     )
@@ -135,6 +144,9 @@ async def commit_dataset(
         for record, added_ids in zip(statement.records[:-1], candidate.added_ids, strict=False)
     ]
     members = await asyncio.to_thread(_list_next_members, difference)
+    location = (
+        await asyncio.to_thread(shared.update_location, candidate.changes) if shared else None
+    )
     is_typed = change and change.is_changed and outcome.status == "committed"
     dataset = await repository.commit_snapshot(
         changes.replicas.dataset,
@@ -148,6 +160,7 @@ async def commit_dataset(
         deferred_comparison=comparison.deferred,
         table_state=resolution.tables,
         committed_members=[worker for worker in members if changes.replicas.files.get(worker)],
+        shared=location,
     )
     comparison.record_commit()
     cache.record_commit(name, candidate.changes, candidate.paths)
@@ -166,6 +179,8 @@ async def record_members(
     repository: Repository, name: str, inventories: Mapping[str, Inventory]
 ) -> None:
     """Make each worker that has reported uncommitted files a member, so that scans await it."""
+    if repository.datasets[name].shared:
+        return
     committed_ids = await repository.load_committed_ids(name)
 
     def has_new_files(inventory: Inventory) -> bool:
@@ -212,6 +227,17 @@ async def load_committed_outcome(
     return await asyncio.to_thread(add_changes, outcome, old, new, lambda key: key not in new_ids)
 
 
+def is_decided_by_name(repository: Repository, name: str, request: CommitRequest) -> bool:
+    """Return whether `commit_dataset` answers `request` without examining any file."""
+    if (job := repository.jobs.get(request.request_id or "")) and job.snapshot:
+        return True
+    try:
+        statement = _check_statement(repository.datasets[name], request)
+    except BacklogError:
+        return True
+    return isinstance(statement, DeliveryRecord) and bool(request.deliveries or request.name)
+
+
 def _check_statement(dataset: DatasetRecord, request: CommitRequest) -> _Statement | DeliveryRecord:
     """Check the names and the order. Return the last delivery's record if all are committed."""
     if not request.deliveries:
@@ -253,6 +279,7 @@ async def _check_reused_key(
     earlier: CommitOutcome,
     inventories: Mapping[str, Inventory],
     cache: ReplicaCache,
+    resolve: Callable[[CommitRequest, DiskChanges, PathIndex], Resolution],
 ) -> list[Obstacle]:
     """Return an obstacle if the files have changed since the `earlier` commit with this key.
 
@@ -271,10 +298,15 @@ async def _check_reused_key(
     )
     changes = await cache.compare_disks(repository, earlier.dataset, inventories)
     paths = await cache.index_paths(earlier.dataset, changes.blocks)
-    delivery = (await asyncio.to_thread(resolve_request, request, changes, paths)).delivery
+    delivery = (await asyncio.to_thread(resolve, request, changes, paths)).delivery
 
     def iterate_paths(delivery: Delivery) -> Iterator[str]:
         """Yield those of the added and the removed blocks, without the renamed ones."""
+        if delivery.is_full_list:
+            listed = {item.path: item.block_id for item in delivery.additions}.items()
+            known = {block.path: block.id for block in changes.blocks.iterate_blocks()}.items()
+            yield from {path for path, _ in listed ^ known}
+            return
         removed = set(delivery.removals)
         yield from (item.path for item in delivery.additions if item.block_id not in removed)
         removed.difference_update(item.block_id for item in delivery.additions)
@@ -429,7 +461,9 @@ def _create_proposal(request: CommitRequest, resolution: Resolution) -> Delivery
 
 
 def _list_next_members(difference: Difference) -> set[str]:
-    members, blocks = set(difference.dataset.members), difference.blocks
+    """A worker that has lost its share of a shared location is no member any more."""
+    dataset, blocks = difference.dataset, difference.blocks
+    members = set(() if dataset.shared else dataset.members)
     return members | {
         worker
         for worker in difference.replicas.workers - members

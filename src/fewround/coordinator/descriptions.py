@@ -54,10 +54,14 @@ def _create_description(changes: DiskChanges, single_zone_keys: Set[str]) -> Dat
             lists["under_replicated" if replica_count else "missing"].add_item(
                 _locate_committed(changes, key)
             )
+    shared = dataset.shared
     return DatasetDescription(
         name=dataset.name,
-        worker_count=dataset.worker_count,
-        replica_count=dataset.replica_count,
+        worker_count=len(dataset.members) if shared else dataset.worker_count,
+        replica_count=shared.copy_count if shared else dataset.replica_count,
+        location=(shared.uri or None) if shared else None,
+        iceberg_table=(shared.iceberg_table or None) if shared else None,
+        table_version=shared.table.version if shared and shared.table else None,
         worker_local_paths=dataset.worker_local_paths,
         key_columns=list(dataset.key_columns),
         row_identity=dataset.row_identity,

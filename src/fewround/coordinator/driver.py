@@ -4,7 +4,7 @@ import asyncio
 import secrets
 from collections import Counter
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import Any, Protocol
 
 from msgspec.structs import replace
 
@@ -28,7 +28,7 @@ from fewround.coordinator.core.machine import Core
 from fewround.coordinator.core.worker_registry import Liveness
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.datasets.table_copies import TableCopies
-from fewround.errors import RefusalError
+from fewround.errors import Reason, RefusalError
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.messages import (
@@ -46,6 +46,14 @@ _MAXIMUM_VERSION_SCAN_COUNT = 3  # a table may pass the stated version between t
 SendMessage = Callable[[str, CoordinatorMessage], int]
 
 
+class SharedStorage(Protocol):
+    """See `coordinator.shared.service`."""
+
+    def prepare_job(self, job: JobOpened) -> JobOpened: ...
+
+    async def check_location(self, name: str) -> Reason | None: ...
+
+
 class Driver:
     """`send_message` delivers a message to a worker and returns its size in bytes."""
 
@@ -57,6 +65,7 @@ class Driver:
     ) -> None:
         self.core = Core(epoch, locations)
         self.byte_counts: Counter[str] = Counter()  # by open job
+        self.shared: SharedStorage | None = None
         self._send_message = send_message
         self._is_aborted = False
         self._replies: dict[str, asyncio.Queue[Any]] = {}  # by job id
@@ -140,7 +149,7 @@ class Driver:
 
     def open_job(self, job: JobOpened) -> None:
         self._replies[job.job_id] = asyncio.Queue()
-        self.handle_event(job)
+        self.handle_event(self.shared.prepare_job(job) if self.shared else job)
 
     async def wait_for_start(self, job_id: str) -> StartProgram:
         instruction: StartProgram = await self._receive_instruction(job_id)

@@ -141,7 +141,7 @@ async def _save_upload(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _get_missing_files(request: web.Request, leader: Leader) -> web.Response:
-    name, worker = get_dataset_name(request, leader), request.match_info["worker"]
+    name, worker = get_local_dataset_name(request, leader), request.match_info["worker"]
     inventories = await leader.driver.scan_dataset(name)
     if worker not in (workers := {*leader.repository.datasets[name].members, *inventories}):
         message = f"Worker {worker!r} is neither a member of dataset {name!r} nor connected."
@@ -185,6 +185,18 @@ async def identify_request(request: web.Request) -> Hashable:
 
 def get_dataset_name(request: web.Request, leader: Leader) -> str:
     return catalog.get_dataset(leader.repository, request.match_info["name"]).name
+
+
+def get_local_dataset_name(request: web.Request, leader: Leader) -> str:
+    """Return the name of the request's dataset, whose files must be on the workers' disks."""
+    dataset = catalog.get_dataset(leader.repository, request.match_info["name"])
+    if dataset.shared:
+        raise ApiError(
+            "conflict",
+            f"Dataset {dataset.name!r} is in shared storage, so the leader moves its files between "
+            "the workers by itself. Start or stop workers as you need them.",
+        )
+    return dataset.name
 
 
 def read_query(request: web.Request) -> _Query:

@@ -30,6 +30,7 @@ from fewround.coordinator.history.block_states import BlockStates
 from fewround.coordinator.jobs import JobService
 from fewround.coordinator.members import MemberRecorder
 from fewround.coordinator.runs import RunService
+from fewround.coordinator.shared.service import SharedDatasets
 from fewround.coordinator.standby import DatasetCaches
 from fewround.coordinator.uploads import Uploads
 from fewround.coordinator.worker_settings import WorkerSettings
@@ -42,11 +43,13 @@ from fewround.protocol.messages import (
     MAXIMUM_RECONNECT_SECONDS,
     CoordinatorMessage,
     LeaderState,
+    ListingReply,
     OwnRanges,
     Registration,
     RegistrationRequest,
     Scan,
     ScanReply,
+    ShareReport,
     WorkerMessage,
 )
 from fewround.store.repository import Repository
@@ -95,6 +98,9 @@ class Leader:
         self.driver = Driver(repository.epoch, self._send_message, plans.locations)
         self.driver.core.planner.inherit_plans(plans.planner)
         self._tasks = asyncio.TaskGroup()
+        self.shared = self.driver.shared = SharedDatasets(
+            repository, self.driver, self._send_message, self._tasks.create_task, self.check_serving
+        )
         self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self.deferred_comparisons = DeferredComparisons(
             repository, self.driver, caches.hash_samples, self.commit_locks
@@ -205,6 +211,9 @@ class Leader:
                 self._admit_worker(connection, message)
         elif isinstance(message, OwnRanges):  # it precedes the registration
             self._record_own_ranges(connection.name, message)
+        elif isinstance(message, ListingReply | ShareReport):
+            if is_admitted:
+                self.shared.handle_message(connection.name, message)
         elif is_admitted:
             self.driver.handle_message(MessageReceived(connection.name, message), byte_count)
             if isinstance(message, ScanReply) and self.is_serving:
@@ -214,6 +223,7 @@ class Leader:
         if self._admitted.get(connection.name) is connection:
             del self._admitted[connection.name]
             self._outdated_workers.discard(connection.name)
+            self.shared.remove_worker(connection.name)
             self.driver.handle_event(WorkerDisconnected(connection.name))
 
     def broadcast_leader_state(self) -> None:
@@ -288,6 +298,8 @@ class Leader:
             self.driver.handle_event(TimeElapsed(min(elapsed, _MAXIMUM_TICK_SECONDS)))
             if not self._is_confirmed:
                 self._update_access()
+            if self.is_serving:
+                self.shared.update_datasets()
             self.broadcast_leader_state()
 
     def _admit_worker(self, connection: WorkerConnection, registration: Registration) -> None:
@@ -305,6 +317,7 @@ class Leader:
             elif seen and registration.has_recent_leader and self.repository.has_revision(seen):
                 self._recent_followers.add(connection.name)
             self._outdated_workers.add(connection.name)
+            self.shared.add_worker(connection.name, registration)
             self.driver.handle_event(
                 WorkerConnected(
                     connection.name, registration.cached_block_ids, registration.cache_row_count

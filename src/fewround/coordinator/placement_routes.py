@@ -9,7 +9,11 @@ from aiohttp import web
 from fewround.coordinator import catalog
 from fewround.coordinator.core.events import DrainingChanged
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.http_api import create_description_response, get_dataset_name, read_query
+from fewround.coordinator.http_api import (
+    create_description_response,
+    get_local_dataset_name,
+    read_query,
+)
 from fewround.coordinator.leader import Leader
 from fewround.coordinator.middleware import create_json_response, get_submitter, require_leader
 from fewround.datasets.disk_changes import DiskChanges
@@ -50,7 +54,7 @@ def create_placement_routes() -> list[web.RouteDef]:
 
 async def _plan_repair(request: web.Request, leader: Leader) -> web.Response:
     async with leader.listing_lock:
-        placement = await _scan_placement(leader, get_dataset_name(request, leader))
+        placement = await _scan_placement(leader, get_local_dataset_name(request, leader))
         changes, zones = placement.changes, leader.workers.zones
         keys = await leader.replicas.find_single_zone_blocks(changes, zones) or set()
         arguments = changes, zones, keys, placement.leaving_workers, placement.needed_ids
@@ -59,7 +63,7 @@ async def _plan_repair(request: web.Request, leader: Leader) -> web.Response:
 
 async def _plan_rebalancing(request: web.Request, leader: Leader) -> web.Response:
     async with leader.listing_lock:
-        placement = await _scan_placement(leader, get_dataset_name(request, leader))
+        placement = await _scan_placement(leader, get_local_dataset_name(request, leader))
         arguments = placement.changes, leader.workers.zones, placement.leaving_workers
         return create_json_response(await asyncio.to_thread(plan_rebalancing, *arguments))
 
@@ -70,7 +74,8 @@ async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
     last_copies = {}
     for name in sorted(leader.repository.datasets):
         async with leader.commit_locks[name]:  # a retirement in progress may count on `worker`
-            if name not in leader.repository.datasets:  # deleted during the wait
+            dataset = leader.repository.datasets.get(name)  # None if deleted during the wait
+            if not dataset or dataset.shared:
                 continue
             placement = await _scan_placement(leader, name)
         replicas = placement.changes.replicas
@@ -105,7 +110,7 @@ async def _save_draining(request: web.Request, leader: Leader, *, is_draining: b
 
 
 async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
-    name, worker = get_dataset_name(request, leader), request.match_info["worker"]
+    name, worker = get_local_dataset_name(request, leader), request.match_info["worker"]
     query = read_query(request)
     async with leader.commit_locks[name]:
         # The scan follows the wait for `commit_locks`, during which `worker` may return.

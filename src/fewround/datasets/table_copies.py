@@ -70,7 +70,7 @@ class TableCopies:
             if inventory.is_table and worker not in self.logs:  # only a later version may be bad
                 table = self.tables.get(self._state.find_table([worker]))
                 version = table.stated_version if table else versions.get("")
-                queries |= {} if version is None else {worker: version}
+                queries |= {worker: version} if isinstance(version, int) else {}
         for table in self.tables.values():
             for worker in table.current:
                 if (version := table.stated_version) is not None:
@@ -259,7 +259,7 @@ class TableCopies:
     def _apply_versions(self) -> None:
         for key, version in self._request.table_versions.items():
             if len(tables := self._find_tables(key)) == 1:
-                tables[0].stated_version = version
+                tables[0].stated_version = int(version)
             elif self.tables and not self.unknown:
                 self._refuse_name("--table-version", key)
 

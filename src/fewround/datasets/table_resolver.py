@@ -4,7 +4,6 @@ One version of each table gives its files. Other copies only hold them.
 """
 
 from collections.abc import Iterator, Mapping
-from decimal import Decimal
 from typing import Any
 
 from msgspec.structs import replace
@@ -19,7 +18,7 @@ from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.commit import Obstacle, ObstacleCode
 from fewround.protocol.datasets import Inventory, TableFiles
 from fewround.protocol.deliveries import Delivery
-from fewround.protocol.tables import TableLog, TableRecord, TableState
+from fewround.protocol.tables import TableLog, TableRecord, TableState, find_equal_decimals
 from fewround.store.records import DatasetRecord
 
 
@@ -434,16 +433,6 @@ def _get_precedence(log: TableLog) -> tuple[int, int]:
 
 
 def _check_decimal_partitions(inventories: Mapping[str, Inventory]) -> Iterator[Obstacle]:
-    """Yield an obstacle for the first two partition values that round to one float64."""
-    values: dict[tuple[str, float], Decimal] = {}
     partitions = (inventory.decimal_partitions for inventory in inventories.values())
-    for name, text in sorted({pair for pairs in partitions for pair in pairs}):
-        value = Decimal(text)
-        key = name, int(value) if value == int(value) else float(value)
-        if (other := values.setdefault(key, value)) != value:
-            message = (
-                f"The partition values {other} and {value} of column {name!r} are one float64. "
-                "Partition the Delta table by a column of text."
-            )
-            yield Obstacle("column_type", message, columns=(name,))
-            return
+    if found := find_equal_decimals(pair for pairs in partitions for pair in pairs):
+        yield Obstacle("column_type", found[1], columns=(found[0],))

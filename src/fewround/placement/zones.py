@@ -22,7 +22,8 @@ def collect_zones(workers: Iterable[str], zones: Zones) -> set[str]:
 
 
 def has_zones(dataset: DatasetRecord, zones: Zones) -> bool:
-    return not zones.keys().isdisjoint(dataset.members)
+    """The loss of a zone loses no file of a shared location."""
+    return not (dataset.shared or zones.keys().isdisjoint(dataset.members))
 
 
 class SingleZoneBlocks:

@@ -17,6 +17,7 @@ from fewround.protocol.impact import BaselineUnit
 from fewround.protocol.saved_fits import Identifier, SavedFit
 from fewround.protocol.schema import DatasetName, RowCount, parse_definition
 from fewround.protocol.specification import FitOptions, ModelSpecification
+from fewround.uris import parse_location
 
 IdempotencyKey = Annotated[str, Meta(min_length=1, max_length=200)]
 # Random for each call of a client, and equal in its retransmissions. No job id is this long.
@@ -25,7 +26,11 @@ FitReference = Identifier | SavedFit  # a job id, or the content of a result fil
 ColumnName = Annotated[str, Meta(min_length=1, max_length=1000)]
 KeyVersion = Annotated[int, Meta(ge=0, le=2**53)]
 WorkerCount = Annotated[int, Meta(ge=1, le=10**6)]
-_TableVersion = Annotated[int, Meta(ge=0, le=2**53)]
+# A Delta version or an Iceberg snapshot id, or the name of an Iceberg tag or branch.
+_TableVersion = (
+    Annotated[int, Meta(ge=0, le=2**63 - 1)] | Annotated[str, Meta(min_length=1, max_length=1000)]
+)
+_ICEBERG_TABLE = re.compile(r"[\w-]{1,200}:[^\x00-\x1f]{1,1000}")
 _ListedHash = Annotated[str, Meta(pattern=r"\A([0-9a-fA-F]{32})?\Z")]
 JobState = Literal["queued", "running", "delayed", "complete", "refused", "cancelled", "failed"]
 FINAL_STATES = frozenset({"complete", "refused", "cancelled", "failed"})
@@ -46,6 +51,7 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     table_versions: dict[str, _TableVersion] = {}  # by table, or "" for the only one
     tables: dict[str, str] = {}  # by table, the worker with its authoritative copy
     remove_tables: tuple[str, ...] = ()
+    allow_rollback: bool = False  # a shared table's version need not continue the committed one
     needs_table_versions: bool = False  # if the dataset has several tables; a run sets it
     # Seconds for which the commit scans again while an added block has no holder.
     availability_timeout: Annotated[float, Meta(ge=0, le=3600)] = 10.0
@@ -225,7 +231,9 @@ class JobStatus(Struct, frozen=True, kw_only=True):
 
 class DatasetCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: DatasetName
-    worker_count: WorkerCount
+    worker_count: WorkerCount | None = None  # required, except with a shared location
+    location: str | None = None  # the URI of files, a Delta table or an Iceberg metadata file
+    iceberg_table: str | None = None  # CATALOG:TABLE, instead of `location`
     replica_count: WorkerCount = 1
     worker_local_paths: bool = False
     # The columns that identify a row. None keeps the present key; without one, all columns do.
@@ -237,10 +245,32 @@ class DatasetCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     def __post_init__(self) -> None:
         if self.key_columns and self.row_identity:
             raise ValueError("`key_columns` are the row identity, so omit `row_identity`")
-        if self.replica_count > self.worker_count:
+        if (self.location, self.iceberg_table) != (None, None):
+            self._check_shared_settings()
+        elif self.worker_count is None:
+            raise ValueError("A dataset needs `worker_count`, `location` or `iceberg_table`")
+        elif self.replica_count > self.worker_count:
             raise ValueError(
                 f"The replica count ({self.replica_count}) exceeds the worker count "
                 f"({self.worker_count}). Lower --replicas, or raise --workers."
+            )
+
+    def _check_shared_settings(self) -> None:
+        if self.worker_count is not None or self.worker_local_paths:
+            raise ValueError(
+                "Every worker that may read a shared location takes a share of it, so omit "
+                "--workers and --worker-local-paths."
+            )
+        if self.location is not None and self.iceberg_table is not None:
+            raise ValueError("Pass either --location or --iceberg.")
+        if self.location is not None:
+            parse_location(self.location)
+        elif not _ICEBERG_TABLE.fullmatch(self.iceberg_table or "") or "://" in str(
+            self.iceberg_table
+        ):
+            raise ValueError(
+                "--iceberg needs CATALOG:TABLE, such as warehouse:motor.claims, where CATALOG is "
+                "a name in the workers' pyiceberg configuration."
             )
 
 

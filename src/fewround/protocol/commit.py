@@ -25,6 +25,10 @@ ObstacleCode = Literal[
     "silent_members",
     "unreadable_files",
     "table_conflict",
+    # A shared location
+    "forbidden_location",
+    "unsupported_table",
+    "storage_unavailable",
     # The content
     "repeated_rows",
     "ambiguous_partitions",
@@ -35,7 +39,7 @@ ObstacleCode = Literal[
 # The same request may pass later without a person, as when files are still arriving.
 TRANSIENT_CODES: frozenset[str] = frozenset(
     {"missing_blocks", "unfinished_delivery", "silent_members", "unreadable_files"}
-    | {"comparison_failed"}
+    | {"comparison_failed", "storage_unavailable"}
 )
 
 
@@ -153,6 +157,9 @@ class DatasetDescription(Struct, frozen=True, kw_only=True):
     key_columns: list[str] = []  # empty stands for all columns
     row_identity: RowIdentity | None = None  # without `key_columns`, once it is chosen
     require_deliveries: bool = False
+    location: str | None = None  # of a dataset in shared storage
+    iceberg_table: str | None = None  # instead of `location`
+    table_version: int | None = None  # that of the shared table at the last commit
     column_types: dict[str, str] = {}  # of the latest snapshot, as `--column-type` takes them
     members: list[str]
     silent_workers: list[str]

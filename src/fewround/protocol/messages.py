@@ -14,6 +14,8 @@ from fewround.protocol.datasets import Inventory, StoreRevision, TableFiles
 from fewround.protocol.datasets import RowRange as RowRange
 from fewround.protocol.packing import PackedRanges
 from fewround.protocol.schema import DatasetName
+from fewround.protocol.shares import Failure, ItemState, Listing, ListingQuery, ShareItem
+from fewround.protocol.sources import TableSchema
 
 CONNECT_PATH = "/v1/workers/connect"
 # A ping is sent after this many idle seconds; a connection without a reply is closed.
@@ -114,6 +116,9 @@ class Registration(_Message, frozen=True):
     cache_row_count: int | None = None  # the rows of a typical model that fit in its cache
     has_recent_leader: bool = False  # this process was just connected to a leader that served
     zone: Zone | None = None
+    core_count: Annotated[int, Meta(ge=1)] = 1
+    allowed_locations: tuple[str, ...] = ()
+    shared_datasets: tuple[DatasetName, ...] = ()  # those of which it has a share
 
 
 class OwnRanges(_Message, frozen=True):
@@ -209,6 +214,42 @@ class TaskRequest(_Message, frozen=True):
     index: int
 
 
+class ListingRequest(_Message, frozen=True):
+    """Asks for the files of a shared location. The reply omits them if they have `known_digest`."""
+
+    request_id: int
+    dataset: DatasetName
+    query: ListingQuery
+    known_digest: str
+
+
+class ListingReply(_Message, frozen=True):
+    request_id: int
+    listing: Listing | None
+    failure: Failure | None = None
+
+
+class ShareUpdate(_Message, frozen=True):
+    """Changes the worker's share of a dataset in shared storage. `ShareReport` answers."""
+
+    dataset: DatasetName
+    sequence: int
+    items: dict[bytes, ShareItem | None] = {}  # by encoded source; None drops it
+    schemas: dict[str, TableSchema] = {}  # those that this connection has not had, by key
+    retries_failures: bool = False
+    is_first: bool = False  # the next report must be whole
+    is_released: bool = False  # the dataset has no shared location any more
+
+
+class ShareReport(_Message, frozen=True):
+    """The changes of a share, after each update and while its sources are being loaded."""
+
+    dataset: DatasetName
+    sequence: int  # of the last update
+    is_whole: bool
+    states: dict[bytes, ItemState | None]  # None for a source that it has dropped
+
+
 CoordinatorMessage = (
     RegistrationRequest
     | HeartbeatRequest
@@ -218,6 +259,8 @@ CoordinatorMessage = (
     | Cancellation
     | ReleaseRequest
     | PreparationRequest
+    | ListingRequest
+    | ShareUpdate
 )
 WorkerMessage = (
     Registration
@@ -228,6 +271,8 @@ WorkerMessage = (
     | TaskFailure
     | TaskRequest
     | Release
+    | ListingReply
+    | ShareReport
 )
 
 decode_coordinator_message = create_decoder(CoordinatorMessage).decode

@@ -89,8 +89,8 @@ class PinnedSource(Struct, frozen=True, array_like=True, gc=False):
 class TableVersion(Struct, frozen=True, array_like=True):
     table_id: str
     version: int  # Delta's version or Iceberg's snapshot id; 0 for a table without a snapshot
-    sequence: int = 0  # Iceberg's sequence number, or its timestamp in format 1
-    checksum: int | None = None  # of Delta's log file
+    sequence: int = 0  # Iceberg's sequence number
+    checksum: int | None = None  # of Delta's log file, or the time of Iceberg's snapshot
 
 
 class SharedLocation(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -103,7 +103,9 @@ class SharedLocation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     format: LocationFormat | None = None
     table: TableVersion | None = None
     schemas: dict[str, TableSchema] = {}  # of all snapshots, by key
-    ignored_sources: bytes = b""  # the 8-byte hashes of listed files that a commit has removed
+    # The 8-byte hash of each listed source whose block was removed, or has another source.
+    ignored_sources: bytes = b""
+    listing_digest: str = ""  # empty if the listing had further files
 
     @property
     def label(self) -> str:

@@ -5,6 +5,7 @@ checksum is that of the version's log file. Iceberg's sequence number and snapsh
 """
 
 from collections.abc import Iterable
+from decimal import Decimal
 from itertools import islice
 from operator import eq
 
@@ -20,6 +21,20 @@ _TRIMMED_CHECKSUM_COUNT = 32
 def compute_paths_digest(paths: Iterable[str]) -> int:
     """Return the sum of the paths' hashes, so that a change of files can be checked against it."""
     return sum(xxhash.xxh3_64_intdigest(path.encode()) for path in paths) % PATHS_DIGEST_MODULUS
+
+
+def find_equal_decimals(partitions: Iterable[tuple[str, str]]) -> tuple[str, str] | None:
+    """Return the column and a message for the first two values that round to one float64."""
+    values: dict[tuple[str, float], Decimal] = {}
+    for name, text in sorted(set(partitions)):
+        value = Decimal(text)
+        key = name, int(value) if value == int(value) else float(value)
+        if (other := values.setdefault(key, value)) != value:
+            return name, (
+                f"The partition values {other} and {value} of column {name!r} are one float64. "
+                "Partition the Delta table by a column of text."
+            )
+    return None
 
 
 class TableLog(Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -38,9 +38,18 @@ class FileAction(Struct, rename="camel", gc=False):
     stats: str | None = None
 
 
+class TableConfiguration(Struct, frozen=True):
+    mapping_mode: str | None = msgspec.field(default=None, name="delta.columnMapping.mode")
+
+
 class TableMetadata(Struct, rename="camel", frozen=True):
     schema_string: str = ""
     partition_columns: tuple[str, ...] = ()
+    configuration: TableConfiguration | None = None
+
+    @property
+    def mapping_mode(self) -> str:
+        return ((self.configuration and self.configuration.mapping_mode) or "none").lower()
 
 
 class _Action(Struct, rename="camel", gc=False):
@@ -154,10 +163,16 @@ def read_latest_actions(
     raise ValueError("it has no protocol or no metaData")
 
 
+def list_sidecars(checkpoint: Path) -> list[str]:
+    """Return the URI of each sidecar file of `checkpoint`."""
+    actions = _read_checkpoint_actions(checkpoint)
+    return [str(action.sidecar.get("path")) for action in actions if action.sidecar]
+
+
 def _iterate_removals(checkpoint: Path) -> Iterator[str]:
     """Yield the URI of each file that `checkpoint` or one of its sidecars lists as removed."""
     actions = _read_checkpoint_actions(checkpoint)
-    for uri in [str(x.sidecar.get("path")) for x in actions if x.sidecar]:
+    for uri in list_sidecars(checkpoint):
         actions += _read_checkpoint_actions(checkpoint.with_name("_sidecars") / Path(uri).name)
     yield from (x.remove.path for x in actions if x.remove)
 

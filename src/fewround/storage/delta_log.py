@@ -7,7 +7,7 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Set
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
-from datetime import UTC, datetime
+from datetime import datetime
 from decimal import Decimal
 from functools import lru_cache
 from pathlib import Path
@@ -18,8 +18,10 @@ from urllib.parse import unquote
 import msgspec
 import pyarrow as pa
 
+from fewround.protocol.sources import Deletion
 from fewround.protocol.tables import TableLog, compute_paths_digest
 from fewround.storage.checksums import Signature, get_signature
+from fewround.storage.deletion_vectors import describe_delta_vector
 from fewround.storage.delta_history import (
     History,
     TableMetadata,
@@ -32,9 +34,10 @@ from fewround.storage.delta_schema import (
     apply_table_types,
     check_reader_features,
     create_simple_actions,
+    get_physical_names,
     parse_partition_schema,
 )
-from fewround.storage.partitions import Partitions, parse_partitions
+from fewround.storage.partitions import Partitions, format_value, parse_partitions
 from fewround.storage.records import is_timestamp_recent
 
 if TYPE_CHECKING:
@@ -50,6 +53,8 @@ _VERSION_NAME = re.compile(r"\d{20}\.json")
 class LiveFile(NamedTuple):
     partitions: Partitions
     size: int
+    deletion: Deletion | None = None  # its `uri` may be relative to the table
+    stored_row_count: int | None = None
 
 
 class RemovedFile(NamedTuple):
@@ -108,6 +113,7 @@ def read_delta_log(
     previous: DeltaLog | None = None,
     on_progress: Callable[[], None] = lambda: None,
     version: int | None = None,
+    accepts_views: bool = False,
 ) -> DeltaLog | None:
     """Return None unless `directory` is a Delta table, and `previous` if its log is unchanged.
 
@@ -126,6 +132,10 @@ def read_delta_log(
         _check_version_sizes(sizes)
         with _open_table(directory, sizes, statuses.keys()) as opened:
             log = _read_version(directory / LOG_DIRECTORY, sizes, opened, on_progress)
+        if not accepts_views and log.metadata.mapping_mode != "none":
+            raise UnsupportedFeatureError("column mapping (delta.columnMapping.mode)")
+        if not accepts_views and any(file.deletion for file in log.live_files.values()):
+            raise UnsupportedFeatureError("deletion vectors", "Commit it as a shared location")
         if log.table and version not in (None, log.table.version):
             raise ValueError(f"it ends at version {log.table.version}")
         return replace(log, signatures=None if is_recent else signatures)
@@ -154,6 +164,7 @@ class _OpenedTable(NamedTuple):
     table: "DeltaTable"
     version: int
     metadata: TableMetadata
+    has_physical_names: bool = False  # of the partition columns of `table`
 
 
 def _list_statuses(log_directory: str) -> dict[str, os.stat_result]:
@@ -198,12 +209,17 @@ def _open_table(
             failure = error
         else:
             protocol, metadata = table.protocol(), table.metadata()
-            features = {"readerFeatures": protocol.reader_features}
-            check_reader_features(features, {"configuration": metadata.configuration})
-            columns = tuple(metadata.partition_columns)
-            yield _OpenedTable(
-                table, table.version(), TableMetadata(table.schema().to_json(), columns)
-            )
+            features = {
+                "minReaderVersion": protocol.min_reader_version,
+                "readerFeatures": protocol.reader_features,
+            }
+            action = {
+                "schemaString": table.schema().to_json(),
+                "partitionColumns": metadata.partition_columns,
+                "configuration": metadata.configuration,
+            }
+            check_reader_features(features, action)
+            yield _OpenedTable(table, table.version(), msgspec.convert(action, TableMetadata))
             return
     # One column of an unknown type makes `deltalake` refuse a table. It parses only the latest
     # schema, so a further version with a simpler one opens it.
@@ -222,7 +238,7 @@ def _open_table(
             table = DeltaTable(view.as_uri())
         except DeltaError:
             raise failure from None
-        yield _OpenedTable(table, version, msgspec.convert(metadata_action, TableMetadata))
+        yield _OpenedTable(table, version, msgspec.convert(metadata_action, TableMetadata), True)
 
 
 @contextmanager
@@ -244,22 +260,30 @@ def _read_version(
     opened: _OpenedTable,
     on_progress: Callable[[], None],
 ) -> DeltaLog:
-    table, version, metadata = opened
+    table, version, metadata, has_physical_names = opened
     actions = pa.table(table.get_add_actions())
-    if "deletion_vector" in actions.column_names and actions["deletion_vector"].drop_null():
-        raise UnsupportedFeatureError(
-            "deletion vectors",
-            "Set delta.enableDeletionVectors to false, and run REORG TABLE ... APPLY (PURGE)",
-        )
     names = sorted(metadata.partition_columns)
     values = actions["partition"].to_pylist() if names and actions else [{}] * len(actions)
+    if has_physical_names:
+        physical_names = get_physical_names(metadata)
+        values = [{name: row[physical_names[name]] for name in names} for row in values]
     items = (item for row in values for item in row.items())
     decimals = {(name, f"{value:f}") for name, value in items if isinstance(value, Decimal)}
-    columns = (actions[name].to_pylist() for name in ("path", "size_bytes"))
+    columns = (
+        actions[name].to_pylist() if name in actions.column_names else [None] * len(actions)
+        for name in ("path", "size_bytes", "deletion_vector", "num_records")
+    )
     live_files = {
-        _decode_path(uri): LiveFile(tuple((name, _format_value(row[name])) for name in names), size)
-        for uri, size, row in zip(*columns, values, strict=True)
+        _decode_path(uri): LiveFile(
+            tuple((name, format_value(row[name])) for name in names),
+            size,
+            vector and describe_delta_vector(vector),
+            row_count,
+        )
+        for uri, size, vector, row_count, row in zip(*columns, values, strict=True)
     }
+    if len(live_files) < len(actions) and any(file.deletion for file in live_files.values()):
+        raise ValueError("a file is live with two deletion vectors")
     check_file_counts(log_directory, sizes, version, len(actions))
     history = read_history(log_directory, sizes, version, on_progress)
     changes = sorted(history.changed_versions.items())
@@ -293,7 +317,10 @@ def _apply_history(log: DeltaLog, history: History) -> DeltaLog:
             history.partition_values.get(uri, {}),
             history.metadata.get(uri, log.metadata),
         )
-        file_types = _get_partition_types(metadata)
+        file_types, physical_names = _get_partition_types(metadata), get_physical_names(metadata)
+        if metadata.mapping_mode != "none":
+            names = {physical_name: name for name, physical_name in physical_names.items()}
+            texts = {names.get(key, key): text for key, text in texts.items()}
         values = _parse_values(texts.items(), file_types)
         if is_live != (path in log.live_files) or (
             is_live and not set(values) <= set(log.live_files[path].partitions)
@@ -312,6 +339,7 @@ def _apply_history(log: DeltaLog, history: History) -> DeltaLog:
         name: data_type
         for name, data_type in _get_partition_types(log.metadata).items()
         if pa.types.is_primitive(data_type) and not pa.types.is_timestamp(data_type)
+        if log.metadata.mapping_mode == "none"
     }
     for path in log.live_files.keys() - added:
         if history.is_complete:
@@ -350,27 +378,11 @@ def _decode_path(uri: str) -> str:
     return path
 
 
-def _format_value(value: object) -> str | None:
-    """Return text that `convert_to_type` converts back to `value`."""
-    match value:
-        case None | "" | b"":  # Delta stores null as the empty string
-            return None
-        case bool():
-            return str(value).lower()
-        case bytes():
-            return value.decode()
-        case Decimal():
-            return str(int(value) if value == int(value) else float(value))
-        case datetime() if value.tzinfo:
-            return str(value.astimezone(UTC))
-    return str(value)
-
-
 @lru_cache(4096)
 def _normalize_text(text: str | None, data_type: pa.DataType) -> str | None:
     """Raise `ValueError` if a directory's `text` is not of `data_type`."""
     if not text:
         return None
     if pa.types.is_timestamp(data_type):  # Arrow's cast requires an offset
-        return _format_value(pa.scalar(datetime.fromisoformat(text), data_type).as_py())
-    return _format_value(pa.scalar(text).cast(data_type).as_py())
+        return format_value(pa.scalar(datetime.fromisoformat(text), data_type).as_py())
+    return format_value(pa.scalar(text).cast(data_type).as_py())

@@ -2,6 +2,7 @@
 
 import json
 import re
+from collections.abc import Mapping
 from functools import lru_cache
 from typing import Any
 
@@ -11,13 +12,14 @@ import pyarrow as pa
 from fewround.columns.definitions import describe_field
 from fewround.columns.spark_types import parse_spark_types
 from fewround.protocol.schema import ColumnDefinition, decode_schema, encode_schema
+from fewround.protocol.sources import TableColumn, TableSchema
 from fewround.storage.delta_history import TableMetadata
 
 # With these reader features, a live file's usable columns still have the values that it stores.
 _SUPPORTED_FEATURES = {
     *("timestampNtz", "timestampNanos", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck"),
     *("variantType", "variantShredding", "geospatial"),  # types that only a model's use refuses
-    *("columnMapping", "deletionVectors"),  # refused only if the table uses them
+    *("columnMapping", "deletionVectors"),  # see `storage.views`
 }
 _COPY_REMEDY = "Write its rows to a table without it"
 _PARTITION_TYPE = re.compile(
@@ -38,14 +40,62 @@ def check_reader_features(protocol: dict[str, Any], metadata: dict[str, Any]) ->
     for feature in protocol.get("readerFeatures") or ():
         if feature.removesuffix("-preview") not in _SUPPORTED_FEATURES:
             raise UnsupportedFeatureError(f"the reader feature {feature}")
-    if (metadata.get("configuration") or {}).get(
-        "delta.columnMapping.mode", "none"
-    ).lower() != "none":
-        raise UnsupportedFeatureError("column mapping (delta.columnMapping.mode)")
+    mode = msgspec.convert(metadata, TableMetadata).mapping_mode
+    if mode not in ("none", "name", "id"):
+        raise UnsupportedFeatureError(f"the column mapping mode {mode}")
+    if (
+        mode != "none"
+        and version != 2
+        and "columnMapping" not in (protocol.get("readerFeatures") or ())
+    ):
+        raise UnsupportedFeatureError("column mapping that its protocol does not enable")
+
+
+@lru_cache(64)
+def get_physical_names(metadata: TableMetadata) -> Mapping[str, str]:
+    """Return by column the name that files and partition values have."""
+    is_mapped = metadata.mapping_mode != "none"
+    return {
+        field["name"]: _get_mapping_value(field, "physicalName") if is_mapped else field["name"]
+        for field in json.loads(metadata.schema_string)["fields"]
+    }
+
+
+@lru_cache(64)
+def create_table_schema(table_id: str, metadata: TableMetadata) -> TableSchema:
+    partitions, table_types = (
+        parse_partition_schema(metadata),
+        parse_spark_types(metadata.schema_string),
+    )
+    definitions = {field.name: describe_field(field) for field in partitions}
+    has_ids, columns = metadata.mapping_mode == "id", []
+    for field in json.loads(metadata.schema_string)["fields"]:
+        name, definition = field["name"], definitions.get(field["name"])
+        columns.append(
+            TableColumn(
+                name,
+                int(_get_mapping_value(field, "id")) if has_ids else None,
+                () if has_ids else (get_physical_names(metadata)[name],),
+                definition.type if definition else None,
+                table_type=table_types.get(name, ""),
+            )
+        )
+    return TableSchema(table_id, "delta", tuple(columns))
+
+
+def _get_mapping_value(field: dict[str, Any], key: str) -> Any:
+    if (value := (field.get("metadata") or {}).get(f"delta.columnMapping.{key}")) is None:
+        raise ValueError(f"its column {field['name']!r} has no delta.columnMapping.{key}")
+    return value
 
 
 def create_simple_actions(protocol: dict[str, Any], metadata: dict[str, Any]) -> list[object]:
-    """Return the actions of a version with the same files, and only types that `deltalake` has."""
+    """Return the actions of a version with the same files, and only types that `deltalake` has.
+
+    Its columns have their physical names.
+    """
+    table_metadata = msgspec.convert(metadata, TableMetadata)
+    physical_names = get_physical_names(table_metadata)
     features = {"v2Checkpoint", "deletionVectors"}.intersection(
         protocol.get("readerFeatures") or ()
     )
@@ -54,8 +104,8 @@ def create_simple_actions(protocol: dict[str, Any], metadata: dict[str, Any]) ->
     fields = {
         "id": metadata["id"],
         "format": {"provider": "parquet", "options": {}},
-        "schemaString": _simplify_schema(msgspec.convert(metadata, TableMetadata)),
-        "partitionColumns": metadata["partitionColumns"],
+        "schemaString": _simplify_schema(table_metadata, physical_names),
+        "partitionColumns": [physical_names[name] for name in table_metadata.partition_columns],
         "configuration": {"delta.dataSkippingNumIndexedCols": "0"},
     }
     return [
@@ -64,16 +114,17 @@ def create_simple_actions(protocol: dict[str, Any], metadata: dict[str, Any]) ->
     ]
 
 
-def _simplify_schema(metadata: TableMetadata) -> str:
+def _simplify_schema(metadata: TableMetadata, new_names: Mapping[str, str]) -> str:
     """Return a schema that `deltalake` opens, with the true type of each partition column.
 
     The files give the other columns' types, so each of those is binary here.
     """
-    fields = []
+    fields: list[object] = []
     for field in json.loads(metadata.schema_string)["fields"]:
         name, type_name = field["name"], "binary"
         if name in metadata.partition_columns:
             type_name = _get_partition_type(name, field["type"])
+        name = new_names.get(name, name)
         fields.append({"name": name, "type": type_name, "nullable": True, "metadata": {}})
     return json.dumps({"type": "struct", "fields": fields})
 
@@ -82,7 +133,7 @@ def _simplify_schema(metadata: TableMetadata) -> str:
 def parse_partition_schema(metadata: TableMetadata) -> pa.Schema:
     from deltalake import Schema
 
-    schema = pa.schema(Schema.from_json(_simplify_schema(metadata)).to_arrow())
+    schema = pa.schema(Schema.from_json(_simplify_schema(metadata, {})).to_arrow())
     return pa.schema(map(schema.field, sorted(metadata.partition_columns)))
 
 

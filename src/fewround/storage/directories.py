@@ -3,7 +3,7 @@
 import os
 import re
 import stat
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -167,6 +167,23 @@ def _has_signature(root_name: str, path: str, signature: Signature) -> bool:
         return False
 
 
+def is_temporary_name(name: str) -> bool:
+    """Return whether a writer keeps an unfinished file or directory under the hidden `name`."""
+    return bool(_TEMPORARY_NAME.fullmatch(name)) and not name.lower().endswith(_CHECKSUM_SUFFIXES)
+
+
+def find_table_format(names: Sequence[str]) -> tuple[str, int] | None:
+    """Return the table format that a path's `names` show, and the depth of that table's root."""
+    for depth, name in enumerate(names[:-1]):
+        if name in _TABLE_MARKERS:
+            return _TABLE_MARKERS[name], depth
+        if _HIVE_TRANSACTION_NAME.fullmatch(name):
+            return "a transactional Hive", depth
+    if names[-2:-1] == ["metadata"] and names[-1].endswith(_ICEBERG_SUFFIXES):
+        return "an Iceberg", len(names) - 2
+    return None
+
+
 def describe_read_error(error: OSError) -> str:
     return f"It cannot be read ({error.strerror or error}). Check its permissions and its volume."
 
@@ -203,10 +220,7 @@ def _list_directory(
     if not hidden:
         return names, hidden, None
     jobs = classify_job_files(Path(directory), names, prefix)
-    temporary = filter(_TEMPORARY_NAME.fullmatch, hidden)
-    jobs.unfinished.update(
-        name for name in temporary if not name.lower().endswith(_CHECKSUM_SUFFIXES)
-    )
+    jobs.unfinished.update(filter(is_temporary_name, hidden))
     hidden -= _find_partitions(Path(directory), hidden - jobs.unfinished, names)
     # `_temp_band=1` stays among the unfinished names, unless a commit knows that column.
     staged = (name for name in jobs.unfinished if list_staged_columns(f"{name}/"))

@@ -1,7 +1,7 @@
 """Hive directories (`region=A/`) as columns."""
 
 import re
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal, InvalidOperation
 from pathlib import PurePosixPath
 from typing import Any
@@ -45,6 +45,22 @@ def parse_partitions(path: str) -> Partitions:
         if values.setdefault(name, value) != value:
             raise ValueError(f"its path gives two values for partition column {name!r}")
     return tuple(sorted(values.items()))
+
+
+def format_value(value: object) -> str | None:
+    """Return a table's partition value as text that `convert_to_type` converts back to `value`."""
+    match value:
+        case None | "" | b"":  # Delta stores null as the empty string
+            return None
+        case bool():
+            return str(value).lower()
+        case bytes():
+            return value.decode()
+        case Decimal():
+            return str(int(value) if value == int(value) else float(value))
+        case datetime() if value.tzinfo:
+            return str(value.astimezone(UTC))
+    return str(value)
 
 
 def list_staged_columns(path: str) -> list[str]:

@@ -89,7 +89,7 @@ def list_version_files(
     for path, live_file in sorted(log.live_files.items()):
         entry, record = find_file(inventory.files, path), records.get(path, ScanRecord(None))
         file = record.file
-        if not (entry and file and (file.partitions, file.size) == live_file):
+        if not (entry and file and (file.partitions, file.size) == live_file[:2]):
             message = (
                 f"Version {log.table.version} lists it, but it is absent or differs. Finish the "
                 "table's copy, or state a version whose files VACUUM has not deleted."

@@ -63,6 +63,7 @@ from fewround.store.records import (
 )
 from fewround.store.refusals import RefusalLog, remove_messages
 from fewround.store.verification import attach_snapshots
+from fewround.uris import parse_location
 
 _LAYOUT_FIELDS = ("name", "worker_count", "replica_count", "worker_local_paths")
 _CACHED_SNAPSHOT_COUNT = 8
@@ -137,6 +138,7 @@ class Repository(JobRepository):
         """Create a dataset. After its first snapshot, its counts and kind of paths are fixed."""
         layout = {name: getattr(creation, name) for name in _LAYOUT_FIELDS}
         existing = self._datasets.get(creation.name)
+        layout |= _describe_shared_layout(creation, existing)
         known = existing or self._datasets.deleted.get(creation.name)
         dataset = replace(known, **layout, is_deleted=False) if known else DatasetRecord(**layout)
         if creation.key_columns is not None or creation.row_identity:
@@ -152,6 +154,12 @@ class Repository(JobRepository):
                 dataset = replace(dataset, key_version=existing.key_version + 1)
         if creation.require_deliveries is not None:
             dataset = replace(dataset, require_deliveries=creation.require_deliveries)
+        if existing and existing.latest_snapshot and bool(existing.shared) != bool(dataset.shared):
+            place = f"in {existing.shared.label}" if existing.shared else "on the workers' disks"
+            raise ConflictError(
+                f"Dataset {creation.name!r} has its files {place}. Choose another name."
+            )
+        layout["shared"] = existing and existing.shared  # a new location needs no new dataset
         if existing and existing.latest_snapshot and replace(existing, **layout) != existing:
             raise ConflictError(
                 f"Dataset {creation.name!r} exists with worker_count={existing.worker_count}, "
@@ -481,6 +489,21 @@ class Repository(JobRepository):
                 content = b"".join(await self._read_log(IDENTITY_PREFIX, name, known + 1, last))
                 self._committed_ids[name] = await asyncio.to_thread(identities.add_packed, content)
             return self._committed_ids[name]
+
+
+def _describe_shared_layout(
+    creation: DatasetCreation, existing: DatasetRecord | None
+) -> dict[str, object]:
+    """A commit in shared storage needs one holder of each file, and no number of workers."""
+    if creation.worker_count is not None:
+        return {"shared": None}
+    shared = replace(
+        (existing and existing.shared) or SharedLocation(),
+        uri=parse_location(creation.location) if creation.location else "",
+        iceberg_table=creation.iceberg_table or "",
+        copy_count=creation.replica_count,
+    )
+    return {"shared": shared, "worker_count": 1, "replica_count": 1}
 
 
 def _create_snapshot(

@@ -83,7 +83,7 @@ class DiskMaintenance:
                 for dataset in datasets
                 for block_id in scanned_ids
                 for file in scanner.find_files(dataset, block_id)
-                if join_path(scanner.data_directory / dataset, file.path).exists()
+                if file.remote or join_path(scanner.data_directory / dataset, file.path).exists()
             }
             if scanner.generation == state[0]:  # otherwise a new block may already have entries
                 self._listed_state = state

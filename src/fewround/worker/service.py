@@ -18,12 +18,13 @@ from fewround.node import configure_allocator, run_node, sleep_before_retry
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS, Task
 from fewround.resources import count_usable_cores, read_memory_limit
+from fewround.shared.scanner import SharedScanner
 from fewround.storage.cache import compute_default_capacity
 from fewround.storage.derived_store import compute_code_version
 from fewround.storage.reader import BlockReader
-from fewround.storage.scanner import Scanner
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 from fewround.tls import create_worker_context
+from fewround.uris import parse_location
 from fewround.worker.attempts import ATTEMPTS_FILE_NAME, TaskAttempts
 from fewround.worker.child import run_child
 from fewround.worker.disk_maintenance import DiskMaintenance
@@ -40,6 +41,7 @@ from fewround.worker.read_timeout import access_state_file
 from fewround.worker.runner import TaskRunner
 from fewround.worker.segment_planner import USAGE_FILE_NAME, SegmentPlanner
 from fewround.worker.session import Session, Worker
+from fewround.worker.shares import ShareService
 from fewround.worker.tasks import TaskService
 
 _MINIMUM_RECONNECT_SECONDS = 0.05
@@ -64,7 +66,12 @@ def run_worker(configuration: WorkerConfiguration) -> None:
     access_state_file(settings.create_store().remove_leftovers)
     gc.freeze()  # a collection in a child would copy the pages that it shares
     children = [fork_child(run_child, settings) for _ in range(core_count if core_count > 1 else 0)]
-    scanner = Scanner(configuration.data_directory, state_directory)
+    scanner = SharedScanner(
+        configuration.data_directory,
+        state_directory,
+        list(map(parse_location, configuration.allowed_locations)),
+        configuration.shared_copy_bytes,
+    )
     first_scans = run_first_scans(scanner)
     run_node(
         configuration.name,
@@ -95,7 +102,7 @@ def _divide_resources(configuration: WorkerConfiguration) -> tuple[int, EngineSe
 
 async def _serve_coordinators(
     configuration: WorkerConfiguration,
-    scanner: Scanner,
+    scanner: SharedScanner,
     settings: EngineSettings,
     children: list[ChildProcess],
     first_scans: Future[None],
@@ -143,6 +150,7 @@ async def _serve_coordinators(
         preparation,
         attempts,
         PauseDetector(),
+        ShareService(scanner, core_count),
         configuration.zone,
     )
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
@@ -159,6 +167,7 @@ async def _serve_coordinators(
     ) as client:
         await asyncio.gather(
             worker.pauses.run_ticks(),
+            worker.shares.run_reports(),
             *(
                 _maintain_connection(client, url.rstrip("/") + CONNECT_PATH, query, worker)
                 for url in configuration.coordinators

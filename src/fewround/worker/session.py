@@ -26,6 +26,8 @@ from fewround.protocol.messages import (
     Heartbeat,
     HeartbeatRequest,
     LeaderState,
+    ListingReply,
+    ListingRequest,
     OwnRanges,
     PreparationRequest,
     Registration,
@@ -34,6 +36,7 @@ from fewround.protocol.messages import (
     RowRange,
     Scan,
     ScanReply,
+    ShareUpdate,
     Task,
     TaskFailure,
     TaskRequest,
@@ -42,6 +45,7 @@ from fewround.protocol.messages import (
     decode_worker_message,
 )
 from fewround.protocol.packing import RangeUnpacker
+from fewround.protocol.shares import Failure
 from fewround.store.revision_file import RevisionFile
 from fewround.worker.attempts import TaskAttempts
 from fewround.worker.engine import Engine, describe_error
@@ -49,6 +53,7 @@ from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.inventories import InventoryService
 from fewround.worker.pauses import PauseDetector
 from fewround.worker.preparation import Preparation
+from fewround.worker.shares import ShareService
 from fewround.worker.tasks import TaskService
 
 # It covers a coordinator's restart. A worker without a leader for longer may have missed writes.
@@ -69,6 +74,7 @@ class Worker:
     preparation: Preparation
     attempts: TaskAttempts
     pauses: PauseDetector
+    shares: ShareService
     zone: str | None = None
     leader_session: "Session | None" = None
 
@@ -126,6 +132,10 @@ class Session:
                 self._record_leader_state(message)
             case PreparationRequest():
                 worker.preparation.record_request(message)
+            case ListingRequest():
+                self._start_request(("listing", message.request_id), self._run_listing(message))
+            case ShareUpdate():
+                worker.shares.apply_update(message, self._send_message)
             case HeartbeatRequest(sent_at):
                 await self._send_heartbeat(sent_at)
             case RegistrationRequest():
@@ -138,6 +148,9 @@ class Session:
                         worker.tasks.segments.cache_row_count,
                         bool(worker.leader_session and worker.leader_session.has_recent_contact),
                         worker.zone,
+                        worker.shares.core_count,
+                        worker.shares.scanner.storage.allowed_locations,
+                        worker.shares.scanner.list_shared_datasets(),
                     )
                 )
                 self._contact_at = time.monotonic()
@@ -190,6 +203,9 @@ class Session:
     async def _run_scan(self, scan: Scan) -> None:
         reply = await self._worker.inventories.answer_scan(scan)
         await self._send_message(self._deltas.pack_reply(reply))
+
+    async def _run_listing(self, request: ListingRequest) -> None:
+        await self._send_message(await self._worker.shares.answer_listing(request))
 
     async def _follow_own_ranges(self) -> None:
         preparation = self._worker.preparation
@@ -249,6 +265,9 @@ def encode_message(message: WorkerMessage) -> bytes:
             message = _replace_inventory(
                 message, f"{problem} Compact the dataset into fewer files."
             )
+        case ListingReply():
+            failure = Failure("unsupported", f"{problem} Compact the table into fewer files.")
+            message = replace(message, listing=None, failure=failure)
         case Registration():
             message = replace(message, cached_block_ids=())
     return encode_value(message)

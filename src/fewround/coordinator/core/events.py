@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
@@ -10,7 +10,7 @@ from fewround.coordinator.core.parts import Part
 from fewround.errors import Reason
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.block_table import PackedBlocks
-from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.protocol.datasets import Inventory, RowRange, Snapshot
 from fewround.protocol.messages import (
     Cancellation,
     Contribution,
@@ -75,6 +75,13 @@ class LatestCommit:
         return self._is_holder[worker]
 
 
+class UnreachableRows(NamedTuple):
+    """Why no worker has some rows of a shared location."""
+
+    reason: Reason | None  # None while workers load them, which is no delay
+    is_final: bool = False
+
+
 class JobOpened(Struct, frozen=True, kw_only=True):
     job_id: str
     snapshot: Snapshot
@@ -90,6 +97,8 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     # True for the exchange of a commit. `snapshot` has only the blocks to read, and a scan has
     # just found their holders.
     is_commit: bool = False
+    # In shared storage, it explains rows without a holder, or returns None if it knows no cause.
+    explain_rows: Callable[[Sequence[RowRange]], UnreachableRows | None] | None = None
     is_scanned: bool = False  # a commit's scan has just ended, so the job needs none
     scanned_workers: frozenset[str] | None = None  # by the check before its acceptance, if any
 

@@ -126,8 +126,8 @@ class JobRun:
         if self.exchange:
             instructions += self.exchange.check_timeouts(busy_workers)
         was_delayed = self.delay_reason is not None  # False if a delay begins within this tick
-        self._update_delay_reason()
         self._is_delay_over = False
+        self._update_delay_reason()
         if self.delay_reason:
             self._delayed_seconds += elapsed_seconds if was_delayed else 0.0
             if self.exchange and self.job.get_latest_commit:
@@ -135,7 +135,7 @@ class JobRun:
                     self.exchange.unreachable, self.job.get_latest_commit()
                 )
                 self._removed_block_ids = self._removal_check.find_lost_blocks()
-            self._is_delay_over = (
+            self._is_delay_over |= (
                 self._delayed_seconds > self.job.delay_timeout or self._has_commit_lost_rows()
             )
             scanned_at = max(self._opened_at, self._locations.rescanned_at)
@@ -224,7 +224,7 @@ class JobRun:
 
         Outstanding tasks get `SILENT_SECONDS` to report more unreadable files.
         """
-        if not (self.job.is_commit and self.exchange):
+        if not (self.job.is_commit and self.exchange) or self.job.explain_rows:
             return False
         if self.exchange.outstanding and self._delayed_seconds < SILENT_SECONDS:
             return False
@@ -247,7 +247,11 @@ class JobRun:
 
     def _update_delay_reason(self) -> None:
         if self.exchange and self.exchange.unreachable and not self._is_waiting_for_scans():
-            if self.exchange.unreachable is not self._described_ranges:
+            explain_rows = self.job.explain_rows
+            if explained := explain_rows and explain_rows(self.exchange.unreachable):
+                self.delay_reason, self._described_ranges = explained.reason, None
+                self._is_delay_over = explained.is_final
+            elif self.exchange.unreachable is not self._described_ranges:
                 self._described_ranges = self.exchange.unreachable
                 self.delay_reason = describe_unreachable_rows(
                     self.job.snapshot,

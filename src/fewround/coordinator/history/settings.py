@@ -19,6 +19,12 @@ def alter_dataset(dataset: DatasetRecord, alteration: DatasetAlteration) -> Data
         raise ApiError("invalid_request", "A key is the row identity, so omit --row-identity.")
     if settings.keys() & {"key_columns", "row_identity"}:
         settings = {"key_columns": (), "row_identity": None} | settings
+    if dataset.shared:
+        if "worker_count" in settings:
+            message = "Every worker that may read a shared location takes a share. Omit --workers."
+            raise ApiError("invalid_request", message)
+        copy_count = settings.pop("replica_count", dataset.shared.copy_count)
+        settings["shared"] = replace(dataset.shared, copy_count=copy_count)
     altered = replace(dataset, **settings)
     if altered == dataset:
         return dataset

@@ -1,0 +1,193 @@
+"""The listing of an Iceberg table's snapshot. Only a worker that lists one imports pyiceberg."""
+
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from typing import Any
+
+import pyarrow as pa
+from pyiceberg.io.pyarrow import schema_to_pyarrow
+from pyiceberg.schema import Schema
+from pyiceberg.table.metadata import TableMetadata
+from pyiceberg.table.refs import SnapshotRefType
+from pyiceberg.table.snapshots import Snapshot
+from pyiceberg.transforms import IdentityTransform
+from pyiceberg.types import NestedField
+
+from fewround.columns.definitions import describe_field
+from fewround.errors import abbreviate_names
+from fewround.locations.objects import StorageError
+from fewround.locations.storage import Storage
+from fewround.protocol.shares import Listing, ListingQuery, pack_sources
+from fewround.protocol.sources import Source, TableColumn, TableSchema, TableVersion
+from fewround.shared.iceberg_io import MetadataLoader
+from fewround.shared.iceberg_manifests import ManifestReader, match_deletes
+from fewround.storage.partitions import format_value
+from fewround.uris import normalize_uri
+
+
+class IcebergTableReader:
+    def __init__(self, storage: Storage) -> None:
+        self._storage = storage
+        self._loader, self._manifests = MetadataLoader(storage), ManifestReader(storage)
+        self._metadata: tuple[object, TableMetadata] | None = None  # with its file's version
+        self._files: tuple[object, tuple[str, bytes]] | None = None  # with what they depend on
+
+    def list_files(self, query: ListingQuery) -> Listing:
+        metadata = self._load_metadata(query)
+        snapshot, iceberg_schema = _select_snapshot(metadata, query.version)
+        schema = _convert_schema(metadata, iceberg_schema)
+        inputs = schema, metadata.location, snapshot and snapshot.manifest_list
+        if self._files is None or self._files[0] != inputs:
+            sources = (
+                self._list_sources(metadata, snapshot, iceberg_schema, schema) if snapshot else []
+            )
+            self._files = inputs, pack_sources(sources)
+        table = TableVersion(schema.table_id, 0)
+        if snapshot:
+            table = TableVersion(schema.table_id, snapshot.snapshot_id, *_get_order(snapshot))
+        return Listing(
+            format="iceberg",
+            digest=self._files[1][0],
+            sources=self._files[1][1],
+            schema=schema,
+            table=table,
+            rollback_cause=_find_rollback(metadata, snapshot, query.committed),
+        )
+
+    def _load_metadata(self, query: ListingQuery) -> TableMetadata:
+        if query.iceberg_table:
+            return self._loader.load_table(query.iceberg_table)[1]
+        info = self._storage.get_info(query.uri)
+        if self._metadata is None or self._metadata[0] != info:
+            self._metadata = info, self._loader.load_file(query.uri)
+        return self._metadata[1]
+
+    def _list_sources(
+        self,
+        metadata: TableMetadata,
+        snapshot: Snapshot,
+        iceberg_schema: Schema,
+        schema: TableSchema,
+    ) -> list[Source]:
+        entries = self._manifests.list_entries(schema.table_id, snapshot.manifest_list)
+        fields = {field.field_id: field for field in iceberg_schema.fields}
+        identities = {  # by spec, the column of each value that a file need not store
+            spec_id: {
+                index: fields[item.source_id]
+                for index, item in enumerate(spec.fields)
+                if isinstance(item.transform, IdentityTransform) and item.source_id in fields
+            }
+            for spec_id, spec in metadata.specs().items()
+        }
+        root, schema_key, sources = "", schema.compute_key(), dict[str, Source]()
+        with suppress(ValueError):
+            root = f"{normalize_uri(metadata.location)}/"
+        partitions: dict[object, tuple[tuple[str, str | None], ...]] = {}
+        for entry, deletions in match_deletes(entries, self._storage):
+            uri, (spec_id, values) = self._storage.check_uri(entry.path), entry.partition
+            if entry.partition not in partitions:
+                partitions[entry.partition] = _format_partitions(identities[spec_id], values)
+            path_start = len(root) if root and uri.startswith(root) else 0
+            if uri in sources:
+                raise StorageError("invalid", f"The table lists {uri} twice. Rewrite that file.")
+            sources[uri] = Source(
+                uri,
+                path_start,
+                entry.size,
+                schema_key=schema_key,
+                partitions=partitions[entry.partition],
+                deletions=deletions,
+                stored_row_count=entry.row_count,
+            )
+        return list(sources.values())
+
+
+def _select_snapshot(
+    metadata: TableMetadata, version: int | str | None
+) -> tuple[Snapshot | None, Schema]:
+    """A branch has the table's current schema. A snapshot or a tag has the one of its time."""
+    if version is None:
+        return metadata.current_snapshot(), metadata.schema()
+    reference = metadata.refs.get(str(version))
+    snapshot = metadata.snapshot_by_id(version) if isinstance(version, int) else None
+    if snapshot is None and reference:
+        snapshot = metadata.snapshot_by_id(reference.snapshot_id)
+        if snapshot and reference.snapshot_ref_type == SnapshotRefType.BRANCH:
+            return snapshot, metadata.schema()
+    if snapshot is None:
+        raise StorageError(
+            "missing",
+            f"The Iceberg table has no snapshot, tag or branch {version}, or it has expired. Its "
+            f"tags and branches are: {abbreviate_names(sorted(metadata.refs)) or 'none'}.",
+        )
+    schema = None if snapshot.schema_id is None else metadata.schema_by_id(snapshot.schema_id)
+    return snapshot, schema or metadata.schema()
+
+
+def _convert_schema(metadata: TableMetadata, schema: Schema) -> TableSchema:
+    mapping = metadata.name_mapping()
+    names = {item.field_id: tuple(item.names) for item in (mapping.root if mapping else ())}
+    columns = []
+    for field in schema.fields:
+        definition = describe_field(pa.field(field.name, _get_arrow_type(field)))
+        columns.append(
+            TableColumn(
+                field.name,
+                field.field_id,
+                names.get(field.field_id, ()),
+                definition.type if definition else None,
+                _format_value(field, field.initial_default),
+            )
+        )
+    return TableSchema(str(metadata.table_uuid), "iceberg", tuple(columns))
+
+
+def _get_arrow_type(field: NestedField) -> pa.DataType:
+    return schema_to_pyarrow(field.field_type) if field.field_type.is_primitive else pa.struct([])
+
+
+def _format_partitions(
+    fields: Mapping[int, NestedField], values: tuple[Any, ...]
+) -> tuple[tuple[str, str | None], ...]:
+    texts = {field.name: _format_value(field, values[index]) for index, field in fields.items()}
+    return tuple(sorted(texts.items()))
+
+
+def _format_value(field: NestedField, value: object) -> str | None:
+    """Unlike Delta, Iceberg keeps empty text, and stores a time as a number."""
+    if isinstance(value, bytes):
+        return value.decode(errors="backslashreplace")
+    if value is None or isinstance(value, str):
+        return value
+    arrow_type = _get_arrow_type(field)
+    if pa.types.is_temporal(arrow_type):
+        value = pa.scalar(value, arrow_type).as_py()
+    return format_value(value)
+
+
+def _get_order(snapshot: Snapshot) -> tuple[int, int]:
+    return snapshot.sequence_number or 0, snapshot.timestamp_ms
+
+
+def _find_rollback(
+    metadata: TableMetadata, snapshot: Snapshot | None, committed: TableVersion | None
+) -> str:
+    if not (committed and committed.version) or committed.table_id != str(metadata.table_uuid):
+        return ""  # the leader compares the ids
+    snapshots = {item.snapshot_id: item for item in metadata.snapshots}
+    ancestors = list(_iterate_ancestors(snapshots, snapshot))
+    if any(committed.version in (item.snapshot_id, item.parent_snapshot_id) for item in ancestors):
+        return ""
+    # An expiry has cut the ancestry. All that remains of it must follow the committed snapshot.
+    if ancestors and _get_order(ancestors[-1]) > (committed.sequence, committed.checksum or 0):
+        return ""
+    version = f"Snapshot {snapshot.snapshot_id}" if snapshot else "The empty table"
+    return f"{version} does not descend from the committed snapshot {committed.version}"
+
+
+def _iterate_ancestors(
+    snapshots: dict[int, Snapshot], snapshot: Snapshot | None
+) -> Iterable[Snapshot]:
+    while snapshot:
+        yield snapshot
+        snapshot = snapshots.pop(snapshot.parent_snapshot_id or -1, None)

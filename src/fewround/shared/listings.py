@@ -1,0 +1,106 @@
+"""Lists a shared location in whichever format it has."""
+
+import threading
+from collections import defaultdict
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from fewround.locations.objects import StorageError
+from fewround.locations.storage import Storage
+from fewround.protocol.shares import Listing, ListingQuery
+from fewround.shared.delta_tables import DeltaTableReader
+from fewround.shared.plain_files import list_plain_files
+from fewround.storage.directories import find_table_format
+
+if TYPE_CHECKING:
+    from fewround.shared.iceberg_tables import IcebergTableReader
+
+_METADATA_SUFFIXES = (".metadata.json", ".metadata.json.gz")
+_VERSION_HINT_PATH = "metadata/version-hint.text"
+_PARENT_MARKERS = ("_delta_log", ".hoodie", "_spark_metadata", "metadata")
+
+
+class Lister:
+    """Thread-safe. It keeps each dataset's metadata, so that a listing reads only what is new."""
+
+    def __init__(self, storage: Storage, directory: Path) -> None:
+        self._storage, self._directory = storage, directory
+        self._locks = defaultdict[str, threading.Lock](threading.Lock)
+        self._delta_readers: dict[str, tuple[str, DeltaTableReader]] = {}  # with the URI
+        self._iceberg_readers: dict[str, IcebergTableReader] = {}
+
+    def list_location(self, dataset: str, query: ListingQuery) -> Listing:
+        """Raise `StorageError` if the location cannot be read, or has an unsupported feature."""
+        with self._locks[dataset]:
+            if query.iceberg_table or query.uri.endswith(_METADATA_SUFFIXES):
+                return self._get_iceberg_reader(dataset).list_files(query)
+            uri = self._storage.check_uri(query.uri)
+            if listing := self._get_delta_reader(dataset, uri).list_files(query):
+                return listing
+            if metadata_uri := self._find_hinted_metadata(uri):
+                hinted = ListingQuery(metadata_uri, "", query.version, query.committed)
+                return self._get_iceberg_reader(dataset).list_files(hinted)
+            listing = list_plain_files(uri, self._storage.list_objects(uri))
+            self._check_parents(uri)
+            return listing
+
+    def _get_delta_reader(self, dataset: str, uri: str) -> DeltaTableReader:
+        if dataset not in self._delta_readers or self._delta_readers[dataset][0] != uri:
+            reader = DeltaTableReader(self._storage, uri, self._directory / dataset / "table")
+            self._delta_readers[dataset] = uri, reader
+        return self._delta_readers[dataset][1]
+
+    def _get_iceberg_reader(self, dataset: str) -> "IcebergTableReader":
+        try:
+            from fewround.shared.iceberg_tables import IcebergTableReader
+        except ImportError:
+            message = (
+                "The package pyiceberg is not installed. Run `pip install 'fewround[iceberg]'`."
+            )
+            raise StorageError("unsupported", message) from None
+        if dataset not in self._iceberg_readers:
+            self._iceberg_readers[dataset] = IcebergTableReader(self._storage)
+        return self._iceberg_readers[dataset]
+
+    def _find_hinted_metadata(self, uri: str) -> str | None:
+        """Return the current metadata file of an Iceberg table that has no catalog."""
+        names = [
+            info.uri.removeprefix(f"{uri}/")
+            for info in self._storage.list_objects(f"{uri}/metadata")
+        ]
+        if _VERSION_HINT_PATH not in names:
+            return None
+        hint = self._storage.read_bytes(f"{uri}/{_VERSION_HINT_PATH}").decode(errors="replace")
+        hint = hint.strip()
+
+        def find_file(stem: str) -> str | None:
+            suffixes = ("", ".gz.metadata.json", *_METADATA_SUFFIXES)
+            candidates = (f"metadata/{stem}{suffix}" for suffix in suffixes)
+            return next((f"{uri}/{name}" for name in candidates if name in names), None)
+
+        if hint.isdecimal():
+            version = int(hint)
+            while find_file(f"v{version + 1}"):  # a writer updates the hint after its commit
+                version += 1
+            hint = f"v{version}" if find_file(f"v{version}") else hint
+        if found := find_file(hint):
+            return found
+        raise StorageError("missing", f"{uri}/{_VERSION_HINT_PATH} names no metadata file.")
+
+    def _check_parents(self, uri: str) -> None:
+        """Refuse a directory inside a table, as far as the allowed locations show it."""
+        parent = uri
+        while (parent := parent.rpartition("/")[0]).count("/") >= 2:
+            for marker in _PARENT_MARKERS:
+                try:
+                    first = next(self._storage.list_objects(f"{parent}/{marker}"), None)
+                except StorageError as error:
+                    if error.cause in ("forbidden", "denied", "invalid"):
+                        continue
+                    raise
+                if first and (found := find_table_format(first.uri[len(parent) + 1 :].split("/"))):
+                    raise StorageError(
+                        "unsupported",
+                        f"{uri} is part of {found[0]} table in {parent}, whose files include "
+                        "deleted or uncommitted rows. Make the whole table the dataset's location.",
+                    )

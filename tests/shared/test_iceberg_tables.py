@@ -1,0 +1,226 @@
+"""An Iceberg table gives the rows that pyiceberg reads."""
+
+import gzip
+import json
+import subprocess
+import sys
+
+import pyarrow as pa
+import pytest
+from pyiceberg.manifest import DataFileContent, FileFormat
+from pyiceberg.types import LongType
+
+from fewround import RefusalError
+from tests.support.shared_clusters import (
+    FORMULA,
+    check_fit,
+    create_rows,
+    encode_parquet,
+    erase_workers,
+    get_obstacle,
+)
+from tests.support.table_writers import (
+    add_delete_file,
+    add_deletion_vector,
+    add_position_deletes,
+    list_data_files,
+)
+
+
+@pytest.fixture
+def table(cluster, catalog, name):
+    """Two files, in a dataset without a commit."""
+    table = catalog.create_table(f"motor.{name}", create_rows(0).schema)
+    for month in range(2):
+        table.append(create_rows(month))
+    cluster.run_command("dataset", "create", name, "--iceberg", f"lake:motor.{name}")
+    return table
+
+
+def commit_and_check(cluster, name, table, formula=FORMULA, **options):
+    outcome = cluster.client.commit_dataset(name, **options)
+    assert list(outcome["table_versions"].values()) == [table.current_snapshot().snapshot_id]
+    check_fit(cluster, name, rows := table.scan().to_arrow(), formula)
+    return rows
+
+
+def test_snapshots_tags_and_branches_are_committed(cluster, name, table):
+    first_id, first_rows = table.current_snapshot().snapshot_id, table.scan().to_arrow()
+    table.manage_snapshots().create_tag(first_id, "audit").create_branch(first_id, "trial").commit()
+    table.append(create_rows(7), branch="trial")
+    table.append(create_rows(2))
+    cluster.run_command("dataset", "commit", name, "--table-version", "audit", "--name", "audit")
+    with pytest.raises(RefusalError, match="not committed"):
+        check_fit(cluster, name, first_rows)
+    table.delete("age = 3")
+    commit_and_check(cluster, name, table)
+    check_fit(cluster, name, first_rows, snapshot="audit")
+    for version in (first_id, "trial"):
+        assert get_obstacle(cluster, name, table_versions=version)[0] == "table_conflict"
+    code, message = get_obstacle(cluster, name, table_versions="absent")
+    assert code == "missing_blocks" and "audit, main, trial" in message
+    cluster.client.commit_dataset(name, table_versions="trial", allow_rollback=True)
+    check_fit(cluster, name, pa.concat_tables([first_rows, create_rows(7)]), snapshot="latest")
+    cluster.run_command("dataset", "commit", name, "--table-version", first_id, "--allow-rollback")
+    check_fit(cluster, name, first_rows, snapshot="latest")
+
+
+def test_an_expired_committed_snapshot_needs_no_statement(cluster, name, table):
+    commit_and_check(cluster, name, table)
+    for month in (2, 3):
+        table.append(create_rows(month))
+    expired_ids = [snapshot.snapshot_id for snapshot in table.snapshots()[:-1]]
+    table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
+    commit_and_check(cluster, name, table)
+
+
+def test_columns_are_matched_by_field_id(cluster, store, name, table):
+    first_rows = commit_and_check(cluster, name, table, delivery_name="first")
+    store.proxy.reset()
+    table.update_schema().rename_column("age", "old_age").commit()
+    table.update_schema().rename_column("policy_id", "age").delete_column("month").commit()
+    table.update_schema().add_column("month", LongType()).commit()
+    commit_and_check(cluster, name, table, f"{FORMULA} + old_age")
+    assert store.proxy.count_bytes(".parquet") == 0
+    rows = create_rows(5).rename_columns({"age": "old_age", "policy_id": "age"})
+    table.append(rows)
+    cluster.client.commit_dataset(name)
+    check_fit(cluster, name, rows, where="notnull(month)")  # the dropped column's values are gone
+    check_fit(cluster, name, first_rows, snapshot="first")
+
+
+def test_partitioning_can_change(cluster, name, table):
+    table.update_spec().add_identity("month").commit()
+    table.append(create_rows(2))
+    table.update_spec().remove_field("month").add_identity("region").commit()
+    table.append(create_rows(3))
+    commit_and_check(cluster, name, table, f"{FORMULA} + C(month)")
+
+
+def test_imported_files_use_the_name_mapping_and_their_partition(cluster, store, name, table):
+    table.update_spec().add_identity("month").commit()
+    uri, rows = f"s3://lake/imported/{name}.parquet", create_rows(2)
+    store.write_object(uri, encode_parquet(rows))
+    table.add_files([uri])
+    table.update_schema().rename_column("age", "years").commit()
+    commit_and_check(cluster, name, table, "claims ~ years + C(month)")
+
+
+def test_position_deletes_apply_to_their_files(cluster, store, name, table):
+    first, second = list_data_files(table)
+    add_position_deletes(store, table, {first: range(0, 4000, 3), second: [0, 5, 3999]})
+    first_rows = commit_and_check(cluster, name, table, delivery_name="first")
+    assert len(first_rows) == 8000 - 1334 - 3
+    add_position_deletes(store, table, {first: range(100)}, has_bounds=False)
+    add_position_deletes(store, table, {second: range(1000)})
+    table.append(create_rows(2))
+    commit_and_check(cluster, name, table)
+    erase_workers(cluster)
+    check_fit(cluster, name, first_rows, snapshot="first")
+
+
+def test_a_deletion_vector_replaces_position_deletes(cluster, store, name, table):
+    table.overwrite(rows := create_rows(0))
+    [file] = list_data_files(table)
+    add_position_deletes(store, table, {file: [0, 1]})
+    add_deletion_vector(store, table, file, range(500))
+    cluster.client.commit_dataset(name)
+    check_fit(cluster, name, rows[500:])
+
+
+@pytest.mark.parametrize(
+    ("fields", "text"),
+    [
+        ({"content": DataFileContent.EQUALITY_DELETES, "equality_ids": [1]}, "equality deletes"),
+        ({"file_format": FileFormat.AVRO}, "AVRO delete files"),
+        ({"content": DataFileContent.DATA, "file_format": FileFormat.ORC}, "ORC data files"),
+        ({"key_metadata": b"key"}, "encryption"),
+    ],
+)
+def test_other_features_are_refused_by_name(cluster, store, name, table, fields, text):
+    snapshot_id = table.current_snapshot().snapshot_id
+    add_delete_file(store, table, list_data_files(table)[0], b"content", record_count=1, **fields)
+    code, message = get_obstacle(cluster, name)
+    assert code == "unsupported_table" and text in message
+    assert cluster.client.commit_dataset(name, table_versions=snapshot_id)["row_count"] == 8000
+
+
+@pytest.mark.parametrize("uri", ["s3://private/a", "s3://lake/../private/a", "/etc/hostname"])
+@pytest.mark.parametrize("content", [DataFileContent.DATA, DataFileContent.POSITION_DELETES])
+def test_a_file_outside_the_allowed_locations_is_refused(cluster, store, name, table, uri, content):
+    file = list_data_files(table)[0]
+    add_delete_file(store, table, file, b"", record_count=1, file_path=uri, content=content)
+    assert get_obstacle(cluster, name)[0] == "forbidden_location"
+    assert not store.proxy.count_bytes("/private/")
+
+
+def test_a_tables_properties_do_not_change_how_it_is_read(cluster, store, name, table):
+    rows, metadata = table.scan().to_arrow(), json.loads(store.read_object(table.metadata_location))
+    metadata["properties"] |= {"py-io-impl": "builtins.int", "s3.endpoint": store.endpoint}
+    store.write_object(table.metadata_location, json.dumps(metadata).encode())
+    cluster.client.commit_dataset(name)
+    check_fit(cluster, name, rows)
+    assert store.proxy.count_bytes(".avro")
+
+
+def test_metadata_outside_the_allowed_locations_is_refused(cluster, store, catalog, name):
+    catalog.create_table(f"motor.{name}", create_rows(0).schema, f"s3://private/{name}")
+    cluster.client.create_dataset(name, iceberg=f"lake:motor.{name}")
+    assert get_obstacle(cluster, name)[0] == "forbidden_location"
+    assert not store.proxy.count_bytes("/private/")
+
+
+@pytest.mark.parametrize(
+    ("table_name", "code"),
+    [("lake:motor.absent", "missing_blocks"), ("a:b.c", "unsupported_table")],
+)
+def test_an_unknown_table_or_catalog_is_named(cluster, name, table_name, code):
+    cluster.client.create_dataset(name, iceberg=table_name)
+    assert get_obstacle(cluster, name)[0] == code
+
+
+def test_a_truncated_manifest_is_refused(cluster, store, name, table):
+    uri = table.current_snapshot().manifests(table.io)[0].manifest_path
+    content = store.read_object(uri)
+    store.write_object(uri, content[:-20])
+    code, message = get_obstacle(cluster, name)
+    assert code == "unreadable_files" and uri in message
+    store.write_object(uri, content)
+    commit_and_check(cluster, name, table)
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_a_metadata_file_or_a_version_hint_needs_no_catalog(
+    cluster, store, catalog, name, location, format_version
+):
+    properties = {"format-version": str(format_version)}
+    table = catalog.create_table(
+        f"motor.{name}", create_rows(0).schema, location, properties=properties
+    )
+    table.append(create_rows(0))
+    cluster.run_command("dataset", "create", name, "--location", table.metadata_location)
+    commit_and_check(cluster, name, table)
+    table.append(create_rows(1))
+    content = gzip.compress(store.read_object(table.metadata_location))
+    store.write_object(f"{location}/metadata/v1.metadata.json", b"superseded")
+    store.write_object(f"{location}/metadata/v2.gz.metadata.json", content)
+    store.write_object(f"{location}/metadata/version-hint.text", b"1\n")
+    cluster.client.create_dataset(name, location=location)
+    commit_and_check(cluster, name, table)
+
+
+def test_an_unknown_type_is_refused_by_name(cluster, store, name, table):
+    metadata = json.loads(store.read_object(table.metadata_location))
+    metadata["schemas"][0]["fields"][0]["type"] = "future_type"
+    store.write_object(table.metadata_location, json.dumps(metadata).encode())
+    code, message = get_obstacle(cluster, name)
+    assert code == "unsupported_table" and "future_type" in message
+
+
+def test_no_node_imports_a_storage_library_at_its_start():
+    modules = "fewround.worker.service, fewround.coordinator.server, fewround.cli.fit_command"
+    script = f"import sys, {modules}; print(*sys.modules)"
+    names = subprocess.run(
+        [sys.executable, "-c", script], capture_output=True, text=True, check=True
+    )
+    assert {"pyiceberg", "botocore", "deltalake", "pyroaring"}.isdisjoint(names.stdout.split())

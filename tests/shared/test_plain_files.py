@@ -1,0 +1,162 @@
+"""Parquet files in S3 and on a shared file system follow the rules of a scan and of deliveries."""
+
+import pyarrow as pa
+import pytest
+
+from fewround import ClientError, DeliveryWriter, RefusalError
+from tests.support.shared_clusters import (
+    FORMULA,
+    check_fit,
+    create_rows,
+    encode_parquet,
+    erase_workers,
+    get_obstacle,
+)
+
+
+def write_month(store, location, month, seed=0):
+    rows = create_rows(month, seed=seed)
+    store.write_object(
+        f"{location}/month={month}/part-0.parquet", encode_parquet(rows.drop("month"))
+    )
+    return rows
+
+
+def test_appends_are_committed_and_each_file_is_read_once(cluster, store, name, location):
+    months = [write_month(store, location, month) for month in range(6)]
+    store.write_object(f"{location}/_SUCCESS", b"")
+    cluster.run_command("dataset", "create", name, "--location", location)
+    cluster.run_command("dataset", "commit", name, "--name", "first")
+    check_fit(cluster, name, pa.concat_tables(months), f"{FORMULA} + month")
+    months.append(write_month(store, location, 6))
+    with pytest.raises(RefusalError, match=r"not committed: month=6/part-0\.parquet"):
+        check_fit(cluster, name, pa.concat_tables(months))
+    outcome = cluster.client.commit_dataset(name)
+    assert [change["path"] for change in outcome["changes"]] == ["month=6/part-0.parquet"]
+    check_fit(cluster, name, pa.concat_tables(months))
+    check_fit(cluster, name, pa.concat_tables(months[:6]), snapshot="first")
+    assert f"in {location}, 3 members" in cluster.run_command("dataset", "show", name).stdout
+    if location.startswith("s3:"):
+        file_bytes = sum(store.list_sizes(location).values())
+        assert store.proxy.count_bytes(".parquet") == file_bytes
+
+
+def test_a_correction_needs_a_statement(cluster, store, name, location):
+    first, _ = (write_month(store, location, month) for month in range(2))
+    cluster.client.create_dataset(name, location=location)
+    cluster.client.commit_dataset(name)
+    corrected = write_month(store, location, 1, seed=1)
+    assert get_obstacle(cluster, name)[0] == "ambiguous_changes"
+    cluster.client.commit_dataset(name, remove="month=1/*", expect_rows=8000)
+    check_fit(cluster, name, pa.concat_tables([first, corrected]))
+    cluster.client.commit_dataset(name, remove="month=1/*", expect_rows=4000)
+    check_fit(cluster, name, first)  # the removed file is still there, and is no forgotten commit
+
+
+def test_a_file_that_is_uploaded_again_keeps_its_block(cluster, store, name, root):
+    location = f"file://{root}/mount/{name}"
+    rows = write_month(store, location, 0)
+    cluster.client.create_dataset(name, location=location)
+    snapshot = cluster.client.commit_dataset(name)["snapshot"]
+    write_month(store, location, 0)
+    assert cluster.client.commit_dataset(name)["snapshot"] == snapshot
+    check_fit(cluster, name, rows)
+
+
+def test_deliveries_keep_earlier_snapshots_through_retained_files(cluster, name, root):
+    directory, nights = root / "mount" / name, [create_rows(0), create_rows(0, seed=1)]
+    cluster.client.create_dataset(name, location=f"file://{directory}", require_deliveries=True)
+    for night, previous, rows in zip(["one", "two"], [None, "one"], nights, strict=True):
+        with DeliveryWriter(directory, name, night, previous=previous) as writer:
+            writer.remove_files("*", missing_ok=True)
+            writer.write_table(rows, "region_group=1")
+        (directory / "stray.parquet").write_bytes(b"not Parquet")
+        cluster.client.commit_dataset(name, delivery=writer.path)
+        (directory / "stray.parquet").unlink()
+    assert get_obstacle(cluster, name)[0] == "delivery_required"
+    erase_workers(cluster)
+    check_fit(cluster, name, nights[1])
+    check_fit(cluster, name, nights[0], snapshot="one")
+    cluster.run_command("dataset", "revert", name, "two")
+    erase_workers(cluster)
+    check_fit(cluster, name, nights[0])
+
+
+@pytest.mark.parametrize("bucket", ["lake", "versioned"])
+def test_an_overwritten_object_is_never_mixed_into_its_snapshot(cluster, store, name, bucket):
+    uri, rows = f"s3://{bucket}/{name}/part-0.parquet", create_rows(0)
+    other = rows.set_column(5, "claims", rows["claims"].take(list(range(3999, -1, -1))))
+    contents = [encode_parquet(x, compression="none", use_dictionary=False) for x in (rows, other)]
+    assert len(contents[0]) == len(contents[1])
+    store.write_object(uri, contents[0])
+    cluster.client.create_dataset(name, location=f"s3://{bucket}/{name}")
+    cluster.client.commit_dataset(name)
+    store.write_object(uri, contents[1])
+    erase_workers(cluster)
+    if bucket == "lake":
+        with pytest.raises(RefusalError, match="was overwritten") as refusal:
+            check_fit(cluster, name, rows, snapshot="latest")
+        assert refusal.value.reason.code == "unreadable_block"
+        store.write_object(uri, contents[0])
+    check_fit(cluster, name, rows, snapshot="latest")
+
+
+@pytest.mark.parametrize(
+    ("path", "code", "text"),
+    [
+        ("_temporary/0/part-1.parquet", "unfinished_delivery", "_temporary"),
+        ("notes.txt", "unreadable_files", "not an unencrypted Parquet file"),
+        ("_committed_123", "unreadable_files", "Databricks"),
+        ("old/_delta_log/00000000000000000000.json", "unsupported_table", "a Delta table"),
+        (".hoodie/hoodie.properties", "unsupported_table", "a Hudi table"),
+        ("metadata/00001-a.metadata.json", "unsupported_table", "an Iceberg table"),
+    ],
+)
+def test_other_objects_are_refused_by_name(cluster, store, name, location, path, code, text):
+    rows = write_month(store, location, 0)
+    store.write_object(f"{location}/{path}", b"some other content")
+    cluster.client.create_dataset(name, location=location)
+    obstacle = get_obstacle(cluster, name)
+    assert obstacle[0] == code and text in obstacle[1]
+    store.delete_object(f"{location}/{path}")
+    assert cluster.client.commit_dataset(name)["row_count"] == len(rows)
+
+
+def test_a_directory_inside_a_table_is_refused(cluster, store, name, location):
+    write_month(store, location, 0)
+    store.write_object(f"{location}/_delta_log/00000000000000000000.json", b"{}")
+    cluster.client.create_dataset(name, location=f"{location}/month=0")
+    code, message = get_obstacle(cluster, name)
+    assert code == "unsupported_table" and f"part of a Delta table in {location}" in message
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"location": "s3://lake/a", "worker_count": 2},
+        {"location": "s3://lake/a", "iceberg": "lake:motor.a"},
+        {"location": "https://lake/a"},
+        {"location": "s3://key:secret@lake/a"},
+        {"location": "s3://lake/a?secret_key=secret"},
+        {"location": "s3://lake/a/../../private"},
+        {"iceberg": "motor.claims"},
+    ],
+)
+def test_invalid_settings_are_errors_that_quote_no_secret(cluster, name, options):
+    with pytest.raises(ClientError) as error:
+        cluster.client.create_dataset(name, **options)
+    assert error.value.code == "invalid_request" and "secret" not in str(error.value)
+
+
+def test_a_deleted_datasets_name_can_have_local_files(cluster, store, name):
+    write_month(store, f"s3://lake/{name}", 0)
+    cluster.client.create_dataset(name, location=f"s3://lake/{name}")
+    cluster.client.commit_dataset(name)
+    with pytest.raises(ClientError, match="has its files in s3://lake"):
+        cluster.client.create_dataset(name, 1)
+    cluster.run_command("dataset", "delete", name)
+    rows = write_month(store, f"file://{cluster.data_root}/worker-0/{name}", 1)
+    cluster.client.create_dataset(name, 1)
+    cluster.client.commit_dataset(name)
+    check_fit(cluster, name, rows)
