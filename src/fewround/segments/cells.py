@@ -1,31 +1,30 @@
 """The order of a part's slots: the groups of its cells, its partitions and its slices."""
 
 import math
-from collections.abc import Mapping
-from dataclasses import dataclass
-from typing import Any
+from collections.abc import Callable, Collection, Mapping
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.columns.row_loops import prefetch_entry
+from fewround.columns.row_loops import gather_entries, prefetch_entry
 from fewround.jit import define_kernel
 from fewround.segments.format import INNER_CODE_COUNT, LANE_COUNT, MAXIMUM_HEIGHT, OUTER_CODE_COUNT
-from fewround.segments.records import HISTORY_WORD_COUNT, RecordLayout, Words
-from fewround.segments.scratch import Scratch
+from fewround.segments.records import RecordLayout, Words
+from fewround.segments.staging import Staging
 
 INNER_GROUP_COUNT = 2
 PADDING_BIT = np.uint32(2**31)  # of a slot's record index
-_MINIMUM_PARTITION_SIZE = 3000  # on average
-_KEY_TILE_SIZE = 2**14
-_PREFETCH_DISTANCE = 48
+_MINIMUM_PARTITION_SIZE = 400  # on average; a factor outside the cells costs more than smaller ones
+_RUN_LENGTH = 2**17  # a plane of so many records fits in the processor's cache
+_MAXIMUM_BUCKET_SIZE = 2**20  # on average; a larger partition is sorted by its first inner code too
+_CUT_COUNT = 2**20  # the records between two checks for an interrupt
 _CELL_COUNT = INNER_CODE_COUNT**INNER_GROUP_COUNT  # of a partition
 
 Group = dict[str, int]  # the number of each column's codes; the first column varies slowest
 
 
-@dataclass(frozen=True)
-class Slices:
+class Slices(NamedTuple):
     """See `Part`."""
 
     partition_codes: NDArray[np.uint16]
@@ -33,7 +32,7 @@ class Slices:
     step_starts: NDArray[np.int64]
     heights: NDArray[np.uint8]
     lane_codes: NDArray[np.uint8]
-    slot_records: Words  # a padding slot has the `PADDING_BIT`
+    slot_records: Words  # a plane of `Staging`; a padding slot has the `PADDING_BIT`
 
 
 def choose_groups(code_counts: Mapping[str, int], record_count: int) -> list[Group]:
@@ -65,15 +64,8 @@ def list_group_codes(group: Group) -> dict[str, NDArray[np.intp]]:
     return dict(zip(group, indices, strict=True))
 
 
-def compute_cell_keys(
-    layout: RecordLayout,
-    groups: list[Group],
-    records: Words,
-    indices: Words,
-    is_node_used: NDArray[np.bool_],
-    keys: Words,
-) -> int:
-    """Set `keys` and `is_node_used` for the records `indices`, and return their most nodes.
+def _create_key_tables(layout: RecordLayout, groups: list[Group]) -> dict[int, Words]:
+    """Return the tables of `_add_cell_keys`, by word.
 
     A key has 16 bits of the outer code and 8 of each inner code. It is linear in the bits of a
     record, so it is the sum of one table entry for each byte.
@@ -85,116 +77,117 @@ def compute_cell_keys(
                 shifts = code_shift + np.arange(bit_count)
                 bit_values[word, word_shift : word_shift + bit_count] = multiplier << shifts
             multiplier *= count
-    words = np.flatnonzero(bit_values.any(axis=1)).tolist() or [0]
     byte_bits = (np.arange(256) >> np.arange(8)[:, None] & 1).astype(np.uint32)
     tables = (bit_values.reshape(-1, 4, 8) @ byte_bits).reshape(len(bit_values), -1)
-    flat, node_count = records.reshape(-1), 0
-    for start in range(0, len(indices), _KEY_TILE_SIZE):
-        rows = slice(start, start + _KEY_TILE_SIZE)
-        arrays = flat, layout.word_count, indices[rows]
-        node_count = max(node_count, _mark_nodes(*arrays, is_node_used))
-        keys[rows] = 0
-        for word in words:
-            _add_cell_keys(*arrays, word, tables[word], keys[rows])
-    return node_count
+    return {word: table for word, table in enumerate(tables) if table.any()}
 
 
-def order_slots(keys: Words, indices: Words, partition_count: int, scratch: Scratch) -> Slices:
-    """Return the slices of the records `indices`, whose cells have these `keys`.
+def _sort_runs(
+    staging: Staging,
+    tables: Mapping[int, Words],
+    kept_words: Collection[int],
+    partition_count: int,
+    cells: NDArray[np.uint16],
+    check_interrupt: Callable[[], None],
+) -> Words:
+    """Sort each run of the `kept_words` by partition, and return its partitions' first records."""
+    count = staging.record_count
+    shift = 8 if count > partition_count * _MAXIMUM_BUCKET_SIZE else 16
+    buckets_per_partition = _CELL_COUNT >> shift
+    starts = np.empty((-(-count // _RUN_LENGTH), partition_count + 1), np.uint32)
+    all_keys, all_order = np.empty((2, _RUN_LENGTH), np.uint32)
+    for run, start in enumerate(range(0, count, _RUN_LENGTH)):
+        check_interrupt()
+        rows = slice(start, min(start + _RUN_LENGTH, count))
+        keys, order = all_keys[: rows.stop - start], all_order[: rows.stop - start]
+        keys[:] = 0
+        for word in tables.keys() & staging.planes.keys():
+            _add_cell_keys(staging.planes[word][rows], tables[word], keys)
+        bucket_starts = np.zeros(partition_count * buckets_per_partition + 2, np.uint32)
+        _sort_keys(keys, shift, bucket_starts, order, cells[rows])
+        starts[run] = bucket_starts[:-1:buckets_per_partition] + start
+        for word in kept_words:
+            plane = staging.planes[word][rows]
+            plane[:] = gather_entries(plane, order, lambda length, _: all_keys[:length])
+    return starts
 
-    It overwrites the array "keys" of `scratch`, and arrays 0 and 1.
-    """
-    starts = np.zeros(partition_count + 2, np.int64)
-    sorted_records = scratch.get_array(0, len(keys), np.uint32)
-    cells = scratch.get_array(1, len(keys), np.uint16)
-    _sort_by_partition(keys, indices, starts, sorted_records, cells)
-    codes = np.flatnonzero(np.diff(starts[:-1]))
-    starts = np.append(starts[codes], len(keys))
-    slice_limit = len(keys) // LANE_COUNT + len(codes)
+
+def order_slots(
+    staging: Staging,
+    layout: RecordLayout,
+    groups: list[Group],
+    kept_words: Collection[int],
+    check_interrupt: Callable[[], None],
+) -> Slices:
+    """Return the slices of the records. It reorders the `kept_words`, and releases the others."""
+    cell_plane, tables = staging.allocate_plane(), _create_key_tables(layout, groups)
+    cells, partition_count = cell_plane.view(np.uint16), math.prod(groups[0].values())
+    starts = _sort_runs(staging, tables, kept_words, partition_count, cells, check_interrupt)
+    for word in staging.planes.keys() - kept_words:
+        staging.release_plane(staging.planes.pop(word))
+    sizes = np.diff(starts.sum(axis=0, dtype=np.int64))
+    codes = np.flatnonzero(sizes).astype(np.uint16)
+    slice_limit = staging.record_count // LANE_COUNT + len(codes)
     slices = Slices(
-        codes.astype(np.uint16),
+        codes,
         np.zeros(len(codes) + 1, np.int64),
         np.zeros(len(codes) + 1, np.int64),
         np.empty(slice_limit, np.uint8),
         np.empty((slice_limit, INNER_GROUP_COUNT, LANE_COUNT), np.uint8),
-        scratch.get_array("keys", (slice_limit + len(codes) * MAXIMUM_HEIGHT) * LANE_COUNT, "u4"),
+        staging.allocate_plane(),
     )
-    piece_limit = int(np.diff(starts).max()) // MAXIMUM_HEIGHT + _CELL_COUNT + LANE_COUNT
-    _cut_partitions(
-        starts,
-        sorted_records,
-        cells,
+    piece_limit = sizes.max() // MAXIMUM_HEIGHT + _CELL_COUNT + LANE_COUNT
+    scratch = (
         np.zeros((2, _CELL_COUNT + 1), np.uint32),
         np.empty((3, piece_limit), np.uint32),
         np.empty(MAXIMUM_HEIGHT + 1, np.uint32),
-        slices.slice_starts,
-        slices.step_starts,
-        slices.heights,
-        slices.lane_codes,
-        slices.slot_records,
     )
-    slice_count, slot_count = slices.slice_starts[-1], slices.step_starts[-1] * LANE_COUNT
-    return Slices(
-        slices.partition_codes,
-        slices.slice_starts,
-        slices.step_starts,
-        slices.heights[:slice_count],
-        slices.lane_codes[:slice_count],
-        slices.slot_records[:slot_count],
+    starts, done_counts = np.ascontiguousarray(starts.T), np.cumsum(sizes[codes]) // _CUT_COUNT
+    for indices in np.split(np.arange(len(codes)), np.flatnonzero(np.diff(done_counts)) + 1):
+        check_interrupt()
+        _cut_partitions(indices, starts, cells, *scratch, *slices)
+    staging.release_plane(cell_plane)
+    slice_count = slices.slice_starts[-1]
+    return slices._replace(
+        heights=slices.heights[:slice_count], lane_codes=slices.lane_codes[:slice_count]
     )
 
 
 @define_kernel
-def _mark_nodes(words: Words, word_count: int, indices: Words, is_node_used: Any) -> int:
-    """Return the most nodes of a record."""
-    maximum_count = 0
-    for position in range(len(indices)):
-        later = indices[np.uintp(min(position + _PREFETCH_DISTANCE, len(indices) - 1))]
-        prefetch_entry(words, later * word_count)
-        count = 0
-        for word in range(HISTORY_WORD_COUNT):
-            node = words[np.uintp(indices[position] * word_count + word)]
-            is_node_used[node] = True
-            count += node != 0
-        maximum_count = max(maximum_count, count)
-    return maximum_count
-
-
-@define_kernel
-def _add_cell_keys(
-    words: Words, word_count: int, indices: Words, word: int, table: Words, keys: Words
-) -> None:
-    for position in range(len(indices)):
-        bits, key = words[np.uintp(indices[position] * word_count + word)], keys[position]
+def _add_cell_keys(words: Words, table: Words, keys: Words) -> None:
+    for row in range(len(keys)):
+        bits, key = words[row], keys[row]
         for byte in range(4):
             key = np.uint32(key + table[np.uintp(256 * byte + (bits >> 8 * byte & 255))])
-        keys[position] = key
+        keys[row] = key
 
 
 @define_kernel
-def _sort_by_partition(
-    keys: Words, indices: Words, starts: Any, sorted_records: Words, cells: NDArray[np.uint16]
+def _sort_keys(
+    keys: Words, shift: int, starts: Words, order: Words, cells: NDArray[np.uint16]
 ) -> None:
-    """Leave the start of partition `p` in `starts[p]`."""
+    """Sort by `keys >> shift`, and leave the start of each such bucket in `starts`."""
     for key in keys:
-        starts[np.uintp((key >> 16) + 2)] += 1
-    for partition in range(2, len(starts)):
-        starts[partition] += starts[partition - 1]
-    for position in range(len(keys)):
-        following = np.uintp((keys[position] >> 16) + 1)
-        target = np.uintp(starts[following])
+        starts[np.uintp((key >> shift) + 2)] += 1
+    for bucket in range(2, len(starts)):
+        starts[bucket] += starts[bucket - 1]
+    for row in range(len(keys)):
+        following = np.uintp((keys[row] >> shift) + 1)
+        order[starts[following]] = row
         starts[following] += 1
-        sorted_records[target], cells[target] = indices[position], np.uint16(keys[position])
+    for row in range(len(keys)):
+        cells[row] = keys[order[row]]
 
 
 @define_kernel
 def _cut_partitions(
-    starts: Any,
-    sorted_records: Words,
-    all_cells: NDArray[np.uint16],
+    partitions: NDArray[np.intp],
+    starts: Words,
+    cells: NDArray[np.uint16],
     cell_scratch: Words,
     piece_scratch: Words,
     height_starts: Words,
+    partition_codes: NDArray[np.uint16],
     slice_starts: Any,
     step_starts: Any,
     heights: NDArray[np.uint8],
@@ -204,15 +197,16 @@ def _cut_partitions(
     """Cut each cell into pieces, sort those by descending height, and fill the slices with them."""
     counts, used_cells = cell_scratch[0], cell_scratch[1]
     piece_lanes, lane_heights, lane_slots = piece_scratch[0], piece_scratch[1], piece_scratch[2]
-    for partition in range(len(starts) - 1):
-        cells = all_cells[starts[partition] : starts[partition + 1]]
-        records = sorted_records[starts[partition] : starts[partition + 1]]
+    for partition in partitions:
+        firsts, stops = starts[partition_codes[partition]], starts[partition_codes[partition] + 1]
         codes = lane_codes[slice_starts[partition] :]
         cell_count = np.uintp(0)
-        for cell in cells:
-            used_cells[cell_count] = cell
-            cell_count += np.uintp(counts[cell] == 0)
-            counts[cell] += 1
+        for run in range(len(firsts)):
+            prefetch_entry(cells, stops[run] + 32)
+            for cell in cells[firsts[run] : stops[run]]:
+                used_cells[cell_count] = cell
+                cell_count += np.uintp(counts[cell] == 0)
+                counts[cell] += 1
         height_starts[:] = 0
         tall_count = 0
         for cell in used_cells[:cell_count]:
@@ -246,18 +240,18 @@ def _cut_partitions(
             for lane in range(LANE_COUNT):
                 lane_slots[np.uintp(index * LANE_COUNT + lane)] = step * LANE_COUNT + lane
             step += lane_heights[index * LANE_COUNT]
-        for position in range(len(cells)):
-            rank = counts[cells[position]]
-            counts[cells[position]] = rank + 1
-            first_slot = lane_slots[piece_lanes[np.uintp(rank // MAXIMUM_HEIGHT)]]
-            slot = np.uintp(first_slot + rank % MAXIMUM_HEIGHT * LANE_COUNT)
-            slot_records[slot] = records[position]
+        for run in range(len(firsts)):
+            for record in range(np.uintp(firsts[run]), np.uintp(stops[run])):
+                rank = counts[cells[record]]
+                counts[cells[record]] = rank + 1
+                first_slot = lane_slots[piece_lanes[np.uintp(rank // MAXIMUM_HEIGHT)]]
+                slot_records[np.uintp(first_slot + rank % MAXIMUM_HEIGHT * LANE_COUNT)] = record
         for first in range(0, slice_count * LANE_COUNT, LANE_COUNT):
             if lane_heights[first + LANE_COUNT - 1] < lane_heights[first]:
                 for lane in range(first + 1, first + LANE_COUNT):
-                    record = slot_records[lane_slots[lane if lane_heights[lane] else first]]
+                    copied = slot_records[lane_slots[lane if lane_heights[lane] else first]]
                     for height in range(lane_heights[lane], lane_heights[first]):
-                        slot_records[lane_slots[lane] + height * LANE_COUNT] = record | PADDING_BIT
+                        slot_records[lane_slots[lane] + height * LANE_COUNT] = copied | PADDING_BIT
         for cell in used_cells[:cell_count]:
             counts[cell] = 0
         slice_starts[partition + 1] = slice_starts[partition] + slice_count

@@ -2,31 +2,34 @@
 
 import numpy as np
 
-from fewround.segments import cells, entries, histories, merging, packing, reader, records
-from fewround.segments.codes import Codes
-from fewround.segments.format import Histories
+from fewround.protocol.rows import Column
+from fewround.segments import entries, histories, merging, packing, reader, records, staging
+from fewround.segments.codes import Codes, DictionaryCoder
 from fewround.segments.scratch import Scratch
 
 _INDEX_DTYPES = (np.uint8, np.uint16, np.uint32)
 
 
-def compile_merging() -> None:
-    table = merging.MergeTable(8, 6, Scratch())
+def _create_tile() -> records.Words:
     tile = records.create_tile(6)
-    tile[:] = 0
+    tile[:, 0] = 0
+    return tile
+
+
+def compile_merging() -> None:
+    table, tile = merging.MergeTable(8, 6, Scratch()), _create_tile()
     table.trie.reserve_nodes(2**10)
     nodes = table.trie.add_entries(np.zeros(1, np.uint32), np.ones(1, np.int64))
-    for repetition in ("none", "ordered", "unordered", "none"):
+    for repetition in ("ordered", "unordered"):
+        table.append_rows(tile, 1, 1)
+        table.log_rows(tile, 1)
         table.log.repetition = repetition
-        table.add_rows(tile, nodes)
-    table.remove_records(table.select_records(1, 1, 0))
-    table.select_records(8, 8, 0)
+        table.merge_rows(tile, nodes)
+    table.remove_records(table.select_records(0, 1))
 
 
 def compile_packing() -> None:
-    layout, tile = records.RecordLayout(), records.create_tile(6)
-    tile[:] = 0
-    words = np.zeros(1, np.uint32)
+    layout, tile, words = records.RecordLayout(), _create_tile(), np.zeros(1, np.uint32)
     for dtype in (*_INDEX_DTYPES, np.uint64):
         indices = np.zeros(1, dtype)
         codes = [Codes(indices, None, 1)]
@@ -36,12 +39,14 @@ def compile_packing() -> None:
             packing.has_other_value(words, indices, indices)
         layout.allocate_bits({"": codes})
         records.TileEncoder(layout, {"": codes}).encode_rows(0, 1, tile)
-        layout.extract_codes(tile, "", 0, indices)
-    is_used, keys, groups = np.zeros(1, np.bool_), words.copy(), cells.choose_groups({}, 1)
-    cells.compute_cell_keys(layout, groups, np.zeros((1, 6), np.uint32), words, is_used, keys)
-    cells.order_slots(keys, words, 1, Scratch())
-    node_indices, parents, entry_indices = histories.Trie().extract_nodes(is_used)
-    packing.renumber_nodes(tile, words, node_indices)
-    empty = Histories((words,), parents, entry_indices)
-    empty.sum_by_node(np.zeros(1))
-    list(reader.split_slots(empty, 0, np.ones(1), np.zeros(1, np.int64)))
+        layout.extract_codes(dict(enumerate(tile)), "", 0, indices)
+    planes = staging.Staging(Scratch())
+    planes.add_records(tile, 1, staging.compact_nodes(tile, 1), 4)
+    trie, no_entries = histories.Trie(), entries.EntryTable([], ())
+    coder = DictionaryCoder()
+    layout = records.RecordLayout()
+    layout.allocate_bits({"": coder.encode_column(Column("integer", np.arange(2)))})
+    planes.planes[records.HISTORY_WORD_COUNT][0] = 0
+    part = packing.pack_records(planes, trie, layout, {"": coder}, [""], no_entries, lambda: None)
+    part.histories.sum_by_node(np.zeros(1))
+    list(reader.split_slots(part.histories, 0, np.ones(1), np.zeros(1, np.int64)))

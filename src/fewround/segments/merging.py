@@ -1,7 +1,7 @@
 """The records that later rows may still merge into.
 
-Rows that do not repeat are appended, and rows in a stable order are compared with one predicted
-record. Only the others need the hash table, which is brought up to date when they arrive.
+Rows in a stable order are compared with one predicted record. Only the others need the hash table,
+which is brought up to date when they arrive.
 """
 
 from typing import Any
@@ -51,10 +51,6 @@ class MergeTable:
     def capacity(self) -> int:
         return len(self._records)
 
-    @property
-    def is_merging(self) -> bool:
-        return self.log.repetition != "none"
-
     def widen_records(self, capacity: int, word_count: int) -> None:
         """Add words of zero, in place if the buffer is large enough."""
         old_records, records = self._records, self._allocate_records(capacity, word_count)
@@ -64,68 +60,81 @@ class MergeTable:
             records[rows] = np.pad(old_records[rows], padding)
         self._records = records
 
-    def add_rows(self, tile: Words, nodes: Words) -> None:
-        """Add one source row for each of `nodes`, which have one entry and its irregular bit.
+    def log_rows(self, tile: Words, count: int) -> bool:
+        """Return whether the first `count` rows of `tile` repeat earlier ones enough to merge."""
+        _hash_keys(tile, self._hashes[:count])
+        self.log.add_rows(self._hashes[:count])
+        return self.log.repetition != "none"
 
-        There must be room for as many records.
+    def merge_rows(self, tile: Words, nodes: Words) -> None:
+        """Add the rows that were logged last, for each of which there must be room.
+
+        Each of `nodes` has one entry and its irregular bit.
         """
         count, log = len(nodes), self.log
-        _hash_keys(tile, self._hashes[:count])
-        log_start = log.add_rows(self._hashes[:count])
         self.trie.reserve_nodes(count)
-        rows = tile.reshape(-1), nodes, log.records[log_start:]
-        table = self._records.reshape(-1), self.record_count
-        if log.repetition == "none":
-            self.record_count = _append_rows(len(tile), (*rows, *table))
-        elif log.repetition == "ordered":
-            lookup = self.trie.arrays, log.candidates, log.records
-            self.record_count = _merge_ordered_rows(len(tile), (*rows, *table, *lookup))
+        rows = tile.reshape(-1), nodes, log.records[log.row_count - count :]
+        table = self._records.reshape(-1), self.record_count, self.trie.arrays
+        if log.repetition == "ordered":
+            arguments = *rows, *table, log.candidates, log.records
+            self.record_count = _merge_ordered_rows(len(tile), arguments)
         else:
             self._update_index(count)
-            arguments = *rows, *table, self.trie.arrays, self._hashes, self._index
-            self.record_count = self._indexed_count = _merge_unordered_rows(len(tile), arguments)
+            self.record_count = _merge_unordered_rows(
+                len(tile), (*rows, *table, self._hashes, self._index)
+            )
+            self._indexed_count = self.record_count
+
+    def append_rows(self, tile: Words, count: int, distance: int) -> None:
+        """Add rows from `distance` before the log's end, whose nodes are the first of `tile`."""
+        start, log_start = self.record_count, self.log.row_count - distance
+        self.record_count += count
+        _append_rows(
+            len(tile), (tile.reshape(-1), tile[0, :count], self.records.reshape(-1), start)
+        )
+        if log_start >= 0:
+            self.log.records[log_start : log_start + count] = np.arange(start, self.record_count)
 
     def add_records(self, tile: Words, count: int) -> None:
         """Append the first `count` rows of `tile`, which has their histories too."""
         start, self.record_count = self.record_count, self.record_count + count
         self._records[start : self.record_count] = tile[:, :count].T
-        _hash_keys(tile, self._hashes[:count])
-        log_start = self.log.add_rows(self._hashes[:count])
-        self.log.records[log_start : log_start + count] = np.arange(start, self.record_count)
+        self.log_rows(tile, count)
+        self.log.records[: self.log.row_count][-count:] = np.arange(start, self.record_count)
 
-    def select_records(self, minimum_count: int, maximum_count: int, entry_limit: int) -> Words:
-        """Return the ascending indices of the records to pack next.
+    def select_records(self, entry_limit: int, minimum_count: int) -> Words:
+        """Return the ascending indices of the records without an entry from `entry_limit`.
 
-        Those are the oldest ones without an entry from `entry_limit`. If they are too few, a
-        period exceeds the table. Then the newest records follow, so that the others still merge.
+        If they are fewer than `minimum_count`, a period exceeds the table. Then the newest records
+        are added, so that the others still merge.
         """
-        indices = self._scratch.get_array("indices", self.record_count, np.uint32)
-        if minimum_count >= self.record_count:
-            _fill_range(indices)
-            return indices
+        indices = self._get_indices("selected")
         find_last_entries(self.trie.nodes, self.records, indices)
-        counts = np.zeros(int(indices.max()) + 1, np.int64)
-        count = _select_records(indices, counts, minimum_count, maximum_count, entry_limit)
-        return indices[:count]
+        return indices[: _select_records(indices, entry_limit, minimum_count)]
 
     def remove_records(self, indices: Words) -> None:
+        if not len(indices):
+            return
         if len(indices) < self.record_count:
-            new_indices = self._scratch.get_array("keys", self.record_count, np.uint32)
+            new_indices = self._get_indices("renumbered")
             _remove_records(
                 self._records.shape[1], (self.records.reshape(-1), indices, new_indices)
             )
             self.log.renumber_records(new_indices)
-        else:
-            self.log.drop_rows(self.log.row_count)
         self.record_count -= len(indices)
         self.release_index()
 
     def release_index(self) -> None:
         self._index, self._indexed_count = np.zeros(0, np.uint32), 0
 
+    def _get_indices(self, name: str) -> Words:
+        return self._scratch.get_array(name, self.capacity, np.uint32)[: self.record_count]
+
     def _allocate_records(self, capacity: int, word_count: int) -> Words:
-        words = self._scratch.get_array("records", capacity * word_count, np.uint32)
-        return words.reshape(capacity, word_count)
+        """They get the same buffer for any `word_count`, so that they are widened in place."""
+        length = capacity * word_count
+        words = self._scratch.get_array("records", 1 << length.bit_length(), np.uint32)
+        return words[:length].reshape(capacity, word_count)
 
     def _update_index(self, added_count: int) -> None:
         count = self.record_count + added_count
@@ -204,16 +213,15 @@ def _write_record(
 
 @define_record_kernel
 def _append_rows(word_count: int, arguments: Any) -> int:
-    """Like the two that follow, it returns the new `record_count`."""
-    tile, nodes, row_records, words, record_count = arguments
+    tile, nodes, words, record_count = arguments
     for row in range(len(nodes)):
         _write_record(word_count, words, record_count + row, tile, row, nodes[row])
-        row_records[row] = record_count + row
-    return int(record_count) + len(nodes)
+    return 0
 
 
 @define_record_kernel
 def _merge_ordered_rows(word_count: int, arguments: Any) -> int:
+    """Return the new `record_count`."""
     tile, nodes, row_records, words, record_count, trie, candidates, log = arguments
     for row in range(len(nodes)):
         prefetch_entry(words, np.intp(log[candidates[row + _PREFETCH_DISTANCE]]) * word_count)
@@ -263,33 +271,18 @@ def _index_records(
 
 
 @define_kernel
-def _fill_range(indices: Words) -> None:
-    for index in range(len(indices)):
-        indices[index] = index
-
-
-@define_kernel
-def _select_records(
-    values: Words, counts: Any, minimum_count: int, maximum_count: int, value_limit: int
-) -> int:
-    """Overwrite `values` with the result of `select_records`, and return its length."""
-    for value in values:
-        counts[value] += 1
-    old_count = min(counts[:value_limit].sum(), maximum_count)
-    limit, tie_count = 0, old_count
-    while tie_count > counts[limit]:
-        tie_count -= counts[limit]
-        limit += 1
-    skipped_count = len(values) - max(old_count, minimum_count)  # of the others, from the start
+def _select_records(last_entries: Words, entry_limit: int, minimum_count: int) -> int:
+    """Overwrite `last_entries` with the result of `select_records`, and return its length."""
+    old_count = 0
+    for entry in last_entries:
+        old_count += entry < entry_limit
+    skipped_count = len(last_entries) - max(old_count, minimum_count)  # of the others
     size = np.uintp(0)
-    for position in range(len(values)):
-        is_tie = (values[position] == limit) & (tie_count > 0)
-        is_old = (values[position] < limit) | is_tie
-        is_selected = is_old | (skipped_count <= 0)
+    for record in range(len(last_entries)):
+        is_old = last_entries[record] < entry_limit
+        last_entries[size] = record
+        size += np.uintp(is_old | (skipped_count <= 0))
         skipped_count -= not is_old
-        values[size] = position
-        tie_count -= is_tie
-        size += np.uintp(is_selected)
     return int(size)
 
 

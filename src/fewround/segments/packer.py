@@ -15,24 +15,20 @@ from fewround.segments.codes import BitCoder, Coder, DictionaryCoder, check_type
 from fewround.segments.entries import EntryTable, RowEntries
 from fewround.segments.format import ColumnPlan, Segment, SegmentMismatchError
 from fewround.segments.histories import IRREGULAR_BIT, Trie
-from fewround.segments.merging import MAXIMUM_RECORD_COUNT, MergeTable
 from fewround.segments.packing import pack_records
+from fewround.segments.record_flow import RecordFlow
 from fewround.segments.records import (
     HISTORY_WORD_COUNT,
     TILE_ROW_COUNT,
     RecordLayout,
     TileEncoder,
-    create_tile,
 )
 from fewround.segments.roles import SAMPLE_ROW_COUNT
 from fewround.segments.scratch import Scratch
 from fewround.segments.slot_import import SlotReader
 from fewround.segments.sparse import SparseBuilder, extract_sparse_rows
+from fewround.segments.staging import Staging
 
-_TABLE_SHARE = 0.66  # of the memory; the rest is for packing a part
-_LOOKUP_BYTES = 12  # of a record in the log, the hash table and the list of the oldest
-_PACKING_BYTES = 4  # of a record in a part's arrays, beyond its own size
-_MAXIMUM_PART_SIZE = 2**24 + 2**21
 # Beyond these, the first rows were not typical, and a new segment chooses better roles.
 _MAXIMUM_CODE_COUNT = 2**17
 _MAXIMUM_LABEL_COUNT = 2**21
@@ -56,7 +52,6 @@ class Packer:
     def __init__(
         self, settings: PackerSettings, plan: ColumnPlan, column_names: Sequence[str]
     ) -> None:
-        self.row_count = 0
         self._settings = settings
         self._plan = plan
         self._column_names = tuple(column_names)
@@ -70,17 +65,25 @@ class Packer:
         }
         self._entries = EntryTable(plan.list_names("entry"), plan.measure_names)
         self._layout = RecordLayout()
-        self._tile = create_tile(self._layout.word_count)
-        self._part_size, capacity = self._compute_sizes()
-        self._table = MergeTable(capacity, self._layout.word_count, settings.scratch)
+        self._flow = RecordFlow(
+            self._layout,
+            self._entries,
+            settings.memory_bytes,
+            settings.expected_row_count,
+            settings.scratch,
+            self._write_part,
+            settings.check_interrupt,
+        )
         self._parts: list[Raw] = []
-        self._packed_count = 0
         self._period: tuple[int, ...] = ()
-        self._period_starts = 0, 0  # the first rows of the previous and of the current period
+
+    @property
+    def row_count(self) -> int:
+        return self._flow.row_count
 
     @property
     def merged_row_count(self) -> int:
-        return self._packed_count + self._table.record_count
+        return self._flow.record_count
 
     def check_size(self) -> None:
         for name, coder in (self._coders | self._entries.coders).items():
@@ -105,7 +108,7 @@ class Packer:
         period = tuple(int(self._entries.get_codes(name)[-1]) for name in self._plan.period_names)
         if period != self._period:
             self._period = period
-            self._period_starts = self._period_starts[1], self.row_count
+            self._flow.start_period()
         self._add_rows(batch.columns, entries)
 
     def add_segment(self, segment: Segment, is_selected: NDArray[np.bool_]) -> None:
@@ -133,11 +136,10 @@ class Packer:
                 codes = np.flatnonzero(counts)
                 self._add_rows(columns, RowEntries(entries[codes], counts[codes], codes, row_codes))
         if not is_expanded:
-            self.row_count += int(row_counts.sum())
+            self._flow.row_count += int(row_counts.sum())
 
     def finish(self) -> None:
-        self._table.release_index()
-        self._write_all_parts()
+        self._flow.finish_records()
         self._writer.write_footer(
             column_names=self._column_names,
             plan=self._plan,
@@ -169,97 +171,45 @@ class Packer:
 
     def _add_rows(self, columns: Mapping[str, Column], entries: RowEntries) -> None:
         self._limit_trie()
-        encoder, nodes = self._create_encoder(columns), entries.create_node_table(self._table.trie)
+        encoder, nodes = self._create_encoder(columns), entries.create_node_table(self._flow.trie)
         for start in range(0, len(entries.row_codes), TILE_ROW_COUNT):
             codes = entries.row_codes[start : start + TILE_ROW_COUNT]
-            self._make_room()
-            encoder.encode_rows(start, start + len(codes), self._tile)
-            self._table.add_rows(self._tile, gather_entries(nodes, codes))
-            self.row_count += len(codes)
+            encoder.encode_rows(start, start + len(codes), self._flow.tile)
+            self._flow.add_rows(gather_entries(nodes, codes))
 
     def _add_slots(self, reader: SlotReader) -> None:
         self._limit_trie()
         histories = reader.part.histories
         entry_indices = reader.entry_indices[histories.entry_indices]
-        nodes = self._table.trie.add_nodes(histories.parents, entry_indices)
+        nodes = self._flow.trie.add_nodes(histories.parents, entry_indices)
         for columns, slot_nodes in reader.iterate_slots(nodes):
-            encoder = self._create_encoder(columns)
+            encoder, tile = self._create_encoder(columns), self._flow.tile
             for start in range(0, len(slot_nodes[0]), TILE_ROW_COUNT):
                 stop = min(start + TILE_ROW_COUNT, len(slot_nodes[0]))
-                self._make_room(may_be_continued=True)
-                encoder.encode_rows(start, stop, self._tile)
-                self._tile[:HISTORY_WORD_COUNT] = 0
+                encoder.encode_rows(start, stop, tile)
+                tile[:HISTORY_WORD_COUNT] = 0
                 for word, item in enumerate(slot_nodes):
-                    self._tile[word, : stop - start] = item[start:stop]
-                self._table.add_records(self._tile, stop - start)
+                    tile[word, : stop - start] = item[start:stop]
+                self._flow.add_slots(stop - start)
 
     def _create_encoder(self, columns: Mapping[str, Column]) -> TileEncoder:
         codes = {name: coder.encode_column(columns[name]) for name, coder in self._coders.items()}
         self._layout.allocate_bits(codes)
-        if self._layout.word_count > len(self._tile):
-            self._part_size, capacity = self._compute_sizes()
-            self._tile = create_tile(self._layout.word_count)
-            self._table.widen_records(max(capacity, self._table.record_count), len(self._tile))
+        self._flow.update_layout()
         return TileEncoder(self._layout, codes)
 
-    def _compute_sizes(self) -> tuple[int, int]:
-        """Return the number of records in a part, and in the table."""
-        record_bytes, expected_count = (
-            4 * self._layout.word_count,
-            self._settings.expected_row_count,
-        )
-        table_bytes = _TABLE_SHARE * self._settings.memory_bytes
-        size = int((self._settings.memory_bytes - table_bytes) / (record_bytes + _PACKING_BYTES))
-        size = min(max(size, TILE_ROW_COUNT), _MAXIMUM_PART_SIZE)
-        if expected_count > size:
-            size = -(-expected_count // -(-expected_count // size))
-        capacity = max(int(table_bytes / (record_bytes + _LOOKUP_BYTES)), size + 2 * TILE_ROW_COUNT)
-        return size, min(capacity, MAXIMUM_RECORD_COUNT)
-
     def _limit_trie(self) -> None:
-        if self._table.trie.node_count > _MAXIMUM_NODE_COUNT:
-            self._write_all_parts()
-            self._table.trie = Trie()
+        if self._flow.trie.node_count > _MAXIMUM_NODE_COUNT:
+            self._flow.finish_records()
 
-    def _make_room(self, may_be_continued: bool = False) -> None:
-        """Pack the oldest records if the table is full, or if no later row will match them."""
-        self._settings.check_interrupt()
-        table, has_periods = self._table, bool(self._plan.period_names)
-        recent_count = self.row_count - self._period_starts[0] if has_periods else 0
-        while table.record_count + TILE_ROW_COUNT > table.capacity:
-            distance = table.log.mean_distance * 5 // 4 or recent_count
-            entry_limit = self._entries.find_source_start(self.row_count - distance)
-            is_known = distance and not may_be_continued
-            self._write_part(
-                self._part_size // 3, self._part_size, entry_limit if is_known else None
-            )
-        if may_be_continued or (table.is_merging and not has_periods):
-            return
-        if (old_count := table.record_count - recent_count) >= self._part_size:
-            count = min(old_count, self._part_size + TILE_ROW_COUNT)
-            self._write_part(count, count)
-
-    def _write_all_parts(self) -> None:
-        while record_count := self._table.record_count:
-            count = record_count // -(-record_count // (self._part_size + TILE_ROW_COUNT))
-            self._write_part(count, count)
-
-    def _write_part(
-        self, minimum_count: int, maximum_count: int, entry_limit: int | None = None
-    ) -> None:
-        """See `MergeTable.select_records`."""
-        entry_limit = self._entries.entry_count if entry_limit is None else entry_limit
-        indices = self._table.select_records(minimum_count, maximum_count, entry_limit)
+    def _write_part(self, staging: Staging, trie: Trie) -> None:
         part = pack_records(
-            self._table,
-            indices,
+            staging,
+            trie,
             self._layout,
             self._coders,
             self._plan.factor_names,
             self._entries,
-            self._settings.scratch,
             self._settings.check_interrupt,
         )
         self._parts.append(self._writer.write_arrays(part))
-        self._table.remove_records(indices)
-        self._packed_count += len(indices)

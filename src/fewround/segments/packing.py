@@ -1,8 +1,7 @@
 """Turns records into a `Part`."""
 
-import itertools
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -10,80 +9,76 @@ from numpy.typing import NDArray
 
 from fewround.columns.construction import select_index_dtype
 from fewround.columns.operations import get_values, select_rows
-from fewround.columns.row_loops import find_used_entries
+from fewround.columns.row_loops import find_used_entries, prefetch_entry
 from fewround.jit import define_kernel
 from fewround.protocol.rows import Column
 from fewround.segments.cells import (
     PADDING_BIT,
     Group,
     choose_groups,
-    compute_cell_keys,
     list_group_codes,
     order_slots,
 )
 from fewround.segments.codes import Coder, DictionaryCoder, replace_rows
 from fewround.segments.entries import EntryTable
-from fewround.segments.format import Histories, Part
-from fewround.segments.merging import MergeTable
+from fewround.segments.format import LANE_COUNT, Histories, Part
+from fewround.segments.histories import IRREGULAR_BIT, Trie
 from fewround.segments.records import (
-    TILE_ROW_COUNT,
+    HISTORY_WORD_COUNT,
+    Field,
     RecordLayout,
     Words,
-    create_tile,
-    gather_records,
 )
-from fewround.segments.scratch import Scratch
+from fewround.segments.staging import Staging
+
+_CHUNK_SLOT_COUNT = 2**18
+_PREFETCH_DISTANCE = 128
 
 
 def pack_records(
-    table: MergeTable,
-    indices: Words,
+    staging: Staging,
+    trie: Trie,
     layout: RecordLayout,
     coders: Mapping[str, Coder],
     factor_names: Sequence[str],
     entries: EntryTable,
-    scratch: Scratch,
     check_interrupt: Callable[[], None],
 ) -> Part:
-    """Return the records `indices` as a part. Its cells have the first `factor_names` that fit.
+    """Return the records of `staging` as a part, whose arrays are valid until it gets new ones.
 
-    Its arrays are in `scratch`.
+    The cells have the first `factor_names` that fit.
     """
     code_counts = {
         name: coder.code_count
         for name in factor_names
         if isinstance(coder := coders[name], DictionaryCoder)
     }
-    groups = choose_groups(code_counts, len(indices))
-    keys = scratch.get_array("keys", len(indices), np.uint32)
-    is_node_used = np.zeros(table.trie.node_count, np.bool_)
-    code_count = compute_cell_keys(layout, groups, table.records, indices, is_node_used, keys)
-    check_interrupt()
-    slices = order_slots(keys, indices, math.prod(groups[0].values()), scratch)
-    node_indices, parents, entry_indices = table.trie.extract_nodes(is_node_used)
-    slot_count = len(slices.slot_records)
-    names = itertools.count()
-    arrays = {
-        name: [scratch.get_array(next(names), slot_count, dtype) for dtype in coder.list_dtypes()]
-        for name, coder in coders.items()
-        if not any(name in group for group in groups)
+    groups = choose_groups(code_counts, staging.record_count)
+    slot_names = [name for name in coders if not any(name in group for group in groups)]
+    words = {
+        field.word
+        for (name, _), fields in layout.fields.items()
+        if name in slot_names
+        for field in fields
     }
-    dtype = select_index_dtype(len(parents))
-    node_codes = tuple(scratch.get_array(next(names), slot_count, dtype) for _ in range(code_count))
-    histories = Histories(node_codes, parents, entry_indices)
-    tile = create_tile(layout.word_count)
-    for start in range(0, slot_count, TILE_ROW_COUNT):
+    words = words.union(range(HISTORY_WORD_COUNT)) & staging.planes.keys()
+    slices = order_slots(staging, layout, groups, words, check_interrupt)
+    slot_records = slices.slot_records[: slices.step_starts[-1] * LANE_COUNT]
+    histories = _pack_histories(staging, trie, slot_records, check_interrupt)
+    for word, plane in staging.planes.items():
+        staging.planes[word] = output = staging.allocate_plane()
+        for rows in _iterate_chunks(len(slot_records), check_interrupt):
+            gather_words(plane, slot_records[rows], output[rows])
+        staging.release_plane(plane)
+    staging.release_plane(slices.slot_records)
+    columns = {}
+    for name in slot_names:
         check_interrupt()
-        rows = slice(start, start + TILE_ROW_COUNT)
-        slot_records = slices.slot_records[rows]
-        gather_records(table.records, slot_records, tile)
-        renumber_nodes(tile, slot_records, node_indices)
-        for word, codes in enumerate(histories.codes):
-            codes[rows] = tile[word, : len(slot_records)]
-        for name, column_arrays in arrays.items():
-            for index, codes in enumerate(column_arrays):
-                layout.extract_codes(tile, name, index, codes[rows])
-    columns = {name: coders[name].decode_column(arrays.pop(name), True) for name in list(arrays)}
+        arrays = [
+            _extract_codes(staging, layout, (name, index), len(slot_records), dtype)
+            for index, dtype in enumerate(coders[name].list_dtypes())
+        ]
+        columns[name] = coders[name].decode_column(arrays, may_expand=True)
     used_codes = [slices.partition_codes, *slices.lane_codes.transpose(1, 0, 2)]
     outer_group, *inner_groups = (
         _create_group(group, codes, coders) for group, codes in zip(groups, used_codes, strict=True)
@@ -99,8 +94,47 @@ def pack_records(
         slices.lane_codes if len(kept) == len(inner_groups) else slices.lane_codes[:, kept],
         columns | _promote_entry_columns(entries, histories),
         histories,
-        len(indices),
+        staging.record_count,
     )
+
+
+def _iterate_chunks(count: int, check_interrupt: Callable[[], None]) -> Iterator[slice]:
+    for start in range(0, count, _CHUNK_SLOT_COUNT):
+        check_interrupt()
+        yield slice(start, min(start + _CHUNK_SLOT_COUNT, count))
+
+
+def _pack_histories(
+    staging: Staging, trie: Trie, slot_records: Words, check_interrupt: Callable[[], None]
+) -> Histories:
+    """Return the histories of the slots, and release their planes."""
+    planes = [staging.planes.pop(w) for w in range(HISTORY_WORD_COUNT) if w in staging.planes]
+    is_used = np.zeros(trie.node_count, np.bool_)
+    for plane in planes:
+        mark_nodes(plane[: staging.record_count], is_used)
+    node_indices, parents, entry_indices = trie.extract_nodes(is_used)
+    all_codes, nodes = [], np.empty(_CHUNK_SLOT_COUNT, np.uint32)
+    for plane in planes:
+        codes = staging.allocate_plane().view(select_index_dtype(len(parents)))[: len(slot_records)]
+        for rows in _iterate_chunks(len(codes), check_interrupt):
+            gather_words(plane, slot_records[rows], nodes)
+            renumber_nodes(nodes, slot_records[rows], node_indices)
+            codes[rows] = nodes[: rows.stop - rows.start]
+        all_codes.append(codes)
+        staging.release_plane(plane)
+    return Histories(tuple(all_codes), parents, entry_indices)
+
+
+def _extract_codes(
+    staging: Staging, layout: RecordLayout, key: tuple[str, int], count: int, dtype: np.dtype[Any]
+) -> NDArray[Any]:
+    match layout.fields[key]:
+        case [Field(word, 0, 0, 32)] if word in staging.planes and dtype == np.uint32:
+            return staging.planes[word][:count]
+    plane = staging.allocate_plane().view(dtype)
+    codes = plane[:count] if len(plane) >= count else np.empty(count, dtype)
+    layout.extract_codes(staging.planes, *key, codes)
+    return codes
 
 
 def _create_group(
@@ -148,14 +182,22 @@ def has_other_value(values: Words, first_codes: NDArray[Any], codes: NDArray[Any
 
 
 @define_kernel
-def renumber_nodes(tile: Words, slot_records: Words, node_indices: Words) -> None:
-    """Move each history's nodes to its first words, and empty the histories of padding slots."""
-    for row in range(len(slot_records)):
-        mask = np.uint32(0 if slot_records[row] >= PADDING_BIT else 2**32 - 1)
-        first = node_indices[tile[0, row] & mask]
-        second = node_indices[tile[1, row] & mask]
-        third = node_indices[tile[2, row] & mask]
-        second, third = (second, third) if second else (third, second)
-        tile[0, row] = first if first else second
-        tile[1, row] = second if first else third
-        tile[2, row] = third if first else 0
+def gather_words(plane: Words, slot_records: Words, output: Words) -> None:
+    for slot in range(len(slot_records)):
+        later = slot_records[np.uintp(min(slot + _PREFETCH_DISTANCE, len(slot_records) - 1))]
+        prefetch_entry(plane, np.uint32(later & ~PADDING_BIT) + 16)
+        output[slot] = plane[np.uint32(slot_records[slot] & ~PADDING_BIT)]
+
+
+@define_kernel
+def mark_nodes(nodes: Words, is_used: NDArray[np.bool_]) -> None:
+    for node in nodes:
+        is_used[np.uint32(node & ~IRREGULAR_BIT)] = True
+
+
+@define_kernel
+def renumber_nodes(nodes: Words, slot_records: Words, node_indices: Words) -> None:
+    """The history of a padding slot becomes empty."""
+    for slot in range(len(slot_records)):
+        node = np.uint32(nodes[slot] & ~IRREGULAR_BIT)
+        nodes[slot] = node_indices[node] * (slot_records[slot] < PADDING_BIT)

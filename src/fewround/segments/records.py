@@ -20,7 +20,6 @@ TILE_ROW_COUNT = 2**15
 # Without the padding, the words of a row would share one set of the processor's cache.
 TILE_STRIDE = TILE_ROW_COUNT + 16
 _PREFETCH_DISTANCE = 48
-_INDEX_MASK = 2**31 - 1
 _LOOKUP_COUNT = 4  # the columns that `_add_lookups` encodes at once
 
 Words = NDArray[np.uint32]
@@ -64,6 +63,11 @@ class RecordLayout:
     def word_count(self) -> int:
         return max(len(self._used_bits) + len(self._used_bits) % 2, 6)
 
+    @property
+    def used_word_count(self) -> int:
+        """The other words only round `word_count` to one that kernels are unrolled for."""
+        return len(self._used_bits)
+
     def allocate_bits(self, columns: Mapping[str, Sequence[Codes]]) -> None:
         requests = [
             (codes.bit_count, self.fields[name, index])
@@ -79,13 +83,16 @@ class RecordLayout:
                 fields.append(Field(word, self._used_bits[word], code_shift, size))
                 self._used_bits[word] += size
 
-    def extract_codes(self, tile: Words, name: str, index: int, output: NDArray[Any]) -> None:
-        """Set `output` to a code of the first rows of `tile`."""
+    def extract_codes(
+        self, planes: Mapping[int, Words], name: str, index: int, output: NDArray[Any]
+    ) -> None:
+        """Set `output` to a code of the first rows of `planes`, which lack the words of zero."""
         fields = self.fields[name, index]
-        if not fields:
+        if not fields or fields[0].word not in planes:
             output[:] = 0
         for field in fields:
-            _extract_field(tile[field.word], *field[1:], output)
+            if field.word in planes:
+                _extract_field(planes[field.word], *field[1:], output)
 
 
 class TileEncoder:
@@ -155,7 +162,7 @@ def _extract_field(
 
 
 def gather_records(records: Words, indices: Words, tile: Words) -> None:
-    """Copy the records with these `indices`, whose highest bit is ignored, to `tile`."""
+    """Copy the records with these `indices` to `tile`."""
     _gather_records(len(tile), (records.reshape(-1), indices, tile.reshape(-1)))
 
 
@@ -163,11 +170,11 @@ def gather_records(records: Words, indices: Words, tile: Words) -> None:
 def _gather_records(word_count: int, arguments: Any) -> int:
     words, indices, tile = arguments
     for row in range(len(indices)):
-        later = indices[np.uintp(min(row + _PREFETCH_DISTANCE, len(indices) - 1))] & _INDEX_MASK
+        later = indices[np.uintp(min(row + _PREFETCH_DISTANCE, len(indices) - 1))]
         prefetch_entry(words, later * word_count)
         if word_count != 8:  # then a record may span two cache lines
             prefetch_entry(words, later * word_count + word_count - 1)
-        first = (indices[row] & _INDEX_MASK) * word_count
+        first = indices[row] * word_count
         for word in range(word_count):
             tile[np.uintp(word * TILE_STRIDE + row)] = words[np.uintp(first + word)]
     return 0

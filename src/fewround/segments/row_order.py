@@ -38,6 +38,7 @@ class RowLog:
         self.records: Words = scratch.get_array("log records", capacity + TILE_ROW_COUNT, np.uint32)
         self.row_count = 0
         self.mean_distance = 0  # in rows, of the latest rows that repeated
+        self._former_distance = 0
         self.candidates = np.zeros(TILE_ROW_COUNT + _WINDOW_SIZE, np.uint32)  # positions in the log
         self._hashes = scratch.get_array("log hashes", len(self.records) + _WINDOW_SIZE, np.uint16)
         self._capacity = capacity
@@ -46,8 +47,13 @@ class RowLog:
         self._anchors = np.zeros((2**_ANCHOR_BITS, 2), np.uint32)  # a fingerprint and a position
         self._state = np.zeros(7, np.int64)
 
-    def add_rows(self, hashes: NDArray[np.uint64]) -> int:
-        """Set `candidates` and `repetition`. Return where the caller must write the `records`."""
+    @property
+    def maximum_distance(self) -> int:
+        """The most rows between two with equal keys, of late. It is 0 until a row repeats."""
+        return max(self._former_distance, int(self._state[_DISTANCE]))
+
+    def add_rows(self, hashes: NDArray[np.uint64]) -> None:
+        """Set `candidates` and `repetition`. The caller writes the `records` that rows get."""
         if self.row_count >= self._size_limit:
             self._drop_old_rows()
         start, state = self.row_count, self._state
@@ -65,15 +71,16 @@ class RowLog:
             else:
                 self.mean_distance = int(state[_DISTANCE_SUM]) // repeated_count
             state[[_ANCHORS, _REPEATED, _UNEXPECTED, _DISTANCE_SUM]] = 0
-        return start
 
     def renumber_records(self, new_indices: Words) -> None:
         for start in range(0, self.row_count, TILE_ROW_COUNT):
             records = self.records[start : min(start + TILE_ROW_COUNT, self.row_count)]
             records[:] = gather_entries(new_indices, np.minimum(records, len(new_indices) - 1))
 
-    def drop_rows(self, count: int) -> None:
+    def _drop_rows(self, count: int) -> None:
         """Forget the first `count` rows of the log."""
+        if not count:
+            return
         self.row_count -= count
         self._dropped_count += count
         for array in (self.records, self._hashes):
@@ -82,13 +89,14 @@ class RowLog:
 
     def _drop_old_rows(self) -> None:
         """Keep a little more than the longest recent distance, or all rows if none has repeated."""
-        kept_count = int(self._state[_DISTANCE]) * 9 // 8 or self.row_count
-        self._state[_DISTANCE] = 0
+        if self._state[_DISTANCE]:
+            self._former_distance, self._state[_DISTANCE] = int(self._state[_DISTANCE]), 0
+        kept_count = self._former_distance * 9 // 8 or self.row_count
         if self.repetition == "none":
             kept_count = max(kept_count, self.row_count)
         kept_count = min(kept_count, self.row_count, self._capacity * 3 // 4)
         self._size_limit = min(max(self._size_limit, 2 * kept_count), self._capacity)
-        self.drop_rows(self.row_count - kept_count)
+        self._drop_rows(self.row_count - kept_count)
 
 
 @define_kernel

@@ -33,5 +33,5 @@ class Scratch:
         """Return an uninitialized array, which overwrites the previous one of this `name`."""
         byte_count = length * np.dtype(dtype).itemsize
         if name not in self._buffers or len(self._buffers[name]) < byte_count:
-            self._buffers[name] = allocate_untouched(2 * byte_count, np.uint8)
+            self._buffers[name] = allocate_untouched(byte_count, np.uint8)
         return self._buffers[name][:byte_count].view(dtype)
