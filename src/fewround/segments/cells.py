@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.columns.row_loops import gather_entries, prefetch_entry
+from fewround.columns.row_loops import prefetch_entry
 from fewround.jit import define_kernel
 from fewround.segments.format import INNER_CODE_COUNT, LANE_COUNT, MAXIMUM_HEIGHT, OUTER_CODE_COUNT
 from fewround.segments.records import RecordLayout, Words
@@ -16,7 +16,9 @@ from fewround.segments.staging import Staging
 INNER_GROUP_COUNT = 2
 PADDING_BIT = np.uint32(2**31)  # of a slot's record index
 _MINIMUM_PARTITION_SIZE = 400  # on average; a factor outside the cells costs more than smaller ones
-_RUN_LENGTH = 2**17  # a plane of so many records fits in the processor's cache
+# A run of a plane fits in the processor's cache. With a power of two, the records of a partition
+# in all runs would compete for the same sets of that cache.
+_RUN_LENGTH = 120_016
 _MAXIMUM_BUCKET_SIZE = 2**20  # on average; a larger partition is sorted by its first inner code too
 _CUT_COUNT = 2**20  # the records between two checks for an interrupt
 _CELL_COUNT = INNER_CODE_COUNT**INNER_GROUP_COUNT  # of a partition
@@ -108,7 +110,8 @@ def _sort_runs(
         starts[run] = bucket_starts[:-1:buckets_per_partition] + start
         for word in kept_words:
             plane = staging.planes[word][rows]
-            plane[:] = gather_entries(plane, order, lambda length, _: all_keys[:length])
+            keys[:] = plane
+            gather_words(keys, order, plane)
     return starts
 
 
@@ -151,6 +154,13 @@ def order_slots(
     return slices._replace(
         heights=slices.heights[:slice_count], lane_codes=slices.lane_codes[:slice_count]
     )
+
+
+@define_kernel
+def gather_words(plane: Words, indices: Words, output: Words) -> None:
+    """The `PADDING_BIT` of `indices` is ignored."""
+    for position in range(len(indices)):
+        output[position] = plane[np.uint32(indices[position] & ~PADDING_BIT)]
 
 
 @define_kernel

@@ -136,6 +136,8 @@ class DictionaryCoder:
         table[used] = [codes.setdefault(key, len(codes)) for key in keys[used].tolist()]
         if column.nulls is not None:
             table[-1] = codes.setdefault(None, len(codes))
+        else:
+            table = table[:-1]
         return [Codes(indices, table, (len(codes) - 1).bit_length())]
 
     def list_dtypes(self) -> list[np.dtype[Any]]:

@@ -9,13 +9,14 @@ from numpy.typing import NDArray
 
 from fewround.columns.construction import select_index_dtype
 from fewround.columns.operations import get_values, select_rows
-from fewround.columns.row_loops import find_used_entries, prefetch_entry
+from fewround.columns.row_loops import find_used_entries
 from fewround.jit import define_kernel
 from fewround.protocol.rows import Column
 from fewround.segments.cells import (
     PADDING_BIT,
     Group,
     choose_groups,
+    gather_words,
     list_group_codes,
     order_slots,
 )
@@ -32,7 +33,6 @@ from fewround.segments.records import (
 from fewround.segments.staging import Staging
 
 _CHUNK_SLOT_COUNT = 2**18
-_PREFETCH_DISTANCE = 128
 
 
 def pack_records(
@@ -179,14 +179,6 @@ def has_other_value(values: Words, first_codes: NDArray[Any], codes: NDArray[Any
         if codes[slot] and values[codes[slot]] != values[first_codes[slot]]:
             return True
     return False
-
-
-@define_kernel
-def gather_words(plane: Words, slot_records: Words, output: Words) -> None:
-    for slot in range(len(slot_records)):
-        later = slot_records[np.uintp(min(slot + _PREFETCH_DISTANCE, len(slot_records) - 1))]
-        prefetch_entry(plane, np.uint32(later & ~PADDING_BIT) + 16)
-        output[slot] = plane[np.uint32(slot_records[slot] & ~PADDING_BIT)]
 
 
 @define_kernel

@@ -23,6 +23,7 @@ _PREFETCH_DISTANCE = 48
 _LOOKUP_COUNT = 4  # the columns that `_add_lookups` encodes at once
 
 Words = NDArray[np.uint32]
+_Lookup = tuple[NDArray[Any], Words]  # the index of each row, and the bits of each index
 
 
 def define_record_kernel(function: Callable[[int, Any], int]) -> Callable[[int, Any], int]:
@@ -99,21 +100,25 @@ class TileEncoder:
     """Writes the keys of one batch's rows."""
 
     def __init__(self, layout: RecordLayout, columns: Mapping[str, Sequence[Codes]]) -> None:
+        self._copies: dict[int, NDArray[Any]] = {}  # by word
         self._plain: list[tuple[Field, NDArray[Any]]] = []
-        lookups = defaultdict[tuple[int, int], list[tuple[NDArray[Any], Words]]](list)
+        lookups = defaultdict[tuple[int, int], list[_Lookup]](list)
         for name, column in columns.items():
             for index, codes in enumerate(column):
                 indices = view_bits(codes.indices)
                 for field in layout.fields[name, index]:
-                    if codes.table is None:
+                    if codes.table is not None:
+                        bits = codes.table >> field.code_shift & 2**field.bit_count - 1
+                        if bits.any():
+                            lookup = indices, bits << field.word_shift
+                            lookups[field.word, indices.itemsize].append(lookup)
+                    elif field[1:] == (0, 0, WORD_BITS) and indices.itemsize == 4:
+                        self._copies[field.word] = indices
+                    else:
                         self._plain.append((field, indices))
-                        continue
-                    bits = codes.table >> field.code_shift & 2**field.bit_count - 1
-                    if bits.any():
-                        table = bits << field.word_shift
-                        lookups[field.word, indices.itemsize].append((indices, table))
         self._lookups = []
-        for (word, _), pairs in lookups.items():
+        for (word, _), items in lookups.items():
+            pairs = _combine_lookups(items)
             pairs += pairs[-1:] * (-len(pairs) % _LOOKUP_COUNT)  # setting bits twice is harmless
             for start in range(0, len(pairs), _LOOKUP_COUNT):
                 self._lookups.append(
@@ -121,11 +126,30 @@ class TileEncoder:
                 )
 
     def encode_rows(self, start: int, stop: int, tile: Words) -> None:
-        tile[HISTORY_WORD_COUNT:, : stop - start] = 0
+        for word in range(HISTORY_WORD_COUNT, len(tile)):
+            tile[word, : stop - start] = (
+                self._copies[word][start:stop] if word in self._copies else 0
+            )
         for field, codes in self._plain:
             _add_field(codes[start:stop], *field[1:], tile[field.word])
         for word, indices, tables in self._lookups:
             _add_lookups(indices, tables, start, tile[word, : stop - start])
+
+
+def _combine_lookups(lookups: list[_Lookup]) -> list[_Lookup]:
+    """Join small tables, since arithmetic on bytes costs a tenth of a look-up."""
+    combined: list[_Lookup] = []
+    for indices, table in sorted(lookups, key=lambda lookup: -len(lookup[1])):
+        sizes = (len(table) * len(other) for _, other in combined)
+        position = next((index for index, size in enumerate(sizes) if size <= 256), None)
+        if position is None or len(lookups) <= _LOOKUP_COUNT:
+            combined.append((indices, table))
+            continue
+        other_indices, other_table = combined[position]
+        joined = other_indices * np.uint8(len(table))
+        joined += indices
+        combined[position] = view_bits(joined), (other_table[:, None] | table).reshape(-1)
+    return combined
 
 
 @define_kernel
