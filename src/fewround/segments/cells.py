@@ -148,7 +148,7 @@ def order_slots(
     starts, done_counts = np.ascontiguousarray(starts.T), np.cumsum(sizes[codes]) // _CUT_COUNT
     for indices in np.split(np.arange(len(codes)), np.flatnonzero(np.diff(done_counts)) + 1):
         check_interrupt()
-        _cut_partitions(indices, starts, cells, *scratch, *slices)
+        _cut_partitions(indices, starts, cells, scratch, tuple(slices))
     staging.release_plane(cell_plane)
     slice_count = slices.slice_starts[-1]
     return slices._replace(
@@ -194,17 +194,12 @@ def _cut_partitions(
     partitions: NDArray[np.intp],
     starts: Words,
     cells: NDArray[np.uint16],
-    cell_scratch: Words,
-    piece_scratch: Words,
-    height_starts: Words,
-    partition_codes: NDArray[np.uint16],
-    slice_starts: Any,
-    step_starts: Any,
-    heights: NDArray[np.uint8],
-    lane_codes: NDArray[np.uint8],
-    slot_records: Words,
+    scratch: tuple[Words, Words, Words],
+    slices: Any,
 ) -> None:
     """Cut each cell into pieces, sort those by descending height, and fill the slices with them."""
+    partition_codes, slice_starts, step_starts, heights, lane_codes, slot_records = slices
+    cell_scratch, piece_scratch, height_starts = scratch
     counts, used_cells = cell_scratch[0], cell_scratch[1]
     piece_lanes, lane_heights, lane_slots = piece_scratch[0], piece_scratch[1], piece_scratch[2]
     for partition in partitions:

@@ -54,7 +54,7 @@ class EntryTable:
     def find_source_start(self, row: int) -> int:
         """Return the first entry of the source that has this `row` of the segment."""
         sources = self._keys[: self.entry_count, 0]
-        entry = np.searchsorted(np.cumsum(self._row_counts[: self.entry_count]), row)
+        entry = int(np.searchsorted(np.cumsum(self._row_counts[: self.entry_count]), row))
         return int(np.searchsorted(sources, sources[min(entry, self.entry_count - 1)]))
 
     def add_rows(

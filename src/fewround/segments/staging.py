@@ -60,4 +60,4 @@ def compact_nodes(tile: Words, count: int) -> int:
         seconds[row] = second = second if first else third
         thirds[row] = third = third if first else np.uint32(0)
         any_second, any_third = np.uint32(any_second | second), np.uint32(any_third | third)
-    return 1 + (any_second != 0) + (any_third != 0)
+    return 3 if any_third else 2 if any_second else 1
