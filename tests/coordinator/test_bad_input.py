@@ -29,11 +29,11 @@ from tests.support.stores import run_in_event_loop
 MEMORY_ALLOWANCE_BYTES = 2**30
 WIDE_TABLE = pa.table(
     {
-        "claims": [row % 3 for row in range(30_000)],
-        "policy": [str(row) for row in range(30_000)],
-        "first": [row % 1500 for row in range(30_000)],
-        "second": [row % 1499 for row in range(30_000)],
-        "note": ["x" * 1001, "y"] * 15_000,
+        "claims": [row % 3 for row in range(120_000)],
+        "policy": [str(row) for row in range(120_000)],
+        "first": [row % 1500 for row in range(120_000)],
+        "second": [row % 1499 for row in range(120_000)],
+        "note": ["x" * 1001, "y"] * 60_000,
     }
 )
 
@@ -129,7 +129,7 @@ async def test_invalid_message_closes_only_its_connection(cluster, kind):
     ("formula", "expected"),
     [
         ("claims ~ " + "first + " * 10**6 + "second", "10000"),
-        ("claims ~ C(policy)", "2000 levels"),
+        ("claims ~ C(policy)", "100000 levels"),
         ("claims ~ C(first):C(second)", "2000 parameters"),
         ("claims ~ (" + " + ".join(f"x{n}" for n in range(200)) + ")**6", "2000 parameters"),
         ("claims ~ C(note)", "1000 characters"),

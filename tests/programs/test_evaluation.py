@@ -185,7 +185,6 @@ def test_zero_exposure_and_extreme_values(frequency):
     ("changes", "by", "code", "text"),
     [
         ({}, ["chanel"], "invalid_model", "Did you mean 'channel'"),
-        ({}, ["C(policy)"], "limit_exceeded", "more than 2000 levels"),
         ({}, ["age"] * 101, "limit_exceeded", "limit is 100"),
         ({"area": "Z"}, [], "invalid_value", "'Z'"),
         ({"age": np.nan}, [], "null_value", "age"),
@@ -212,3 +211,10 @@ def test_boolean_column_of_the_model_is_tabulated(policies):
     (table,) = evaluation["tables"]
     assert table["is_in_model"]
     assert [group["ratio"] for group in table["groups"]] == pytest.approx([1, 1], rel=1e-4)
+
+
+def test_grouping_with_too_many_levels_is_refused(policies, frequency):
+    rows = pd.concat([policies] * 9).assign(policy=np.arange(9 * len(policies)))
+    with pytest.raises(RefusalError, match="more than 100,000 levels") as raised:
+        evaluate(frequency, rows, by=["C(policy)"])
+    assert raised.value.reason.code == "limit_exceeded"

@@ -50,8 +50,8 @@ def test_fallback_alone_merges_the_labels_without_a_claim():
 
 
 def test_too_many_levels_with_a_claim_are_refused_with_the_remedy():
-    with pytest.raises(fewround.RefusalError, match=r"more than 2000 levels.*levels=\[\.\.\.\]"):
-        fewround.fit(create_rows(3000).assign(claims=1), "claims ~ C(model, fallback='M7')")
+    with pytest.raises(fewround.RefusalError, match=r"more than 100,000 levels.*levels=\[\.\.\.\]"):
+        fewround.fit(create_rows(101_000).assign(claims=1), "claims ~ C(model, fallback='M7')")
 
 
 def test_saved_fit_is_evaluated_and_tested_on_many_labels():

@@ -7,8 +7,8 @@ from fewround import Fit
 from fewround.client.submissions import create_recomputation
 from fewround.notebook.execution import run_on_frame
 from fewround.notebook.frame_rows import Frame
-from fewround.programs.inference.recomputation import recompute_fit
 from fewround.programs.refit.refit import refit_model
+from fewround.programs.wide.recomputation import recompute_any_fit
 from fewround.protocol.results import convert_to_document
 from fewround.protocol.saved_fits import extract_saved_fit
 from tests.support.fits import complete_document, create_policies
@@ -44,7 +44,7 @@ def create_rows(row_count=3000, seed=0):
 
 
 def verify_on_frame(fit, frame):
-    program = recompute_fit(create_recomputation(fit.result)["fit"])
+    program = recompute_any_fit(create_recomputation(fit.result)["fit"])
     return fit.verify(convert_to_document(run_on_frame(program, Frame(frame))))
 
 

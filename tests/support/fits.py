@@ -70,6 +70,7 @@ def fit_locally(frame, formula, tolerance=1e-4, **settings):
 def complete_document(document, row_count=0):
     """Return a fit's document with the fields that a coordinator sets."""
     estimate = [entry["estimate"] for entry in document["coefficients"]]
+    estimate = estimate[: document.get("wide", {}).get("dense_coefficient_count")]
     entry = {"name": "round", "seconds": 0, "bytes": 0, "row_count": row_count, "token": ""}
     manifest = {
         "dataset": "policies",

@@ -77,6 +77,17 @@ def parse_mean_bounds(text: str) -> dict[str, list[float]]:
     return bounds
 
 
+def parse_graph_files(text: str) -> dict[str, str]:
+    """An argument type for a list such as `postcodes=pairs.csv`."""
+    files = {}
+    for item in text.split(","):
+        name, _, path = item.partition("=")
+        if not (name and path) or name.strip() in files:
+            raise ArgumentTypeError(f"expected NAME=FILE once for a graph, got {item!r}")
+        files[name.strip()] = path
+    return files
+
+
 # Each key has its type, its placeholder and its help. These are the fields of `ModelSpecification`.
 MODEL_OPTIONS: Options = {
     "formula": (str, "FORMULA", "such as 'claims ~ C(region) + log(age)'"),
@@ -105,6 +116,7 @@ MODEL_OPTIONS: Options = {
         "COLUMN=LOWER:UPPER[,...]",
         "a refit exits with 3 if a column's mean in a new file is beyond its bounds",
     ),
+    "graphs": (parse_graph_files, "NAME=FILE[,...]", "the CSV files of adjacent pairs for mrf()"),
 }
 MODEL_PARSERS = {key: option[0] for key, option in MODEL_OPTIONS.items()}
 LIMIT_OPTIONS: Options = {

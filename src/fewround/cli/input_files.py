@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import re
 from argparse import ArgumentTypeError
 from collections.abc import Callable, Collection, Mapping
@@ -78,6 +79,9 @@ def read_model_file(path: str, parsers: Parsers, formula: str = "") -> dict[str,
         if key == "mean_bounds" and isinstance(value, dict):
             _check_mean_bounds(path, value)
             continue
+        if key == "graphs":
+            model[key] = _locate_graph_files(path, value)
+            continue
         if parsers[key] is str and not isinstance(value, str):
             raise UsageError(f"{path}: {key} must be text in quotes, got {value!r}")
         try:
@@ -85,6 +89,16 @@ def read_model_file(path: str, parsers: Parsers, formula: str = "") -> dict[str,
         except (ArgumentTypeError, ValueError) as error:
             raise UsageError(f"{path}: {key}: {error}") from None
     return model
+
+
+def _locate_graph_files(path: str, files: object) -> dict[str, str]:
+    """A graph's file is relative to the model file at `path`."""
+    if not isinstance(files, dict) or not all(isinstance(item, str) for item in files.values()):
+        raise UsageError(
+            f'{path}: [graphs] must have only lines of name = "pairs.csv". Options belong above'
+            " that table."
+        )
+    return {name: os.path.join(os.path.dirname(path), item) for name, item in files.items()}
 
 
 def _check_mean_bounds(path: str, bounds: dict[str, Any]) -> None:

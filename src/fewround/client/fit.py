@@ -122,9 +122,10 @@ class Fit:
         return pd.DataFrame({0: self.params - half_width, 1: self.params + half_width})
 
     def cov_params(self) -> pd.DataFrame:
+        """Return the covariance of the coefficients, without those of wide factors."""
         import pandas as pd
 
-        names = self.params.index
+        names = self.params.index[: self.result.dense_coefficient_count]
         return pd.DataFrame(self.result.covariance, index=names, columns=names, dtype=float)
 
     def summary(self) -> Summary:

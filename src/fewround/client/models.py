@@ -11,6 +11,7 @@ from fewround.client.errors import ClientError, CommitRefusedError, RunError
 from fewround.client.submissions import (
     create_commit_request,
     encode_fit_reference,
+    encode_model,
     list_strings,
     omit_null_values,
 )
@@ -36,7 +37,7 @@ class ModelMethods(Connection):
         `max_rate_change` (0.05; None for no limit), `max_delivery_ratio` and `keep_count`.
         """
         body, model = _encode_settings(settings)
-        body["model"] = omit_null_values({"formula": formula, **model})
+        body["model"] = encode_model({"formula": formula, **model})
         body |= {"name": name, "dataset": dataset, "replace": replace}
         return self._send_request("POST", "/v1/models", body)
 
@@ -50,9 +51,9 @@ class ModelMethods(Connection):
         body, model = _encode_settings(settings)
         model |= {} if formula is None else {"formula": formula}
         if replace:
-            body["model"] = omit_null_values(model)
+            body["model"] = encode_model(model)
         elif model:
-            body["model_options"] = model
+            body["model_options"] = model | encode_model(model)
         return self._send_request("PATCH", _format_model_path(name), body)
 
     def get_model(self, name: str) -> Document:

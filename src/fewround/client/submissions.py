@@ -164,6 +164,8 @@ def create_evaluation(
 
 def create_description(dataset: str, by: str | Iterable[str] = (), **settings: Any) -> Document:
     """`settings` are other fields of `DescriptionSubmission`."""
+    if isinstance(model := settings.get("model"), dict):
+        settings["model"] = encode_model(model)
     return {"kind": "describe", "dataset": dataset, "by": list_strings(by), **settings}
 
 
@@ -216,7 +218,7 @@ def create_fit_submission(
         {
             "kind": "fit",
             "dataset": dataset,
-            "model": omit_null_values({"formula": formula, **model}),
+            "model": encode_model({"formula": formula, **model}),
             "options": omit_null_values({"tolerance": tolerance, "order": order}),
             "snapshot": snapshot,
             "start": encode_fit_reference(start),
@@ -239,6 +241,15 @@ def check_setting_names(names: Iterable[str]) -> None:
     for name in names:
         if name not in known:
             raise TypeError(f"fit() has no setting {name!r}.{suggest_match(name, known)}")
+
+
+def encode_model(model: Document) -> Document:
+    """Return the `model` object of a request, with the pairs of each graph."""
+    if model.get("graphs") is not None:
+        from fewround.client.graphs import encode_graphs
+
+        model = model | {"graphs": encode_graphs(model["graphs"])}
+    return omit_null_values(model)
 
 
 def omit_null_values(values: Document) -> Document:

@@ -10,10 +10,14 @@ from fewround.protocol.results import (
     HoldoutFigures,
     MergedLevel,
     PenaltySummary,
+    WideSummary,
 )
 from fewround.protocol.specification import ModelSpecification
 from fewround.results.inference_text import describe_inference, get_drift_unit
 from fewround.results.summary_tables import (
+    MAXIMUM_LISTED_ROW_COUNT,
+    SHORTENED_ROW_COUNT,
+    describe_graph,
     tabulate_coefficients,
     tabulate_credibility,
     tabulate_path,
@@ -24,8 +28,9 @@ from fewround.results.summary_tables import (
 def format_fit(fit: FitResult) -> str:
     sections = [
         format_model(fit.model),
-        format_columns(tabulate_coefficients(fit.coefficients)),
-        "\n".join(map(format_merged_level, fit.merged_levels)),
+        format_columns(tabulate_coefficients(fit.coefficients[: fit.dense_coefficient_count])),
+        format_wide_factors(fit.wide) if fit.wide else "",
+        format_merged_levels(fit.merged_levels),
         "\n".join(map(escape_text, describe_design(fit.design))),
         format_penalty(fit, fit.penalty) if fit.penalty else "",
         format_statistics(fit),
@@ -44,10 +49,29 @@ def format_model(model: ModelSpecification) -> str:
     settings = [
         f"{key}: {getattr(model, key)}"
         for key in model.__struct_fields__
-        if key != "terms" and getattr(model, key) != getattr(defaults, key)
+        if key not in ("terms", "graphs") and getattr(model, key) != getattr(defaults, key)
+    ]
+    settings += [
+        f"graph {key}: {describe_graph(pairs)}" for key, pairs in (model.graphs or {}).items()
     ]
     lines = [" ".join(text.split()) for text in model.list_definitions()]
     return "\n".join(map(escape_text, [*lines, ", ".join(settings)]))
+
+
+def format_wide_factors(wide: WideSummary) -> str:
+    lines = [
+        f"Wide factor with rows in {format_count(factor.level_count, 'level')}:"
+        f" {' + '.join(factor.terms)}"
+        for factor in wide.factors
+    ]
+    return "\n".join([*map(escape_text, lines), "`fewround tables` lists their coefficients"])
+
+
+def format_merged_levels(merges: list[MergedLevel]) -> str:
+    if len(merges) <= MAXIMUM_LISTED_ROW_COUNT:
+        return "\n".join(map(format_merged_level, merges))
+    footer = f"{len(merges) - SHORTENED_ROW_COUNT:,} more merged levels, which --json lists"
+    return "\n".join([*map(format_merged_level, merges[:SHORTENED_ROW_COUNT]), footer])
 
 
 def format_merged_level(merge: MergedLevel) -> str:

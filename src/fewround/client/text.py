@@ -35,13 +35,19 @@ def format_table(
 
 def format_columns(columns: "Columns") -> str:
     """Return a table of the printed `columns`, or an empty string if they have no rows."""
-    printed = [column for column in columns.values() if column.is_printed]
+    from fewround.results.summary_tables import shorten_columns
+
+    printed = [column for column in shorten_columns(columns).values() if column.is_printed]
     cells = [
         [x if isinstance(x, str) else format_value(x, column.style) for x in column.values]
         for column in printed
     ]
     header, text_count = [escape_text(x.title) for x in printed], sum(not x.style for x in printed)
-    return format_table(header, zip(*cells, strict=True), text_count) if any(cells) else ""
+    if not any(cells):
+        return ""
+    hidden_count = len(next(iter(columns.values())).values) - len(cells[0])
+    footer = f"\n{hidden_count:,} more rows, which --json lists" if hidden_count else ""
+    return format_table(header, zip(*cells, strict=True), text_count) + footer
 
 
 def format_count(count: int, noun: str) -> str:

@@ -49,6 +49,7 @@ from fewround.kernels.vectors import (
     combine_columns,
 )
 from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.design.wide_terms import has_wide_terms, split_design
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
 
@@ -57,6 +58,13 @@ INVALID_LEVEL_MESSAGE = "A factor column has a level index that is outside its d
 
 def compute_predictor(design: Design, estimate: FloatArray, batch: EncodedBatch) -> FloatArray:
     """Return x'estimate + offset + log(exposure) for each row: -inf where exposure is zero."""
+    if has_wide_terms(design):
+        split = split_design(design)
+        rows = split.select_dense_columns(batch)
+        predictor = compute_predictor(split.dense, estimate[split.dense_indices], rows)
+        for term, effects in zip(split.wide_terms, split.gather_effects(estimate), strict=True):
+            predictor += effects.take(get_values(batch.factors[term.factor_indices[0]]))
+        return predictor
     parts = [
         _compute_part(lowering.convert_design(design), lowering.transform @ estimate, part)
         if lowering

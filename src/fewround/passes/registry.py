@@ -46,6 +46,9 @@ from fewround.passes.review.expression_sums import ExpressionSumsRequest
 from fewround.passes.review.impact import ImpactRangeRequest, ImpactRequest
 from fewround.passes.review.score_ranges import ScoreRangeRequest
 from fewround.passes.row_hashes import HashRequest
+from fewround.passes.wide.dense_products import DenseProductsRequest
+from fewround.passes.wide.level_counts import LevelCountsRequest
+from fewround.passes.wide.level_sums import LevelSumsRequest
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import CoordinatorMessage, WorkerMessage
@@ -55,6 +58,7 @@ AnyRequest = (
     | ClusterRegistersRequest
     | ColumnTypesRequest
     | FileDefinitionsRequest
+    | DenseProductsRequest
     | DenseSumsRequest
     | ColumnMeansRequest
     | DeliveryRequest
@@ -65,6 +69,8 @@ AnyRequest = (
     | HashRequest
     | ImpactRangeRequest
     | ImpactRequest
+    | LevelCountsRequest
+    | LevelSumsRequest
     | LevelsRequest
     | LevelTotalsRequest
     | LikelihoodRequest

@@ -10,6 +10,7 @@ from fewround.errors import RefusalError, suggest_match
 from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
 from fewround.model.design.upgrade.rewriter import inherit_operators
+from fewround.model.design.wide_terms import has_wide_terms, split_design
 from fewround.model.families.families import get_family
 from fewround.model.formula.term_algebra import expand_formula
 from fewround.passes.binding.stored_levels import StoredLevelsRequest
@@ -44,12 +45,14 @@ from fewround.programs.pilot.sampling_interval import (
     choose_sampling,
     limit_segment_rows,
 )
-from fewround.programs.pilot.start import check_start, convert_start
+from fewround.programs.pilot.start import check_start
 from fewround.programs.pilot.summary import bind_objective
 from fewround.programs.review.metrics import evaluate_holdout
 from fewround.programs.selection.cross_validation import cross_validate
 from fewround.programs.selection.penalty_path import select_alpha
 from fewround.programs.stored_basis import create_first_basis
+from fewround.programs.wide.fit import fit_wide_terms
+from fewround.programs.wide.start import convert_any_start
 from fewround.protocol.aggregate import Result
 from fewround.protocol.exchange import QUORUM_SHARE, Program, Request, Steps, run_exchange
 from fewround.protocol.results import (
@@ -123,10 +126,11 @@ def fit_design(
     settings: Settings | None = None,
 ) -> Steps[FitResult]:
     """Run all that follows the binding. A refit shares it, and so has every model option."""
-    specification = bound.design.specification
-    settings = adapt_settings(settings or Settings(), bound.design, options.order)
-    sampling = limit_segment_rows(choose_sampling(settings, bound.totals.row_count), bound.design)
-    design = yield from check_cluster_column(bound.design)
+    specification, is_wide = bound.design.specification, has_wide_terms(bound.design)
+    design = split_design(bound.design).dense if is_wide else bound.design  # that of the pilot
+    settings = adapt_settings(settings or Settings(), design, options.order)
+    sampling = limit_segment_rows(choose_sampling(settings, bound.totals.row_count), design)
+    design = yield from check_cluster_column(design)
     has_fits = start is None and fits_in_summary(design, sampling, settings)
     objective, summary, doubts = yield from bind_objective(
         design,
@@ -141,12 +145,14 @@ def fit_design(
         objective, validation = yield from select_alpha(objective, tolerance)
     if start is None or has_dispersion_feedback(objective):
         pilot = yield from find_pilot(objective, summary, settings)
-        if specification.shape != "auto":
+        if specification.shape != "auto" and not is_wide:
             pilot = yield from correct_pilot(pilot, summary, tolerance)
     else:
         entry = PilotEntry(method="start", order=None, start=start.job_id)
-        pilot = Pilot(objective, convert_start(objective.design, start), entry)
+        pilot = Pilot(objective, convert_any_start(objective.design, start), entry)
     entry = structs.replace(pilot.entry, estimate=(objective.transform @ pilot.estimate).tolist())
+    if is_wide:
+        return (yield from fit_wide_terms(bound, pilot, entry, start, doubts, tolerance))
     arguments = (pilot.objective, pilot.estimate, tolerance, doubts)
     if specification.shape == "auto":
         convergence, shape_estimate = yield from estimate_shape(*arguments)
@@ -196,7 +202,9 @@ def describe_fit(
         aic=aic,
         bic=bic,
         residual_degrees_of_freedom=row_count - parameter_count,
-        coefficients=describe_coefficients(objective.design, coefficients, covariance.matrix),
+        coefficients=describe_coefficients(
+            objective.design, coefficients, covariance.matrix.diagonal()
+        ),
         term_tests=compute_term_tests(objective.design, solution.estimate, covariance),
         covariance=list_covariances(covariance.matrix),
         covariance_root=compute_saved_root(objective, covariance.root),

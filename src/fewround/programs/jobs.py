@@ -6,7 +6,6 @@ from typing import assert_never
 from fewround.model.design.saved import upgrade_result
 from fewround.passes.zone_rules import require_equal_zone_rules
 from fewround.programs.fit import fit_model
-from fewround.programs.inference.recomputation import recompute_fit
 from fewround.programs.refit.changes import Bounds
 from fewround.programs.refit.refit import compare_fit, refit_model
 from fewround.programs.review.description import describe_dataset
@@ -14,6 +13,7 @@ from fewround.programs.review.impact import ImpactOptions, analyze_impact
 from fewround.programs.review.metrics import evaluate_fit
 from fewround.programs.review.pure_premium import PremiumOptions
 from fewround.programs.selection.term_tests import compute_term_changes
+from fewround.programs.wide.recomputation import recompute_any_fit
 from fewround.protocol.api import (
     AnySubmission,
     DescriptionSubmission,
@@ -93,7 +93,7 @@ def _select_program(
             )
             return analyze_impact(fits["fit"], where, by, holdout, options, impact)
         case RecomputationSubmission():
-            return recompute_fit(submission.fit)
+            return recompute_any_fit(submission.fit)
         case DescriptionSubmission():
             return describe_dataset(submission)
         case TermsSubmission():

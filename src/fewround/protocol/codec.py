@@ -1,12 +1,20 @@
 """MessagePack encoding of typed values, with float64 arrays that are validated when decoded."""
 
+import math
 from typing import Any
 
 import msgspec
 import numpy as np
+import zstandard
+
+from fewround.limits import MAXIMUM_MESSAGE_BYTES
 
 _ARRAY_DECODER = msgspec.msgpack.Decoder(tuple[tuple[int, ...], memoryview])
-_ARRAY_EXTENSION = 1
+_PLANES_DECODER = msgspec.msgpack.Decoder(tuple[tuple[int, ...], list[memoryview]])
+_ARRAY_EXTENSION, _COMPRESSED_EXTENSION = 1, 2
+# From this size on, an array travels as its eight byte planes, each compressed. Sums by level have
+# many zeros and short mantissas. The sums of a dense model of 250 parameters are smaller.
+_MINIMUM_COMPRESSED_BYTES = 2**18
 
 
 def _encode_array(value: Any) -> Any:
@@ -14,15 +22,40 @@ def _encode_array(value: Any) -> Any:
         return value.item()
     if not isinstance(value, np.ndarray):
         raise NotImplementedError(f"cannot encode a value of type {type(value).__name__}")
-    content = value.astype("<f8", copy=False).tobytes()
-    return msgspec.msgpack.Ext(_ARRAY_EXTENSION, msgspec.msgpack.encode((value.shape, content)))
+    array = value.astype("<f8", copy=False)
+    if _MINIMUM_COMPRESSED_BYTES <= array.nbytes <= MAXIMUM_MESSAGE_BYTES:
+        compressor, planes = zstandard.ZstdCompressor(1), array.ravel().view("u1").reshape(-1, 8).T
+        frames = [compressor.compress(plane.tobytes()) for plane in planes]
+        content = msgspec.msgpack.encode((value.shape, frames))
+        return msgspec.msgpack.Ext(_COMPRESSED_EXTENSION, content)
+    content = msgspec.msgpack.encode((value.shape, array.tobytes()))
+    return msgspec.msgpack.Ext(_ARRAY_EXTENSION, content)
+
+
+def _decompress_array(content: memoryview) -> Any:
+    shape, frames = _PLANES_DECODER.decode(content)
+    size, decompressor = math.prod(shape), zstandard.ZstdDecompressor()
+    if not (0 <= 8 * size <= MAXIMUM_MESSAGE_BYTES and len(frames) == 8):
+        raise ValueError(f"compressed array has the shape {shape} and {len(frames)} byte planes")
+    array = np.empty(size, "<f8")
+    try:
+        for plane, frame in zip(array.view("u1").reshape(-1, 8).T, frames, strict=True):
+            if zstandard.frame_content_size(frame) != size:
+                raise ValueError(f"a byte plane does not have the {size} bytes of its array")
+            plane[:] = np.frombuffer(decompressor.decompress(frame), "u1")
+    except zstandard.ZstdError as error:
+        raise ValueError(f"compressed array is damaged: {error}") from None
+    return array.reshape(shape)
 
 
 def _decode_array(code: int, content: memoryview) -> Any:
-    if code != _ARRAY_EXTENSION:
+    if code == _COMPRESSED_EXTENSION:
+        array = _decompress_array(content)
+    elif code == _ARRAY_EXTENSION:
+        shape, data = _ARRAY_DECODER.decode(content)
+        array = np.frombuffer(data, dtype="<f8").reshape(shape).copy()  # the copy is aligned
+    else:
         raise ValueError(f"unknown extension type {code}")
-    shape, data = _ARRAY_DECODER.decode(content)
-    array = np.frombuffer(data, dtype="<f8").reshape(shape).copy()  # the copy is aligned
     if not np.isfinite(array).all():
         raise ValueError("array has a value that is not finite")
     return array

@@ -86,7 +86,7 @@ class Diagnostics(Record, kw_only=True):
 class FitDiagnostics(Diagnostics, kw_only=True):
     tolerance: Annotated[float, Meta(gt=0)]
     drift_bound: float
-    standard_error_bound: float
+    standard_error_bound: float | None  # None with two wide factors
     deviance_error_bound: float
     condition_number: float
     round_count: Count
@@ -409,6 +409,22 @@ class PenaltySummary(Record, kw_only=True):
     has_approximate_errors: bool | None = None
 
 
+class WideFactor(Record, kw_only=True):
+    terms: Annotated[list[str], Meta(min_length=1)]  # its own, and those of its parents and graph
+    level_count: Count  # of the levels that have rows
+
+
+class WideSummary(Record, kw_only=True):
+    """See docs/wide-factors.md."""
+
+    factors: list[WideFactor]
+    # The first coefficients. Only they are in `covariance` and in the manifest's estimates.
+    dense_coefficient_count: Count
+    has_estimated_errors: bool  # True if the standard errors are not proven to be within 1%
+    certificate: Literal["exact", "ridge", "hubs"]
+    heavy_cell_count: Count
+
+
 class HoldoutFigures(Record, kw_only=True):
     """The totals of an evaluation of `model.holdout`."""
 
@@ -482,6 +498,7 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     holdout: HoldoutFigures | None = None
     cross_validation: CrossValidation | None = None
     sparse_periods: list[SparsePeriod] | None = None  # any other default would change checksums
+    wide: WideSummary | None = None
 
     @cached_property
     def binding_requests(self) -> list[Any]:
@@ -492,6 +509,11 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     def pearson_dispersion(self) -> float | None:
         degrees_of_freedom = self.residual_degrees_of_freedom
         return self.pearson_chi2 / degrees_of_freedom if degrees_of_freedom > 0 else None
+
+    @property
+    def dense_coefficient_count(self) -> int:
+        """The number of the first coefficients, which `covariance` and the rounds cover."""
+        return self.wide.dense_coefficient_count if self.wide else len(self.coefficients)
 
     def _has_valid_errors(self) -> bool:
         """A penalty can remove every error, and a sandwich some, each with its covariances."""
@@ -523,7 +545,8 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
             sizes |= {len(self.covariance), *map(len, self.covariance)}
         if (root := self.covariance_root) is not None:
             sizes.add(len(root) if len(set(map(len, root))) == 1 else -1)
-        if self.design.get("parameter_names") not in (names, tuple(names)) or sizes - {len(names)}:
+        has_other_size = sizes - {min(self.dense_coefficient_count, len(names))}
+        if self.design.get("parameter_names") not in (names, tuple(names)) or has_other_size:
             raise ValueError("the coefficients, covariance and rounds do not all match the design")
         describe_design(self.design)  # a summary reads them without `load_model`
         if not self._has_valid_errors():

@@ -4,7 +4,12 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from fewround.limits import MAXIMUM_GRAPH_PAIR_COUNT
+
 Alphas = Annotated[tuple[float, ...], Meta(min_length=1, max_length=100)]
+Graph = Annotated[  # pairs of adjacent labels
+    tuple[tuple[str | int, str | int], ...], Meta(min_length=1, max_length=MAXIMUM_GRAPH_PAIR_COUNT)
+]
 
 
 class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -33,6 +38,7 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     fold_by: str | None = None  # the column whose equal values are in one fold
     # By column, the lower and the upper bound of its mean in each file that a refit finds new.
     mean_bounds: dict[str, tuple[float, float]] | None = None
+    graphs: dict[str, Graph] | None = None  # by the name that `mrf` gives
 
     def __post_init__(self) -> None:
         for name, (lower, upper) in (self.mean_bounds or {}).items():

@@ -65,6 +65,7 @@ class _IndexedFit:
     def __init__(self, fit: FitResult, design: Design, basis: Design | None = None) -> None:
         self.design, self.coefficients = design, np.array([x.estimate for x in fit.coefficients])
         self.covariance = None if fit.covariance is None else np.array(fit.covariance, float)
+        self.errors = [entry.standard_error for entry in fit.coefficients]
         self.substitutions = _relate_polynomials(self.design, basis) if basis else {}
         self.levels = {factor.expression: set(factor.levels) for factor in design.factors}
         self.level_indices = [
@@ -149,7 +150,10 @@ class _IndexedFit:
         if not (indices := [index for index, weight in weights.items() if weight and index >= 0]):
             return None
         vector, error = np.array([weights[index] for index in indices]), None
-        if self.covariance is not None:
+        if self.covariance is not None and max(indices) >= len(self.covariance):
+            if len(indices) == 1:  # the result has no covariance of a wide factor's coefficient
+                error = abs(weights[indices[0]]) * (self.errors[indices[0]] or 0.0) or None
+        elif self.covariance is not None:
             variance = vector @ self.covariance[np.ix_(indices, indices)] @ vector
             error = None if math.isnan(variance) else math.sqrt(max(variance, 0.0))
         return ContrastEstimate(float(vector @ self.coefficients[indices]), error)

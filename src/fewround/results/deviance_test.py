@@ -26,6 +26,7 @@ def compute_deviance_test(
     if (
         not degrees_of_freedom
         or larger.manifest.diagnostics.is_exact_fit
+        or (smaller.wide or larger.wide) is not None  # `ModelSpace` has dense matrices
         or not all(map(_has_deviance_test, (smaller, larger)))
         or not _have_same_rows(smaller.manifest, larger.manifest)
         or not _have_same_readings(smaller_design.roles, larger_design.roles)

@@ -20,6 +20,7 @@ from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import NORMAL_QUANTILE, EvaluationResult, FitResult, GroupTable
 from fewround.results.checksums import CHECKSUM_PROBLEM, has_wrong_checksum
+from fewround.results.covariances import compute_variances
 from fewround.results.curves import (
     MAXIMUM_STEP_COUNT,
     choose_step,
@@ -42,8 +43,7 @@ Point = Mapping[str, Any]  # a value for some axes, by name; the others are at t
 NULL = math.nan  # as a value of a numeric axis
 # The meaning of exp(effect), for the links that give it one.
 RATIO_NAMES = {"log": "Relativity", "logit": "Odds ratio", "cloglog": "Hazard ratio"}
-_SMALLEST_VARIANCE_SHARE = 1e-14  # of its summands; rounding errors dominate a smaller variance
-_VARIANCE_BATCH_ROW_COUNT = 1024
+_MAXIMUM_CHARTED_LEVEL_COUNT = 200
 
 
 @dataclass(frozen=True)
@@ -58,6 +58,7 @@ class Axis:
     is_discrete: bool = True  # no row is between two of `values`
     accepts_null: bool = False  # a numeric column whose terms all use fillna() or isnull()
     is_open: bool = False  # a factor that scores an unseen label at its average level
+    is_wide: bool = False  # a wide factor with too many levels for a chart of each
 
     def list_table_values(self) -> list[Any]:
         return [*self.values, *[NULL] * self.accepts_null]
@@ -88,7 +89,7 @@ class FittedModel:
         self._covariance = (
             np.nan_to_num(np.array(fit.covariance, float)) if fit.covariance else None
         )
-        self._root = np.array(fit.covariance_root) if fit.covariance_root else None
+        self._fit = fit
         self._lacks_error = np.array([x.standard_error is None for x in fit.coefficients])
         own = [evaluation for evaluation in evaluations if has_fitted_rows(fit, evaluation)]
         # The tables of factors are first, and a named factor may have the name of a column.
@@ -231,15 +232,7 @@ class FittedModel:
         errors = np.zeros(rows.shape[0])
         with np.errstate(all="ignore"):
             if self._covariance is not None:
-                for start in range(0, len(errors), _VARIANCE_BATCH_ROW_COUNT):
-                    part = rows[start : start + _VARIANCE_BATCH_ROW_COUNT]
-                    if self._root is not None:
-                        variances = np.square(part @ self._root).sum(axis=1)
-                    else:
-                        variances = part.multiply(part @ self._covariance).sum(axis=1)
-                        magnitudes = abs(part) @ np.sqrt(self._covariance.diagonal())
-                        variances[variances < _SMALLEST_VARIANCE_SHARE * magnitudes**2] = 0.0
-                    errors[start : start + len(variances)] = np.sqrt(variances)
+                errors = np.sqrt(compute_variances(self._fit, self._covariance, rows))
                 errors[abs(rows) @ self._lacks_error > 0] = 0.0
             estimates = rows @ self.coefficients
         return [
@@ -414,6 +407,8 @@ def _create_factor_axes(
             [exposures.get(level, 0.0) for level in factor.levels] if exposures else None,
             is_numeric=False,
             is_open=index in open_indices,
+            is_wide=len(factor.levels) > _MAXIMUM_CHARTED_LEVEL_COUNT
+            and any(term.wide and index in term.factor_indices for term in design.terms),
         )
     return axes
 

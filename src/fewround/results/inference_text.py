@@ -47,6 +47,11 @@ def describe_inference(fit: FitResult) -> list[str]:
             "Standard errors and tests are model-based: they assume independent rows and the"
             " family's variance."
         )
+    if fit.wide and fit.wide.has_estimated_errors:
+        sentences.append(
+            "With two wide factors, standard errors are estimates: the fit infers the factors'"
+            " cross table, so they are not proven to be within 1%."
+        )
     withheld = [entry.name for entry in fit.coefficients if entry.standard_error is None]
     if withheld and model.covariance == "robust":
         unit = "row" if model.cluster is None else "cluster"

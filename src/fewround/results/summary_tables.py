@@ -24,6 +24,8 @@ if TYPE_CHECKING:  # `fewround fit` imports this module, and needs no comparison
     from fewround.protocol.comparison import CoefficientChange, PathChange, SettingChange
 
 LISTED_DIRECTORY_COUNT = 40
+# Only a wide factor gives a table more rows than the first. It is then shortened to the second.
+MAXIMUM_LISTED_ROW_COUNT, SHORTENED_ROW_COUNT = 2100, 50
 UNKNOWN_BLOCK_CHANGES = (
     "Blocks: not compared, because a manifest is compact. Compare the two job ids instead."
 )
@@ -38,6 +40,19 @@ class Column(Struct, frozen=True):
 
 
 Columns = dict[str, Column]
+
+
+def shorten_columns(columns: Columns) -> Columns:
+    """Return a long table's rows with the most exposure or, without that column, its first rows."""
+    row_count = max((len(column.values) for column in columns.values()), default=0)
+    if row_count <= MAXIMUM_LISTED_ROW_COUNT:
+        return columns
+    sizes = columns["exposure"].values if "exposure" in columns else [0] * row_count
+    indices = sorted(range(row_count), key=lambda index: -sizes[index])[:SHORTENED_ROW_COUNT]
+    return {
+        key: replace(column, values=[column.values[index] for index in indices])
+        for key, column in columns.items()
+    }
 
 
 def tabulate_coefficients(coefficients: Sequence[Coefficient]) -> Columns:
@@ -146,6 +161,10 @@ def tabulate_changes(coefficients: Sequence["CoefficientChange"]) -> Columns:
     return columns | {key: Column(title, changes, style, has_fixed_style=True)}
 
 
+def describe_graph(pairs: Sequence[object] | None) -> str | None:
+    return None if pairs is None else f"{len(pairs):,} pairs"
+
+
 def list_setting_changes(
     changes: Mapping[str, "SettingChange"],
 ) -> list[tuple[str, object, object]]:
@@ -153,6 +172,13 @@ def list_setting_changes(
     entries: list[tuple[str, object, object]] = []
     for key, change in changes.items():
         first, second = change.first or {}, change.second or {}
+        if key == "graphs" and isinstance(first, dict) and isinstance(second, dict):
+            entries += [
+                (f"graph {name}", describe_graph(first.get(name)), describe_graph(second.get(name)))
+                for name in first | second
+                if first.get(name) != second.get(name)
+            ]
+            continue
         if not (isinstance(first, dict) and isinstance(second, dict) and (first or second)):
             entries.append((key, change.first, change.second))
             continue

@@ -166,15 +166,19 @@ def _has_consistent_ratio(blocks: NewBlocks) -> bool:
 def _check_coefficients(result: FitResult) -> Iterator[str]:
     covariance = [[value or 0.0 for value in row] for row in result.covariance or ()]
     errors = [entry.standard_error or 0.0 for entry in result.coefficients]
+    variances = [row[index] for index, row in enumerate(covariance)]
+    variances += [error * error for error in errors[len(covariance) :]]  # those of wide terms
     if inconsistent := [
         entry.name
         for index, entry in enumerate(result.coefficients)
-        if not _is_consistent(entry, covariance[index][index] if covariance else 0.0)
-        or any(
-            covariance
-            and abs(covariance[index][other] - covariance[other][index])
-            > 1e-9 * errors[index] * error
-            for other, error in enumerate(errors[:index])
+        if not _is_consistent(entry, variances[index])
+        or (
+            index < len(covariance)
+            and any(
+                abs(covariance[index][other] - covariance[other][index])
+                > 1e-9 * errors[index] * error
+                for other, error in enumerate(errors[:index])
+            )
         )
     ]:
         yield (

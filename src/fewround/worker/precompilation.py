@@ -28,7 +28,9 @@ from fewround.kernels.compilation import (
 from fewround.kernels.fused.driver import compile_driver
 from fewround.kernels.fused.entry_lists import compile_entry_lists
 from fewround.kernels.fused.expansion import compile_expansion
+from fewround.kernels.level_sums import compile_level_sums
 from fewround.kernels.partition import compile_partition
+from fewround.kernels.sparse_factors import compile_sparse_factors
 from fewround.node import limit_library_threads
 from fewround.passes.binding.quantiles import compile_quantiles
 from fewround.passes.histograms import compile_histograms
@@ -58,6 +60,8 @@ _STEPS = (
     compile_cell_order,
     compile_sketch,
     compile_impact_loops,
+    compile_level_sums,
+    compile_sparse_factors,
 )
 _MAXIMUM_PROCESS_COUNT = 6
 _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}  # its idle threads spin after the import

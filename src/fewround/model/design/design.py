@@ -94,6 +94,13 @@ class Smoothing(Struct, frozen=True):
     strengths: tuple[float, ...] | None  # of each margin; None if they are estimated
 
 
+class WideTerm(Struct, frozen=True):
+    """Marks a main effect whose parameters stay outside the dense matrices. See `wide_terms`."""
+
+    group: str  # the name of the term whose level determines this one's; it may be its own
+    graph: str | None = None  # with it, the term's credibility shrinks neighbours' differences
+
+
 class Term(Struct, frozen=True, kw_only=True):
     """Indicators of the cells of zero or more factors, times at most one variable.
 
@@ -111,6 +118,7 @@ class Term(Struct, frozen=True, kw_only=True):
     # True for a centred power in all rows, which is the working column of the only cell of the
     # previous term that has no parameter. See `restore_cells`.
     replaces_cell: bool = False
+    wide: WideTerm | None = None
 
 
 class SplineOptions(Struct, frozen=True, kw_only=True):
@@ -215,6 +223,7 @@ def get_coefficient_transform(design: Design) -> FloatArray:
     Both sets of columns are written in one basis: indicators of levels other than references,
     times monomials. With the user's columns U and the working columns W, T = U⁻¹ W.
     """
+    assert not any(term.wide for term in design.terms), "see `wide_terms.convert_to_coefficients`"
     size = len(design.parameter_names)
     user, working = np.zeros((size, size)), np.zeros((size, size))
     multipliers = np.ones(size)

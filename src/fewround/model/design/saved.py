@@ -16,6 +16,7 @@ from fewround.model.design.selection import list_role_inputs
 from fewround.model.design.upgrade.column_types import add_missing_types, upgrade_column_types
 from fewround.model.design.upgrade.expressions import upgrade_expressions
 from fewround.model.design.upgrade.periods import upgrade_periods
+from fewround.model.design.wide_terms import has_wide_terms, split_design
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedCoefficient, SavedFit
@@ -88,6 +89,11 @@ def _load_upgraded_model(fit: FitResult | SavedFit | Mapping[str, Any]) -> _Mode
 
 def convert_to_working(design: Design, coefficients: FloatArray) -> FloatArray:
     """Return the working parameters, which the kernels take, of the user's `coefficients`."""
+    if has_wide_terms(design):
+        split, estimate = split_design(design), coefficients.copy()
+        indices = split.dense_indices
+        estimate[indices] = convert_to_working(split.dense, coefficients[indices])
+        return estimate
     try:
         transform = get_coefficient_transform(design)
         return np.asarray(np.linalg.solve(transform, coefficients), np.float64)
@@ -114,10 +120,28 @@ def _has_valid_indices(design: Design) -> bool:
         )
         if term.replaces_cell and not (has_cell and len(term.parameter_indices) == 1):
             return False
-    if not _has_valid_smoothings(design):
+    if not (_has_valid_smoothings(design) and _has_valid_wide_terms(design)):
         return False
     used = sorted(i for term in design.terms for i in term.parameter_indices if i != -1)
     return used == list(range(len(design.parameter_names)))
+
+
+def _has_valid_wide_terms(design: Design) -> bool:
+    """Each is a main effect with a known group and graph, and its parameters follow the others."""
+    terms = [(term, term.wide) for term in design.terms if term.wide]
+    groups = {term.name for term, wide in terms if wide.group == term.name}
+    dense = [i for term in design.terms if not term.wide for i in term.parameter_indices if i >= 0]
+    return not terms or (
+        len(groups) <= 2
+        and 0 < len(dense) == max(dense, default=0) + 1
+        and all(
+            len(term.factor_indices) == 1
+            and term.variable_index is None
+            and wide.group in groups
+            and wide.graph in (None, *(design.specification.graphs or ()))
+            for term, wide in terms
+        )
+    )
 
 
 def _has_valid_smoothings(design: Design) -> bool:

@@ -32,16 +32,26 @@ def code_terms(
     factors: Sequence[Factor],
     column_names: Mapping[str, Sequence[str]],
     complete_bases: Container[str],
+    wide_names: Container[str] = (),
 ) -> tuple[list[CodedTerm], list[str]]:
     """Return the coded terms and parameter names. `column_names` has each numeric operand's.
 
-    The columns of `complete_bases` add up to 1, so they are reduced like a factor's levels.
+    The columns of `complete_bases` add up to 1, so they are reduced like a factor's levels. The
+    terms of `wide_names` follow the others.
     """
     factor_indices = {factor.name: index for index, factor in enumerate(factors)}
     coded_terms: list[CodedTerm] = []
     parameter_names: list[str] = []
-    reducible = {*factor_indices, *(name for name in column_names if name in complete_bases)}
-    for term, coding in _reduce_rank(terms, reducible):
+    codings = _list_codings(terms, factors, column_names, complete_bases)
+    for term, coding in sorted(codings, key=lambda pair: pair[0].name in wide_names):
+        if term.name in wide_names:
+            index, omits_reference = factor_indices[term.name], coding[term.name]
+            cells = [-1] * len(factors[index].levels)
+            for level_index, name in _list_indicators(factors[index], omits_reference):
+                cells[level_index] = len(parameter_names)
+                parameter_names.append(name)
+            coded_terms.append(CodedTerm(term.name, (index,), (omits_reference,), (), cells, term))
+            continue
         choices = [
             _list_indicators(factors[factor_indices[name]], is_reduced)
             if name in factor_indices
@@ -79,6 +89,33 @@ def code_terms(
         )
         raise RefusalError("invalid_model", message, repeated)
     return coded_terms, parameter_names
+
+
+def count_columns(
+    terms: Sequence[FormulaTerm],
+    factors: Sequence[Factor],
+    column_names: Mapping[str, Sequence[str]],
+    complete_bases: Container[str],
+) -> Counter[str]:
+    """Return the number of parameters that `code_terms` would give each term, by its name."""
+    sizes = {name: len(names) for name, names in column_names.items()}
+    sizes |= {factor.name: len(factor.levels) for factor in factors}
+    counts = Counter[str]()
+    for term, coding in _list_codings(terms, factors, column_names, complete_bases):
+        counts[term.name] += math.prod(
+            sizes[name] - is_reduced for name, is_reduced in coding.items()
+        )
+    return counts
+
+
+def _list_codings(
+    terms: Sequence[FormulaTerm],
+    factors: Sequence[Factor],
+    column_names: Mapping[str, Sequence[str]],
+    complete_bases: Container[str],
+) -> Iterator[tuple[FormulaTerm, _Coding]]:
+    names = {factor.name for factor in factors}
+    return _reduce_rank(terms, names | {name for name in column_names if name in complete_bases})
 
 
 def _list_indicators(factor: Factor, is_reduced: bool) -> list[tuple[int, str]]:

@@ -116,6 +116,18 @@ CONFLICTS = (
 )
 
 
+# A model is wide by its data, so binding checks these: the features, their name and the remedy.
+WIDE_CONFLICTS = (
+    (Feature.ALPHA | Feature.ALPHA_PATH, "`alpha`", "Shrink factors with credibility=auto."),
+    (Feature.MONOTONIC, "a monotonic term", "Use a smooth term or credibility=auto instead."),
+    (Feature.FOLDS, "`folds`", "Evaluate the model on a `holdout`."),
+    (Feature.CLUSTER, "`cluster`", "Omit it."),
+    (Feature.ROBUST_COVARIANCE, "a robust `covariance`", "Omit it."),
+    (Feature.ESTIMATED_SHAPE, "an estimated `shape`", "State the shape as a number."),
+    (Feature.TERMS_COMMAND, "`terms`", "Compare fits by their `holdout`."),
+)
+
+
 def collect_features(
     specification: ModelSpecification,
     credibilities: Iterable[Credibility],

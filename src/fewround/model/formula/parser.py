@@ -48,11 +48,13 @@ from fewround.model.formula.penalty_syntax import (
 from fewround.model.formula.smooth_syntax import SMOOTH_FUNCTIONS, Smooth, parse_smooth
 from fewround.model.formula.spline_syntax import parse_spline
 from fewround.model.formula.term_algebra import Operand, OperandTerm, expand_formula
+from fewround.model.formula.wide_syntax import check_graphs, read_graph_name, read_graph_strength
 from fewround.protocol.aggregate import Label
 from fewround.protocol.specification import ModelSpecification
 
 MAXIMUM_OFFSET_COUNT = 50
 MAXIMUM_POLYNOMIAL_DEGREE = 8
+_C = ast.Name("C")
 
 ComponentKind = Literal[
     "inferred", "factor", "raw_polynomial", "polynomial", "spline", "smooth", "offset"
@@ -77,6 +79,8 @@ class Component:
     direction: Literal[-1, 0, 1] = 0
     period: Expression | None = None  # the call of `period` around `expression`
     smooth: Smooth | None = None
+    within: tuple["Component", ...] = ()  # the factors that group its levels
+    graph: str | None = None  # the name of the graph of `mrf`
 
     def list_margins(self) -> list["Component"]:
         """Return the spline of each number of a smooth term, or else this operand."""
@@ -163,6 +167,7 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     features = collect_features(specification, credibilities, is_monotonic, smooths.values())
     model = ParsedModel(roles, tuple(terms), tuple(removed_columns), features)
     check_smooth_terms(smooths, has_intercept=not terms[0].components)
+    check_graphs(specification, (item.graph for item in model.list_components()))
     check_folds(specification)
     check_combination(features)
     check_exposure_is_not_offset(roles.exposure, roles.offset)
@@ -250,6 +255,8 @@ def _parse_terms(
         if len(components) > 1 and any(component.smooth for component in components):
             problem = "a smooth term cannot be part of an interaction; use ti(), cr() or bs()"
             raise refuse_text(name, problem)
+        if len(components) > 1 and any(item.within or item.graph for item in components):
+            raise refuse_text(name, "mrf() and within= cannot be part of an interaction")
         if all(component.kind != "offset" for component in components):
             terms.append(FormulaTerm(name, components))
         elif len(components) == 1:
@@ -259,7 +266,15 @@ def _parse_terms(
     if len(offsets) > MAXIMUM_OFFSET_COUNT:
         message = f"A formula has at most {MAXIMUM_OFFSET_COUNT} offset() terms."
         raise RefusalError("limit_exceeded", message, ["formula"])
-    return terms, offsets
+    return terms + _list_parent_terms(terms), offsets
+
+
+def _list_parent_terms(terms: list[FormulaTerm]) -> list[FormulaTerm]:
+    """Return a term with credibility for each factor of `within` that the formula lacks."""
+    effects = [term.components[0] for term in terms if len(term.components) == 1]
+    shrunk = {item.expression for item in effects if item.credibility and not item.graph}
+    parents = {parent.expression: parent for item in effects for parent in item.within}
+    return [FormulaTerm(item.name, (item,)) for key, item in parents.items() if key not in shrunk]
 
 
 def _add_inputs(left: Input, right: Input) -> Input:
@@ -305,7 +320,9 @@ def _parse_node(name: str, node: ast.expr) -> Component:
         case "C":
             return _parse_categorical(name, node)
         case "period":
-            return _parse_categorical(name, ast.Call(ast.Name("C"), [node], []))
+            return _parse_categorical(name, ast.Call(_C, [node], []))
+        case "mrf":
+            return _parse_random_field(name, node)
         case "poly":
             return _parse_polynomial(name, node)
         case "bs" | "cr":
@@ -329,6 +346,8 @@ def _parse_monotonic(name: str, call: ast.Call, direction: Literal[-1, 1]) -> Co
     spline = component.spline
     if (
         component.direction
+        or component.within
+        or component.graph
         or component.kind not in ("inferred", "factor", "spline")
         or (spline and spline.function != "bs")
     ):
@@ -340,7 +359,7 @@ def _parse_monotonic(name: str, call: ast.Call, direction: Literal[-1, 1]) -> Co
 
 def _parse_categorical(name: str, call: ast.Call) -> Component:
     arguments = bind_arguments(
-        call, ["data"], ["contrasts", "levels", "missing", "fallback", "credibility"]
+        call, ["data"], ["contrasts", "levels", "missing", "fallback", "credibility", "within"]
     )
     reference = _find_reference(arguments["contrasts"]) if "contrasts" in arguments else None
     uses_exposure = reference is not None and get_function_name(reference) == "most_exposure"
@@ -358,6 +377,43 @@ def _parse_categorical(name: str, call: ast.Call) -> Component:
         missing_label=read_literal(arguments["missing"]) if "missing" in arguments else None,
         fallback=read_literal(arguments["fallback"]) if "fallback" in arguments else None,
         credibility=read_credibility(arguments.get("credibility")),
+        within=_parse_parents(arguments),
+    )
+
+
+def _parse_parents(arguments: Mapping[str, ast.expr]) -> tuple[Component, ...]:
+    """Return the factors of `within`, with an estimated credibility unless they state one."""
+    if (node := arguments.get("within")) is None:
+        return ()
+    if "credibility" not in arguments:
+        raise UnsupportedSyntaxError("within needs credibility=auto or a given credibility")
+    parents = []
+    for item in node.elts if isinstance(node, ast.List | ast.Tuple) else [node]:
+        if isinstance(item, ast.Constant):
+            raise UnsupportedSyntaxError("within lists columns without quotes, as in [district]")
+        is_factor = isinstance(item, ast.Call) and get_function_name(item) == "C"
+        call = item if is_factor and isinstance(item, ast.Call) else ast.Call(_C, [item], [])
+        names = {keyword.arg for keyword in call.keywords}
+        if "within" in names or ast.dump(call.args[0] if call.args else call) == ast.dump(
+            arguments["data"]
+        ):
+            raise UnsupportedSyntaxError("within lists other columns, as in [district, region]")
+        if "credibility" not in names:
+            keyword = ast.keyword("credibility", ast.Name("auto"))
+            call = ast.Call(call.func, call.args, [*call.keywords, keyword])
+        parents.append(_parse_categorical(ast.unparse(call), call))
+    return tuple(parents)
+
+
+def _parse_random_field(name: str, call: ast.Call) -> Component:
+    arguments = bind_arguments(call, ["x"], ["graph", "strength", "missing"])
+    return Component(
+        name=name,
+        expression=translate_node(arguments["x"]),
+        kind="factor",
+        missing_label=read_literal(arguments["missing"]) if "missing" in arguments else None,
+        credibility=read_graph_strength(arguments.get("strength")),
+        graph=read_graph_name(arguments.get("graph")),
     )
 
 

@@ -27,7 +27,7 @@ from fewround.columns.operations import (
 )
 from fewround.errors import abbreviate_names
 from fewround.expressions.nodes import list_columns, resolve_alternatives
-from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT
+from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT, MAXIMUM_WIDE_LEVEL_COUNT
 from fewround.model.design.design import EncodedBatch, Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import Family, get_family
@@ -263,8 +263,10 @@ class _Profiler:
         selection.check_labels(item, column)
         column = index_column(column)
         entries = get_used_entries(column)
-        if len(entries) > MAXIMUM_LEVEL_COUNT:  # entries may repeat, so count the distinct ones
-            distinct = itertools.islice(set(entries.tolist()), MAXIMUM_LEVEL_COUNT + 1)
+        has_fallback = self._request.queries[index].has_fallback
+        limit = MAXIMUM_LEVEL_COUNT if has_fallback else MAXIMUM_WIDE_LEVEL_COUNT
+        if len(entries) > limit:  # entries may repeat, so count the distinct ones
+            distinct = itertools.islice(set(entries.tolist()), limit + 1)
             entries = np.array(list(distinct), entries.dtype)
         summary = self._result.summaries[index]
         levels, labels = summary.levels, set(convert_to_labels(column.kind, entries))
@@ -276,7 +278,7 @@ class _Profiler:
         if not added.isdisjoint(_INFINITIES):
             is_infinite = np.array([entry in _INFINITIES for entry in get_entries(column).tolist()])
             selection.report_infinite(item, count_rows(column, is_infinite))
-        elif len(levels) - (None in levels) + len(added) > MAXIMUM_LEVEL_COUNT:
+        elif len(levels) - (None in levels) + len(added) > limit:
             self._stop_levels(index, item, added, describe_level_limit(item.name))
         elif max(len(str(label)) for label in added) > MAXIMUM_LABEL_LENGTH:
             problem = f"A label of {item.name} is longer than {MAXIMUM_LABEL_LENGTH} characters."
@@ -341,7 +343,7 @@ def describe_unknown_labels(query: InputQuery) -> str:
 
 def describe_level_limit(name: str) -> str:
     return (
-        f"{name} has more than {MAXIMUM_LEVEL_COUNT} levels."
+        f"{name} has more than {MAXIMUM_WIDE_LEVEL_COUNT:,} levels."
         " List the levels to keep, as in C(..., levels=[...], fallback='label'), combine them with"
         " group() or cut(), or use the column as a number."
     )

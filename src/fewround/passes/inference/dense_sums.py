@@ -109,7 +109,7 @@ class DenseSumsRequest(DesignRequest[DenseSums], frozen=True):
         self, sums: DenseSums, matrix: _DenseMatrix, batch: EncodedBatch, rows: slice
     ) -> None:
         size = len(self.estimate)
-        entries, weights, terms = _evaluate_chunk(self.design, self.estimate, batch, rows)
+        entries, weights, terms = evaluate_chunk(self.design, self.estimate, batch, rows)
         score, observed, expected, deviance, pearson = terms
         sums.observation_count += int(np.count_nonzero(weights))
         sums.deviance += weights @ deviance
@@ -128,7 +128,7 @@ class DenseSumsRequest(DesignRequest[DenseSums], frozen=True):
 
 
 def compute_dense_scores(design: Design, estimate: FloatArray, batch: EncodedBatch) -> FloatArray:
-    _, weights, terms = _evaluate_chunk(design, estimate, batch, slice(0, batch.row_count))
+    _, weights, terms = evaluate_chunk(design, estimate, batch, slice(0, batch.row_count))
     return np.asarray(weights * terms[0])
 
 
@@ -140,7 +140,7 @@ def add_dense_group_scores(
         np.add.at(sums.reshape(-1), columns * sums.shape[1] + groups, scores * value)
 
 
-def _evaluate_chunk(
+def evaluate_chunk(
     design: Design, estimate: FloatArray, batch: EncodedBatch, rows: slice
 ) -> tuple[list[Entry], FloatArray, tuple[Any, Any, Any, Any, Any]]:
     """Return the entries of the design matrix, the weights, and the unweighted row terms."""

@@ -18,7 +18,7 @@ from fewround.model.design.periods import (
     map_later_periods,
 )
 from fewround.model.design.selection import create_selection_roles
-from fewround.model.formula.coding import CodedTerm, code_terms
+from fewround.model.formula.coding import CodedTerm, code_terms, count_columns
 from fewround.model.formula.consistency import create_repeated_exposure_refusal
 from fewround.model.formula.parser import (
     Component,
@@ -59,6 +59,7 @@ from fewround.programs.binding.variables import (
     factorize_expression,
     plan_variables,
 )
+from fewround.programs.binding.wide_terms import add_graph_levels, choose_wide_terms
 from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
 from fewround.protocol.results import MergedLevel
 from fewround.protocol.specification import ModelSpecification
@@ -112,10 +113,15 @@ def bind_design(
     )
     if frozen:
         yield from check_saved_zones(operands.design)
-    coded_terms, parameter_names, plans = code_operands(model.terms, operands)
+    counts = count_columns(model.terms, operands.design.factors, *_list_basis_columns(operands))
+    wide = choose_wide_terms(specification, model, operands.design.factors, counts)
+    coded_terms, parameter_names, plans = code_operands(model.terms, operands, wide_names=wide)
     design, statistics = operands.design, operands.statistics
     design = replace(design, parameter_names=tuple(parameter_names))
     design = yield from _add_terms(design, coded_terms, plans, operands, run)
+    if wide:
+        terms = (replace(term, wide=wide.get(term.name)) for term in design.terms)
+        design = replace(design, terms=tuple(terms))
     bound = _create_bound_design(design, statistics, operands.merged_levels)
     known = {item.expression for item in design.variables}
     names = {
@@ -186,6 +192,7 @@ def bind_operands(
     )
     for factor in factors:
         component, summary = components[factor.name], statistics.factors[factor.name]
+        factor = add_graph_levels(factor, component, specification, follows_data)
         by_name[factor.name] = order_monotonic_levels(factor, component, summary, frozen)
     factors = tuple(by_name[name] for name in statistics.factors)
     design, bases = yield from fit_bases(design, numeric, statistics, frozen)
@@ -225,16 +232,24 @@ def _list_inputs(model: ParsedModel, frozen: Design | None) -> tuple[Roles, list
 
 
 def code_operands(
-    terms: Sequence[FormulaTerm], operands: BoundOperands, allows_overlap: bool = False
+    terms: Sequence[FormulaTerm],
+    operands: BoundOperands,
+    allows_overlap: bool = False,
+    wide_names: Container[str] = (),
 ) -> tuple[list[CodedTerm], list[str], list[VariablePlan | None]]:
     """Return the coded terms, the parameter names, and the variable of each coded term."""
     bases, factors = operands.bases, operands.design.factors
     columns = {name: basis.columns for name, basis in bases.items()}
-    column_names = {name: [item.name for item in items] for name, items in columns.items()}
-    complete_bases = {name for name, basis in bases.items() if basis.spans_constant}
-    coded_terms, names = code_terms(terms, factors, column_names, complete_bases)
+    coded_terms, names = code_terms(terms, factors, *_list_basis_columns(operands), wide_names)
     plans = plan_variables(coded_terms, columns, operands.statistics.numbers, allows_overlap)
     return coded_terms, names, plans
+
+
+def _list_basis_columns(operands: BoundOperands) -> tuple[dict[str, list[str]], set[str]]:
+    """Return the column names of each numeric operand, and the operands that span a constant."""
+    bases = operands.bases
+    names = {name: [item.name for item in basis.columns] for name, basis in bases.items()}
+    return names, {name for name, basis in bases.items() if basis.spans_constant}
 
 
 def rebind_design(

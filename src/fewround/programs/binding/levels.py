@@ -14,7 +14,7 @@ from fewround.columns.float32_labels import (
 from fewround.columns.text import match_unicode_forms, normalize_label
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike, suggest_match
 from fewround.expressions.nodes import Expression, create_constant, list_columns
-from fewround.limits import MAXIMUM_LEVEL_COUNT
+from fewround.limits import MAXIMUM_WIDE_LEVEL_COUNT
 from fewround.model.design.column_types import list_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.periods import bind_periods, suggest_period_declaration
@@ -38,7 +38,7 @@ from fewround.protocol.schema import describe_declaration
 def create_observed_factor(component: Component, summary: LabelSummary) -> Factor:
     """Return a factor of `summary.labels`: in band or category order, else numbers before text."""
     labels = [label for label in summary.labels if label is not None]
-    if len(labels) > MAXIMUM_LEVEL_COUNT:
+    if len(labels) > MAXIMUM_WIDE_LEVEL_COUNT:
         raise RefusalError("limit_exceeded", describe_level_limit(component.name), [component.name])
     levels: list[Label]
     if summary.expression.operator == "cut":
@@ -170,7 +170,8 @@ def _list_possible_levels(
 ) -> Steps[Factor]:
     """Return `sample`, which has a few of a factor's labels, with those that can be its levels.
 
-    They are the listed or saved ones. Otherwise, the fallback merges each label without a claim.
+    They are the listed or saved ones. Otherwise, the fallback merges each label without a claim,
+    unless the factor is shrunk.
     """
     if levels := tuple(
         dict.fromkeys([*(component.levels or ()), *(saved.levels if saved else ())])
@@ -179,12 +180,12 @@ def _list_possible_levels(
         return replace(sample, levels=levels)
     roles, specification = design.roles, design.specification
     is_shrunk = specification.alpha or component.credibility is not None
-    if is_shrunk or get_family(specification).lower_boundary != 0 or roles.response is None:
-        raise RefusalError("limit_exceeded", describe_level_limit(sample.name), [sample.name])
-    has_claim = Expression("greater", (roles.response.expression, create_constant(0)))
-    conditions = [Expression("fillna", (has_claim, create_constant(False)))]
-    conditions += [roles.where.expression] if roles.where else []
-    where = Input(f"{roles.response.name} > 0", Expression("and", tuple(conditions)))
+    where = roles.where
+    if not is_shrunk and get_family(specification).lower_boundary == 0 and roles.response:
+        has_claim = Expression("greater", (roles.response.expression, create_constant(0)))
+        conditions = [Expression("fillna", (has_claim, create_constant(False)))]
+        conditions += [roles.where.expression] if roles.where else []
+        where = Input(f"{roles.response.name} > 0", Expression("and", tuple(conditions)))
     query = InputQuery(Input(sample.name, sample.expression), "factor", True)
     statistics = yield from summarize_inputs(specification, replace(roles, where=where), [query])
     summary = statistics.factors[sample.name]

@@ -1,16 +1,17 @@
 """Intervals, tests and information criteria, as fields of the result document."""
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec import structs
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.design.design import Design, has_basis_column
+from fewround.model.design.penalty import Mask, PenaltyGroup
 from fewround.model.matrices import EPSILON
 from fewround.programs.newton.accuracy import Solution
 from fewround.programs.newton.objective import Objective
-from fewround.programs.newton.penalized_step import PenalizedStep
 from fewround.programs.newton.rounding import compute_resolution, compute_user_magnitudes
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import (
@@ -28,10 +29,13 @@ _PREDICTOR_ROUNDING = 1e-5  # the relative error that saved coefficients may giv
 
 
 def describe_coefficients(
-    design: Design, coefficients: FloatArray, covariance: FloatArray
+    design: Design, coefficients: FloatArray, variances: FloatArray, is_untested: Mask | None = None
 ) -> list[Coefficient]:
+    """The coefficients of `is_untested`, and those of smooth terms, have no statistic."""
+    lacks_test = np.zeros(len(variances), np.bool_) if is_untested is None else is_untested.copy()
+    lacks_test[[term.parameter_indices[0] for term in design.terms if term.smoothing]] = True
     has_relativity = design.specification.link not in ("identity", "probit")
-    errors = [None if math.isnan(x) else x for x in np.sqrt(covariance.diagonal()).tolist()]
+    errors = [None if math.isnan(x) else x for x in np.sqrt(variances).tolist()]
     basis_indices = {
         index
         for term in design.terms
@@ -39,10 +43,10 @@ def describe_coefficients(
         for index in term.parameter_indices
     }
     rows: list[Coefficient] = []
-    for name, estimate, error in zip(
-        design.parameter_names, coefficients.tolist(), errors, strict=True
+    for name, estimate, error, is_omitted in zip(
+        design.parameter_names, coefficients.tolist(), errors, lacks_test.tolist(), strict=True
     ):
-        statistic = estimate / error if error else None
+        statistic = estimate / error if error and not is_omitted else None
         is_representable = has_relativity and estimate < _MAXIMUM_EXPONENT
         is_representable &= len(rows) not in basis_indices
         rows.append(
@@ -119,31 +123,17 @@ def apply_penalty_to_result(result: FitResult, design: Design, solution: Solutio
     step = solution.penalized
     assert step is not None
     penalty, dispersion = step.penalty, solution.credibility_dispersion or result.dispersion
-    groups = [
-        CredibilityEntry(
-            term=group.term,
-            strength=group.strength,
-            is_estimated=group.is_estimated,
-            standard_deviation=math.sqrt(dispersion / group.strength),
-            coefficient_count=len(group.indices),
-            effective_degrees_of_freedom=float(step.degrees_of_freedom[group.indices].sum()),
-        )
-        for group in penalty.groups
-        if not group.is_smooth
-    ]
-    summary = PenaltySummary(
-        effective_degrees_of_freedom=float(step.degrees_of_freedom.sum()),
-        weight_total=penalty.weight_total,
-        credibility=groups,
-        smooths=_describe_smooths(design, step) or None,
-        has_approximate_errors=(penalty.has_valid_errors and penalty.has_estimated_strength)
-        or None,
+    summary = describe_penalty(
+        design,
+        penalty.groups,
+        step.degrees_of_freedom,
+        dispersion,
+        penalty.weight_total,
+        penalty.has_valid_errors,
     )
-    is_untested = penalty.is_restricted.copy()
-    is_untested[[term.parameter_indices[0] for term in design.terms if term.smoothing]] = True
     coefficients = [
         structs.replace(entry, statistic=None, p_value=None) if lacks_test else entry
-        for entry, lacks_test in zip(result.coefficients, is_untested, strict=True)
+        for entry, lacks_test in zip(result.coefficients, penalty.is_restricted, strict=True)
     ]
     result = structs.replace(result, penalty=summary, coefficients=coefficients)
     if penalty.has_valid_errors:
@@ -155,17 +145,50 @@ def apply_penalty_to_result(result: FitResult, design: Design, solution: Solutio
     )
 
 
-def _describe_smooths(design: Design, step: PenalizedStep) -> list[SmoothEntry]:
+def describe_penalty(
+    design: Design,
+    groups: Sequence[PenaltyGroup],
+    degrees_of_freedom: FloatArray,
+    dispersion: float,
+    weight_total: float,
+    has_valid_errors: bool = True,
+) -> PenaltySummary:
+    """`degrees_of_freedom` are those of each coefficient."""
+    entries = [
+        CredibilityEntry(
+            term=group.term,
+            strength=group.strength,
+            is_estimated=group.is_estimated,
+            standard_deviation=math.sqrt(dispersion / group.strength),
+            coefficient_count=len(group.indices),
+            effective_degrees_of_freedom=float(degrees_of_freedom[group.indices].sum()),
+        )
+        for group in groups
+        if not group.is_smooth
+    ]
+    is_approximate = has_valid_errors and any(group.is_estimated for group in groups)
+    return PenaltySummary(
+        effective_degrees_of_freedom=float(degrees_of_freedom.sum()),
+        weight_total=weight_total,
+        credibility=entries,
+        smooths=_describe_smooths(design, groups, degrees_of_freedom) or None,
+        has_approximate_errors=is_approximate or None,
+    )
+
+
+def _describe_smooths(
+    design: Design, all_groups: Sequence[PenaltyGroup], degrees_of_freedom: FloatArray
+) -> list[SmoothEntry]:
     entries = []
     for name in dict.fromkeys(term.name for term in design.terms if term.smoothing):
         indices = [term.parameter_indices[0] for term in design.terms if term.name == name]
-        groups = [group for group in step.penalty.groups if group.term == name]
+        groups = [group for group in all_groups if group.term == name]
         entry = SmoothEntry(
             term=name,
             strengths=[group.strength for group in groups],
             is_estimated=groups[0].is_estimated,
             coefficient_count=len(indices),
-            effective_degrees_of_freedom=float(step.degrees_of_freedom[indices].sum()),
+            effective_degrees_of_freedom=float(degrees_of_freedom[indices].sum()),
         )
         entries.append(entry)
     return entries

@@ -25,7 +25,17 @@ class GoodnessOfFit:
     actual_over_expected: float | None = None  # None if the expected total is not positive
 
 
-def assess_fit(objective: Objective, solution: Solution) -> Steps[GoodnessOfFit]:
+@dataclass(frozen=True, slots=True)
+class FittedEstimate:
+    """What the likelihood needs of a fit that has no `Solution`."""
+
+    estimate: FloatArray
+    deviance: float
+    deviance_error_bound: float
+    is_exact_fit: bool = False
+
+
+def assess_fit(objective: Objective, solution: Solution | FittedEstimate) -> Steps[GoodnessOfFit]:
     """A family with a canonical link and no dispersion parameter needs no exchange."""
     family = objective.family
     # The score equation of the intercept makes the totals equal under a canonical link.
@@ -47,7 +57,7 @@ def assess_fit(objective: Objective, solution: Solution) -> Steps[GoodnessOfFit]
     return replace(figures, actual_over_expected=ratio)
 
 
-def _choose_grid(objective: Objective, solution: Solution) -> range:
+def _choose_grid(objective: Objective, solution: Solution | FittedEstimate) -> range:
     """Center the grid on the saddlepoint estimate: the deviance per row that has a density."""
     family = objective.family
     if not family.has_dispersion_parameter:
@@ -71,7 +81,10 @@ def _run_pass(
 
 
 def _maximize_likelihood(
-    objective: Objective, solution: Solution, indices: range, sums: LikelihoodResult
+    objective: Objective,
+    solution: Solution | FittedEstimate,
+    indices: range,
+    sums: LikelihoodResult,
 ) -> Steps[GoodnessOfFit]:
     """Move the grid until the maximum over the dispersion is inside it."""
     spacing, margin = grid.get_grid_spacing(objective.family), grid.POINT_COUNT // 2

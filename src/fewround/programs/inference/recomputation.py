@@ -142,18 +142,29 @@ def _load_penalty(
     if indicators := create_indicator_design(design):
         request = DenseSumsRequest(indicators, np.zeros(len(transform)))
         counts = (yield from run_exchange("cells", request)).observed
+    weight_total, strengths = read_strengths(fit)
+    penalty = create_penalty(design, transform, weight_total, shared_counts=counts)
+    names = dict.fromkeys(group.term for group in penalty.groups)
+    values = [value for name in names for value in strengths.get(name, ())]
+    if names.keys() != strengths.keys() or len(values) != len(penalty.groups):
+        raise refuse_penalty("it has other terms")
+    return penalty.replace_strengths(values)
+
+
+def read_strengths(fit: dict[str, Any]) -> tuple[float, dict[str, list[float]]]:
+    """Return the weight total of a penalized fit, and the strengths of each term."""
     try:
         summary = msgspec.convert(fit.get("penalty"), PenaltySummary)
-        penalty = create_penalty(design, transform, summary.weight_total, shared_counts=counts)
-        strengths = {entry.term: [entry.strength] for entry in summary.credibility}
-        strengths |= {entry.term: entry.strengths for entry in summary.smooths or ()}
-        names = dict.fromkeys(group.term for group in penalty.groups)
-        if names.keys() != strengths.keys():
-            raise ValueError("it has other terms")
-        return penalty.replace_strengths([value for name in names for value in strengths[name]])
     except ValueError as error:
-        message = f"The saved fit is damaged: its `penalty` is not that of its design ({error})."
-        raise RefusalError("invalid_model", message) from None
+        raise refuse_penalty(str(error)) from None
+    strengths = {entry.term: [entry.strength] for entry in summary.credibility}
+    strengths |= {entry.term: entry.strengths for entry in summary.smooths or ()}
+    return summary.weight_total, strengths
+
+
+def refuse_penalty(problem: str) -> RefusalError:
+    message = f"The saved fit is damaged: its `penalty` is not that of its design ({problem})."
+    return RefusalError("invalid_model", message)
 
 
 def _recompute_penalized_step(

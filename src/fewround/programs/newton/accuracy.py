@@ -24,8 +24,8 @@ from fewround.protocol.aggregate import FloatArray
 MAXIMUM_LOG_ERROR = math.log(1.01)
 _RELATIVE_DEVIANCE_ERROR = 1e-5
 _ABSOLUTE_DEVIANCE_ERROR = 0.02
-_TOTAL_ERROR = 4e-5  # relative; a rate change is the ratio of two totals, and is within 1e-4
-_DRIFT_ROUNDING = 1e-6
+TOTAL_ERROR = 4e-5  # relative; a rate change is the ratio of two totals, and is within 1e-4
+DRIFT_ROUNDING = 1e-6
 # The residuals of an exact fit are within this many rounding errors of the predictor: in working
 # parameters, and in the user's, whose uncentred terms can be larger.
 _EXACT_FIT_RESIDUAL, _EXACT_FIT_USER_RESIDUAL = 1024.0, 64.0
@@ -58,7 +58,7 @@ class Solution:
             self.drift_bound <= share * tolerance
             and self.log_standard_error_bound <= share * MAXIMUM_LOG_ERROR
             and self.deviance_error_bound <= share * deviance_tolerance
-            and self.total_error <= share * _TOTAL_ERROR
+            and self.total_error <= share * TOTAL_ERROR
         )
 
 
@@ -120,8 +120,8 @@ def assess_step(newton: NewtonStep) -> Solution | None:
             residual_error = deviance_error / math.sqrt(pearson) if pearson else math.inf
         else:
             residual_error = _bound_residual_change(sums, root, step, certificate)
-            log_error += _bound_log_ratio(sum_error, pearson) / 2
-        log_error += change + _bound_log_ratio(residual_error, math.sqrt(pearson))
+            log_error += bound_log_ratio(sum_error, pearson) / 2
+        log_error += change + bound_log_ratio(residual_error, math.sqrt(pearson))
 
     expected_root = root
     if not family.is_canonical:
@@ -135,7 +135,7 @@ def assess_step(newton: NewtonStep) -> Solution | None:
     drift_bound = math.inf
     if dispersion > 0 and log_error < 50:
         scale = math.exp(log_error) * float(ratio) / math.sqrt(dispersion)
-        drift_bound = scale * (certificate.distance + rounding) + _DRIFT_ROUNDING
+        drift_bound = scale * (certificate.distance + rounding) + DRIFT_ROUNDING
     is_exact_fit = objective.has_estimated_dispersion and _is_exact_fit(
         newton, resolution, sum_error
     )
@@ -193,6 +193,6 @@ def _bound_residual_change(
     return math.exp(certificate.log_weight_change) * (step_norm + norm_ratio * certificate.distance)
 
 
-def _bound_log_ratio(error: float, value: float) -> float:
+def bound_log_ratio(error: float, value: float) -> float:
     """Bound |log(v / value)| for any v within `error` of `value`."""
     return -math.log1p(-error / value) if error < value else math.inf

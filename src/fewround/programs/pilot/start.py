@@ -41,7 +41,13 @@ def check_start(link: str, start: SavedFit) -> None:
 
 
 def convert_start(design: Design, start: SavedFit) -> FloatArray:
-    """Return working parameters that predict what `start` predicts.
+    return convert_coefficients(design, *load_model(start))
+
+
+def convert_coefficients(
+    design: Design, earlier: Design, earlier_coefficients: FloatArray
+) -> FloatArray:
+    """Return working parameters that predict what the earlier fit predicts.
 
     Both models are compared on synthetic rows, at least one per parameter: its cell, with other
     factors at their reference. A row's value is the coefficient of the leading monomial of the
@@ -49,7 +55,6 @@ def convert_start(design: Design, start: SavedFit) -> FloatArray:
     each fit's rows. A new level starts at the earlier fit's fallback or reference level, and a new
     term at zero. Equal designs keep their coefficients exactly.
     """
-    earlier, earlier_coefficients = load_model(start)
     working, design = design, restore_cells(design)
     earlier = _move_knots(restore_cells(earlier), design)
     size = len(design.parameter_names)

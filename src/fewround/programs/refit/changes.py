@@ -10,13 +10,13 @@ from msgspec.structs import replace
 from fewround.columns.text import match_unicode_forms
 from fewround.limits import DEFAULT_MAX_DELIVERY_RATIO
 from fewround.model.design.column_types import adapt_column_types, add_column_types
-from fewround.model.design.design import Design, Factor, Variable, get_coefficient_transform
+from fewround.model.design.design import Design, Factor, Variable
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import find_intercept
+from fewround.model.design.wide_terms import convert_to_coefficients
 from fewround.passes.inference.likelihood import LikelihoodRequest
 from fewround.passes.refit.rate_changes import ChangeSums, FittedModel, RateChangeRequest
 from fewround.programs.pilot.start import (
-    convert_start,
     find_matching_factor,
     map_labels,
     match_label_types,
@@ -29,6 +29,7 @@ from fewround.programs.refit.delivery_ratio import (
 )
 from fewround.programs.refit.mean_bounds import limit_column_means
 from fewround.programs.refit.response_units import find_response_multiplier
+from fewround.programs.wide.start import convert_any_start
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
@@ -83,7 +84,7 @@ def describe_changes(
     A refit from stored sums has the `inverse_root` of its information, which replaces a pass.
     """
     earlier, current = yield from _load_models(previous, fit)
-    start = convert_start(current.design, previous)
+    start = convert_any_start(current.design, previous)
     if _merges_earlier_levels(earlier.design, fit):
         inverse_root = None
     if inverse_root is None:
@@ -239,7 +240,7 @@ def _list_term_names(*designs: Design) -> list[str]:
 
 def _split_estimate(design: Design, estimate: FloatArray, names: Sequence[str]) -> FloatArray:
     """Return, for each of `names`, the working parameters of that term's coefficients alone."""
-    coefficients = get_coefficient_transform(design) @ estimate
+    coefficients = convert_to_coefficients(design, estimate)
     parts = np.zeros((len(names), len(estimate)))
     for term in design.terms:
         indices = [index for index in term.parameter_indices if index >= 0]
@@ -269,7 +270,7 @@ def _list_shifts(
 ) -> list[Shift]:
     """Compare the common coefficients in the references of `fit`, largest shift first."""
     names = {entry.name for entry in previous.coefficients}
-    converted = get_coefficient_transform(design) @ start
+    converted = convert_to_coefficients(design, start)
     shifts = [
         Shift(
             name=entry.name,

@@ -17,6 +17,7 @@ from fewround.model.formula.parser import parse_model
 from fewround.model.matrices import compute_restriction
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.binding.binding import rebind_design
+from fewround.programs.binding.wide_terms import check_wide_features
 from fewround.programs.newton.driver import Iteration, State, Verdict, run_newton
 from fewround.programs.newton.newton_step import NewtonStep, compute_newton_step
 from fewround.programs.newton.objective import Objective
@@ -45,6 +46,8 @@ def compute_term_changes(fit: SavedFit, additions: Sequence[str]) -> Program:
     fitted, coefficients = load_model(fit)
     features = parse_model(fitted.specification).features
     check_combination(features | Feature.TERMS_COMMAND)
+    if wide_names := [term.name for term in fitted.terms if term.wide]:
+        check_wide_features(Feature.TERMS_COMMAND, wide_names)
     estimate = convert_to_working(fitted, coefficients)
     candidates = yield from bind_candidates(fitted, additions)
     bound = yield from rebind_design(

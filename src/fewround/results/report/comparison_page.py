@@ -37,8 +37,11 @@ from fewround.results.report.refit_section import (
 from fewround.results.report.run_sections import LISTED_BLOCK_COUNT, format_bound, format_time
 from fewround.results.report.validation_section import list_validation_figures
 from fewround.results.summary_tables import (
+    MAXIMUM_LISTED_ROW_COUNT,
+    SHORTENED_ROW_COUNT,
     UNKNOWN_BLOCK_CHANGES,
     list_setting_changes,
+    shorten_columns,
     tabulate_changes,
     tabulate_directories,
 )
@@ -193,10 +196,12 @@ def _describe_effects(first: FittedModel, second: FittedModel, interval_note: st
 
 
 def _compare_axes(first: FittedModel, second: FittedModel) -> Iterator[Card]:
-    for old in first.axes.values():
+    for old in (axis for axis in first.axes.values() if not axis.is_wide):
         if (
-            new := _find_matching_axis(first, old, second)
-        ) is None or new.is_numeric != old.is_numeric:
+            (new := _find_matching_axis(first, old, second)) is None
+            or new.is_numeric != old.is_numeric
+            or new.is_wide
+        ):
             continue
         shared = [x for x in (old.base, new.base, *old.values) if _has_value(x, old, new)]
         if not shared:
@@ -266,13 +271,15 @@ def _has_value(value: Any, *axes: Axis) -> bool:
 def _describe_coefficients(entries: Sequence[CoefficientChange]) -> Section:
     """Return the coefficients of both fits, by the size of their change, and then the others."""
     shared = [entry for entry in entries if entry.first and entry.second]
-    columns = tabulate_changes(shared)
+    columns = shorten_columns(tabulate_changes(shared))
     note = "A difference is the second estimate minus the first, on common references."
     key, axis_title = "difference", "Difference"
     if "shift" in columns:
         note += " A shift is that in standard errors of the first: a scale, and not a test."
         key, axis_title = "shift", "Shift in standard errors"
     title = f"{len(shared):,} coefficients, by {key}"
+    if len(columns["name"].values) < len(shared):
+        title = f"The first {len(columns['name'].values)} of {title}"
     cards = [describe_shifts(title, columns, axis_title)] if shared else []
     for kind, estimates in (
         ("Added", {entry.name: entry.second for entry in entries if not entry.first}),
@@ -284,7 +291,11 @@ def _describe_coefficients(entries: Sequence[CoefficientChange]) -> Section:
             if item
         ]
         table = Table(["Coefficient", "Estimate", "Std. error"], rows)
-        cards += [Card(f"{kind} coefficients", table, note=f"{len(rows):,}")] if rows else []
+        count = f"{len(rows):,}"
+        if len(rows) > MAXIMUM_LISTED_ROW_COUNT:
+            table = replace(table, rows=rows[:SHORTENED_ROW_COUNT])
+            count = f"the first {SHORTENED_ROW_COUNT} of {count}"
+        cards += [Card(f"{kind} coefficients", table, note=count)] if rows else []
     return Section("coefficients", "Coefficients", note, cards)
 
 

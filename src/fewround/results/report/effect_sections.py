@@ -22,6 +22,7 @@ from fewround.results.report.charts import (
     format_value,
 )
 from fewround.results.report.layout import Card, Section, Table
+from fewround.results.report.level_section import describe_levels, describe_spread
 
 MAXIMUM_SERIES_COUNT = 4  # per chart; the stylesheet has as many colours
 MAXIMUM_CHART_COUNT = 4  # per interaction
@@ -37,15 +38,25 @@ _RULES = {
 _ADDITIVE_RULE = "The base plus a row's effect in each chart is its linear predictor."
 
 
-def describe_relativities(fit: FitResult, model: FittedModel) -> Section:
+def describe_relativities(fit: FitResult, model: FittedModel) -> list[Section]:
+    """Return the section of the charts, and that of the levels of any wide factors."""
     exposure_name = get_exposure_name(fit)
     tables = model.list_tables(model.design.terms)
     axes = [axis for axis in model.axes.values() if (axis.name,) in tables]
-    cards = [_describe_main_effect(model, axis, exposure_name) for axis in axes]
+    cards = [_describe_main_effect(model, axis, exposure_name) for axis in axes if not axis.is_wide]
+    wide = [
+        (axis, create_series(model, get_effect_name(model), _compute_main_effects(model, axis)))
+        for axis in axes
+        if axis.is_wide
+    ]
+    for axis, series in wide:
+        conditions = _describe_conditions(model, axis)
+        cards.append(describe_spread(model, axis, series, conditions, exposure_name))
     cards.sort(key=lambda card: card.line_chart is None)
     for names in tables:
         cards += _describe_interaction(model, [model.axes[x] for x in names]) if names[1:] else []
-    cards = [_describe_base(fit, model), *cards, *_describe_unit_tables(fit, model)]
+    unit_tables = list_rating_tables(fit)
+    cards = [_describe_base(model, unit_tables), *cards, *_describe_unit_tables(model, unit_tables)]
     note = _RULES.get(str(fit.model.link), _ADDITIVE_RULE)
     if any(len(names) > 1 for names in tables):
         note += " An interaction's chart includes the charts of its inputs: count those only once."
@@ -54,7 +65,8 @@ def describe_relativities(fit: FitResult, model: FittedModel) -> Section:
     if any(axis.exposures for axis in model.axes.values()):
         note += f" Grey bars show the {exposure_name.lower()} that the model was fitted to."
     name = get_effect_name(model)
-    return Section("relativities", name.replace("ity", "itie") + "s", note, cards)
+    section = Section("relativities", name.replace("ity", "itie") + "s", note, cards)
+    return [section, *describe_levels(wide, exposure_name)]
 
 
 def get_effect_name(model: FittedModel) -> str:
@@ -149,15 +161,23 @@ def _format_point(point: Mapping[str, Any]) -> str:
     )
 
 
-def _describe_main_effect(model: FittedModel, axis: Axis, exposure_name: str) -> Card:
-    base, name = {axis.name: axis.base}, get_effect_name(model)
-    note = describe_conditions(base, model.list_held_values([axis.name]))
+def _describe_conditions(model: FittedModel, axis: Axis) -> str:
+    note = describe_conditions({axis.name: axis.base}, model.list_held_values([axis.name]))
     if axis.is_open:
         note += "; an unseen level is scored at the average"
     if omitted := model.list_omitted_inputs(axis):
         note += f"; without {', '.join(omitted)}, shown separately"
+    return note
+
+
+def _compute_main_effects(model: FittedModel, axis: Axis) -> list[Effect]:
     keys = [(value,) for value in axis.list_table_values()]
-    effects = model.compute_relativities([axis.name], keys, model.design.terms)
+    return model.compute_relativities([axis.name], keys, model.design.terms)
+
+
+def _describe_main_effect(model: FittedModel, axis: Axis, exposure_name: str) -> Card:
+    name, note = get_effect_name(model), _describe_conditions(model, axis)
+    effects = _compute_main_effects(model, axis)
     if len(effects) > MAXIMUM_UNSORTED_LEVEL_COUNT and not is_ordered(axis.values):
         order = np.argsort([-effect.estimate for effect in effects], kind="stable")
         effects = [effects[index] for index in order]
@@ -229,10 +249,10 @@ def _count_digits(effects: Iterable[Effect]) -> int:
     return min(5 + int(-math.log10(smallest)), 16)
 
 
-def _describe_base(fit: FitResult, model: FittedModel) -> Card:
+def _describe_base(model: FittedModel, unit_tables: Sequence[RatingTable]) -> Card:
     """Return the base, and per unit the terms that have neither a curve nor a factor."""
     effects = {"Base": model.compute_relativities((), [()], model.design.terms)[0]}
-    for table, term in zip_longest(list_rating_tables(fit), model.design.terms):
+    for table, term in zip_longest(unit_tables, model.design.terms):
         if not table.factor_names and (term is None or model.get_fixed_variable(term)):
             effects[_describe_unit(model, table, term)] = table.cells[0].effect
     series = create_series(model, "", list(effects.values()))
@@ -259,9 +279,9 @@ def _describe_unit(model: FittedModel, table: RatingTable, term: Term | None) ->
     return text
 
 
-def _describe_unit_tables(fit: FitResult, model: FittedModel) -> Iterator[Card]:
+def _describe_unit_tables(model: FittedModel, unit_tables: Sequence[RatingTable]) -> Iterator[Card]:
     """Yield the tables of the offset, and those of a factor times a variable without a curve."""
-    for table, term in zip_longest(list_rating_tables(fit), model.design.terms):
+    for table, term in zip_longest(unit_tables, model.design.terms):
         if table.factor_names and term is None:
             yield _describe_unit_table(model, table, "fixed")
         elif table.factor_names and model.get_fixed_variable(term):

@@ -29,7 +29,12 @@ from fewround.results.report.effect_sections import (
 )
 from fewround.results.report.layout import Card, Section, create_table
 from fewround.results.report.model_sections import describe_evaluated_rows
-from fewround.results.summary_tables import Column, Columns
+from fewround.results.summary_tables import (
+    MAXIMUM_LISTED_ROW_COUNT,
+    SHORTENED_ROW_COUNT,
+    Column,
+    Columns,
+)
 
 
 def describe_impacts(fit: FitResult, evaluations: Sequence[EvaluationResult]) -> list[Section]:
@@ -104,9 +109,12 @@ def _describe_double_lift(groups: Sequence[ImpactGroup], exposure_name: str) -> 
 
 def _describe_segments(table: SegmentTable, exposure_name: str) -> Card:
     groups, note = table.groups, ""
-    is_one_way = len(table.axes) == 1
+    is_one_way = len(table.axes) == 1 and len(groups) <= MAXIMUM_LISTED_ROW_COUNT
     has_order = is_one_way and is_ordered([group.labels[0] for group in groups])
-    if len(groups) > MAXIMUM_UNSORTED_LEVEL_COUNT and not has_order:
+    if len(groups) > MAXIMUM_LISTED_ROW_COUNT:
+        note = f"the {SHORTENED_ROW_COUNT} largest of {len(groups):,} segments"
+        groups = sorted(groups, key=lambda group: -group.exposure)[:SHORTENED_ROW_COUNT]
+    elif len(groups) > MAXIMUM_UNSORTED_LEVEL_COUNT and not has_order:
         groups = sorted(groups, key=lambda group: -group.change)
         note = f"{len(groups):,} segments, sorted by change"
     shared = tabulate_impact_groups([], groups)

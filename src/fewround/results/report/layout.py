@@ -48,6 +48,7 @@ class Card:
     fields: dict[str, str] = field(default_factory=dict)
     note: str = ""
     is_wide: bool = False
+    ranges: Sequence[tuple[str, Table]] = ()  # the collapsed parts of a long table, with titles
 
     @property
     def is_long(self) -> bool:

@@ -27,7 +27,13 @@ from fewround.results.report.effect_sections import (
 from fewround.results.report.layout import Card, Section, Table, create_table, format_p_value
 from fewround.results.report.validation_section import format_score
 from fewround.results.row_overlap import count_fitted_rows, has_same_files
-from fewround.results.summary_tables import Column, tabulate_coefficients, tabulate_groups
+from fewround.results.summary_tables import (
+    MAXIMUM_LISTED_ROW_COUNT,
+    SHORTENED_ROW_COUNT,
+    Column,
+    tabulate_coefficients,
+    tabulate_groups,
+)
 
 
 def describe_evaluations(fit: FitResult, evaluations: Sequence[EvaluationResult]) -> list[Section]:
@@ -74,11 +80,13 @@ def describe_terms(fit: FitResult) -> Section:
 
 
 def describe_coefficients(fit: FitResult) -> Section:
-    columns = tabulate_coefficients(fit.coefficients)
+    columns = tabulate_coefficients(coefficients := fit.coefficients[: fit.dense_coefficient_count])
     columns.pop("relativity", None)  # not relative to the page's base
     intervals = f", with {get_interval_name(fit)}" if "lower" in columns else ""
     note = f"On the scale of the {fit.model.link} link{intervals}."
-    card = Card(f"{len(fit.coefficients):,} coefficients", create_table(columns), is_wide=True)
+    if fit.wide:
+        note += " Those of wide factors are shown as relativities above."
+    card = Card(f"{len(coefficients):,} coefficients", create_table(columns), is_wide=True)
     return Section("coefficients", "Coefficients", note, [card])
 
 
@@ -112,8 +120,13 @@ def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: s
     cards = [replace(lift, title="Lift", note="groups of similar size")]
     for table in sorted(evaluation.tables, key=lambda table: table.is_in_model):
         groups, notes = table.groups, [] if table.is_in_model else ["not in the model"]
+        if len(groups) > MAXIMUM_LISTED_ROW_COUNT:
+            notes.append(f"the {SHORTENED_ROW_COUNT} largest of {len(groups):,}")
+            groups = sorted(groups, key=lambda group: -group.exposure)[:SHORTENED_ROW_COUNT]
         labels = [group.label for group in groups]
-        if len(groups) > MAXIMUM_UNSORTED_LEVEL_COUNT and not is_ordered(labels):
+        if len(groups) < len(table.groups):
+            groups = [msgspec.structs.replace(group, label=str(group.label)) for group in groups]
+        elif len(groups) > MAXIMUM_UNSORTED_LEVEL_COUNT and not is_ordered(labels):
             groups = sorted(groups, key=lambda group: -(_get_rate(group, "expected") or 0.0))
             notes.append(f"{len(groups):,} levels, sorted by expected rate")
         cards.append(

@@ -63,7 +63,7 @@ def render_report(fit: FitResult, *evaluations: EvaluationResult) -> str:
         [
             *describe_changes(fit),
             *describe_impacts(fit, evaluations),
-            describe_relativities(fit, model),
+            *describe_relativities(fit, model),
             *describe_validation(fit),
             *describe_evaluations(fit, evaluations),
             *([describe_penalty(fit, fit.penalty)] if fit.penalty else []),
@@ -104,7 +104,7 @@ def render_refusal(
 
 def _list_settings(fit: FitResult) -> list[str]:
     model = msgspec.to_builtins(fit.model)
-    del model["formula"], model["terms"]
+    del model["formula"], model["terms"], model["graphs"]
     return [f"{key}: {value}" for key, value in model.items() if value]
 
 

@@ -1,0 +1,25 @@
+"""The labels of a graph of neighbours, in the type and the form of a factor's levels."""
+
+import re
+from collections.abc import Sequence
+
+from fewround.columns.text import match_unicode_forms
+from fewround.protocol.aggregate import Label
+from fewround.protocol.specification import Graph
+
+_INTEGER = re.compile(r"-?[0-9]{1,18}")
+
+
+def list_graph_labels(graph: Graph, levels: Sequence[Label]) -> list[Label]:
+    """Return the two labels of each pair in turn.
+
+    A file of pairs has only text, so digits stand for a number if some of `levels` are numbers.
+    """
+    labels = [label for pair in graph for label in pair]
+    distinct, forms = list(dict.fromkeys(labels)), list[Label]()
+    if all(isinstance(level, str) for level in levels):
+        forms += map(str, distinct)
+    else:
+        forms += (int(key) if _INTEGER.fullmatch(str(key)) else key for key in distinct)
+    matches = dict(zip(distinct, match_unicode_forms(forms, levels), strict=True))
+    return [matches[label] for label in labels]

@@ -1,0 +1,1 @@
+"""The passes of a model with wide factors."""

@@ -1,0 +1,176 @@
+"""The proven distance of a round's estimate from the pooled fit (docs/wide-factors.md).
+
+It needs a *minorant*: a matrix L and a number c with H + S >= c L at the estimate of some sums.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+
+from fewround.model.matrices import EPSILON, get_addend_limit
+from fewround.passes.wide.level_sums import FULL_MANTISSA_BITS
+from fewround.programs.newton.interfaces import Curvature
+from fewround.programs.wide.curvature import WideCurvature
+from fewround.programs.wide.information import Information
+from fewround.programs.wide.objective import WideObjective
+from fewround.protocol.aggregate import FloatArray
+
+MinorantKind = Literal["exact", "ridge", "hubs"]
+
+_OTHER_ROUNDING_COUNT, _OTHER_PRECISE_ROUNDING_COUNT = 2048, 128  # as in `newton.rounding`
+_MAXIMUM_CHANGE = 20.0
+
+
+@dataclass(frozen=True)
+class Minorant:
+    kind: MinorantKind
+    estimate: FloatArray
+    curvature: Curvature  # L
+    share: float  # c; it is 0 if rounding or the lack of a prior leaves no bound
+    rounding: float  # the relative error of L in any direction, which `share` includes
+    deviations: FloatArray  # upper bounds on the roots of the diagonal of (H + S)⁻¹
+
+
+@dataclass(frozen=True)
+class WideCertificate:
+    """Norms use H + S at the certified estimate."""
+
+    distance: float  # to the pooled estimate
+    log_weight_change: float  # bounds |log| of each row's information, pooled over the present one
+    rounding_distance: float  # the part of `distance` that no further step can remove
+
+
+def create_minorant(
+    objective: WideObjective, information: Information, curvature: WideCurvature
+) -> Minorant:
+    """`curvature` must be that of `information`."""
+    share, limits = 1.0, np.full(objective.layout.size, np.inf)
+    kind: MinorantKind = "hubs" if information.options.hubs else "exact"
+    if len(information.blocks) == 2 and kind == "exact":
+        kind = "ridge"
+        if information.heavy:
+            curvature = information.complete_blocks(objective)
+        share, limits = _bound_cross_table(objective, information, curvature)
+    rounding = bound_matrix_rounding(objective, information, curvature)
+    share *= max(1 - rounding, 0.0)
+    if share:
+        deviations = np.sqrt(curvature.compute_inverse_diagonal() / share)
+        limits = np.minimum(deviations, limits / math.sqrt(1 - rounding))
+    return Minorant(kind, information.estimate, curvature, share, rounding, limits)
+
+
+def _bound_cross_table(
+    objective: WideObjective, information: Information, completion: WideCurvature
+) -> tuple[float, FloatArray]:
+    """Return a c with H + S >= c `completion`, and the limits that the priors set on deviations.
+
+    Without the dense parameters, the two differ in one cross block. H is semidefinite, so that
+    block is at most the geometric mean of the blocks' information, each at most m / (1 + m) of
+    its penalized information.
+    """
+    limits, ratios = np.full(objective.layout.size, np.inf), []
+    for block, sums in zip(objective.layout.blocks, information.blocks, strict=True):
+        weights, ratio = sums.gram.diagonal(), 0.0
+        for item in block.terms:
+            if item.prior is None:
+                ratio = math.inf
+                continue
+            start, strength = (
+                item.parameters.start - block.parameters.start,
+                objective.get_strength(item),
+            )
+            own_weights = weights[start : start + len(item.design_indices)]
+            ratio += item.prior.bound_information(own_weights) / strength
+            limits[item.parameters] = item.prior.deviations / math.sqrt(strength)
+        ratios.append(max(ratio, EPSILON))
+    conditional = np.sqrt(completion.conditional_inverse.diagonal())
+    limits[: len(conditional)] = conditional * (1 + sum(map(math.sqrt, ratios)))
+    return -math.expm1(-sum(math.log1p(1 / ratio) for ratio in ratios) / 2), limits
+
+
+def bound_matrix_rounding(
+    objective: WideObjective, information: Information, curvature: WideCurvature
+) -> float:
+    """Bound the relative error of `curvature` in any direction, from its sums and its solver.
+
+    Each sum is within a share of the product of its two columns' norms, and a row has an entry for
+    each term. The inflations bound those norms by the quadratic form itself.
+    """
+    layout, options, errors = objective.layout, information.options, []
+    term_count = len(layout.split.design.terms)
+    addend_count = get_addend_limit(True) + _OTHER_PRECISE_ROUNDING_COUNT
+    if not options.is_precise:  # the border is not compensated
+        largest = max(block.row_counts.max() for block in layout.blocks)
+        row_count = min(get_addend_limit(False), objective.dense.totals.observation_count)
+        addend_count = max(largest, row_count) + _OTHER_ROUNDING_COUNT
+    sum_error = EPSILON * (addend_count + layout.dense_count)
+    is_rounded = options.mantissa_bits < FULL_MANTISSA_BITS
+    border_error = 1.01 * 2.0**-options.mantissa_bits * is_rounded
+    for part in curvature.parts:
+        dense, levels, solver = part.dense_inflation, part.level_inflation, part.solver
+        error = 0.0
+        if options.hubs:  # the level block has a cross table, so its diagonal may exceed it
+            levels = len(layout.terms) * float(part.level_diagonal @ solver.diagonal)
+            error += border_error * levels
+        error += sum_error * term_count * (dense + levels)
+        error += (
+            2 * border_error * math.sqrt((1 + bool(options.hubs)) * term_count * dense * levels)
+        )
+        error += EPSILON * layout.dense_count * (len(solver.diagonal) + layout.dense_count) * dense
+        if not solver.is_diagonal:
+            error += EPSILON * solver.addend_count * solver.compute_inflation()
+        errors.append(error)
+    return max(errors) * (2 * len(errors) - 1)  # a completion adds three inverses
+
+
+def certify_estimate(
+    objective: WideObjective,
+    minorant: Minorant,
+    estimate: FloatArray,
+    gradient: FloatArray,
+    score_magnitude: float,
+    total_weight: float,
+) -> WideCertificate | None:
+    """Return the certificate of the `estimate` at which the rows have `gradient`, or None.
+
+    `score_magnitude` is the sum of the rows' absolute scores, and `total_weight` that of their
+    information at the estimate of a border.
+    """
+    change = objective.bound_change(estimate - minorant.estimate)
+    if not (minorant.share and change < _MAXIMUM_CHANGE):
+        return None
+    layout, rate, growth = (
+        objective.layout,
+        objective.dense.family.curvature_rate,
+        math.exp(change / 2),
+    )
+    residual = gradient - objective.multiply_penalty(estimate)
+    square = abs(float(residual @ minorant.curvature.solve(residual)))
+    row_norm = growth * objective.bound_norm(minorant.deviations)
+    # The errors of the sums over rows, of those over a parent's levels, and of the penalty.
+    addend_count = get_addend_limit(True) + _OTHER_PRECISE_ROUNDING_COUNT + layout.dense_count
+    error = addend_count * score_magnitude + layout.size * np.abs(gradient).sum()
+    rounding = EPSILON * (
+        error * row_norm + growth * _sum_penalty_terms(objective, minorant, estimate)
+    )
+    # A row's own error has a norm of at most that of its predictor's.
+    predictor = len(layout.split.design.terms) * objective.bound_norm(np.abs(estimate)) + 4 * rate
+    rounding += EPSILON * predictor * math.sqrt(total_weight) * growth
+    score_norm = growth * math.sqrt(square / minorant.share) + rounding
+    if not (contraction := rate * row_norm * score_norm) < 1:
+        return None
+    residual_change = -math.log1p(-contraction)
+    ratio = residual_change / contraction if contraction else 1.0
+    return WideCertificate(score_norm * ratio, residual_change, float(rounding))
+
+
+def _sum_penalty_terms(objective: WideObjective, minorant: Minorant, estimate: FloatArray) -> float:
+    """Bound the norm of the rounding error of the penalty's gradient, in units of `EPSILON`."""
+    sizes, deviations, count = np.abs(estimate), minorant.deviations, objective.layout.dense_count
+    total = count * deviations[:count] @ np.abs(objective.dense_penalty) @ sizes[:count]
+    for item, prior in objective.shrunk_terms:
+        products = np.diff(prior.matrix.indptr) * (abs(prior.matrix) @ sizes[item.parameters])
+        total += objective.get_strength(item) * (deviations[item.parameters] @ products)
+    return float(total)

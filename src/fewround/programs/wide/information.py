@@ -1,0 +1,151 @@
+"""The pooled information of a wide model at one estimate, and its curvature at any strengths."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from scipy import linalg, sparse
+
+from fewround.passes.wide.level_counts import HEAVY_CELL_SCORE
+from fewround.passes.wide.level_sums import Border, LevelSums
+from fewround.programs.wide.curvature import BorderedMatrix, WideCurvature
+from fewround.programs.wide.layout import Layout
+from fewround.programs.wide.level_solver import LevelSolver, SparseMatrix
+from fewround.programs.wide.objective import WideObjective
+from fewround.protocol.aggregate import FloatArray
+
+# Of the diagonal of the dense block. It keeps the block invertible if every cell is heavy.
+_LIGHT_RIDGE = 1e-8
+
+
+@dataclass(frozen=True)
+class BlockSums:
+    """In the parameters of one block."""
+
+    gram: SparseMatrix
+    border: FloatArray  # a row for each parameter
+
+
+@dataclass(frozen=True)
+class HeavyCells:
+    keys: FloatArray
+    dense: FloatArray  # their part of the dense block, with each row at its cell's mean
+    borders: tuple[FloatArray, FloatArray]  # of the other rows
+
+
+@dataclass(frozen=True)
+class Information:
+    estimate: FloatArray
+    options: Border
+    dense: FloatArray
+    blocks: tuple[BlockSums, ...]
+    cross: SparseMatrix | None = None  # between the blocks: that of heavy cells, or of hubs
+    heavy: HeavyCells | None = None
+
+    @cached_property
+    def total_weight(self) -> float:
+        return float(self.dense[0, 0])
+
+    @cached_property
+    def _joint_border(self) -> FloatArray:
+        border = np.vstack([block.border for block in self.blocks])
+        return np.hstack([border, linalg.block_diag(*self.heavy.borders)]) if self.heavy else border
+
+    def complete_blocks(self, objective: WideObjective) -> WideCurvature:
+        """Return the curvature without `cross`, which is exact for one factor."""
+        dense, parts = self.dense + objective.dense_penalty, []
+        for block, sums in zip(objective.layout.blocks, self.blocks, strict=True):
+            solver = LevelSolver(
+                sums.gram + objective.create_block_penalty(block), block.constraints
+            )
+            scales = np.sqrt(dense.diagonal())
+            parts.append(BorderedMatrix(dense, scales, sums.border, solver, block.parameters))
+        return WideCurvature(dense, parts)
+
+    def create_curvature(self, objective: WideObjective) -> WideCurvature:
+        """With heavy cells, only the other rows are completed. With hubs there is no other row."""
+        if self.cross is None:
+            return self.complete_blocks(objective)
+        blocks = objective.layout.blocks
+        first, second = (
+            sums.gram + objective.create_block_penalty(block)
+            for block, sums in zip(blocks, self.blocks, strict=True)
+        )
+        levels = sparse.block_array([[first, self.cross], [self.cross.T, second]], format="csr")
+        solver = LevelSolver(levels, linalg.block_diag(*(block.constraints for block in blocks)))
+        corner = dense = self.dense + objective.dense_penalty
+        scales, negative_count = np.sqrt(dense.diagonal()), 0
+        if self.heavy:
+            light = dense - self.heavy.dense + _LIGHT_RIDGE * np.diag(dense.diagonal())
+            corner = linalg.block_diag(dense, -np.kron([[0, 1], [1, 0]], light))
+            scales = np.concatenate([scales, *[np.sqrt(np.abs(light.diagonal()))] * 2])
+            negative_count = len(dense)
+        parameters = slice(len(dense), objective.layout.size)
+        part = BorderedMatrix(
+            corner, scales, self._joint_border, solver, parameters, negative_count
+        )
+        return WideCurvature(dense, [part])
+
+
+def convert_information(
+    layout: Layout, estimate: FloatArray, options: Border, sums: LevelSums
+) -> Information:
+    """The first dense column must be the intercept."""
+    # Rounded sums keep the mean 1 of a column that is constant in a group, so the exact weight
+    # restores its exact sum. A parent's indicator thus stays aliased with its levels.
+    ratios = sums.weights / np.where(sums.columns[0] > 0, sums.columns[0], np.inf)
+    border, weights = np.multiply(sums.columns.T, ratios[:, None], order="C"), sums.weights.copy()
+    cross = heavy = None
+    if len(options.cells):
+        cross, heavy = _add_cells(layout, options.cells, weights, border)
+    elif options.hubs:
+        cross = _join_crosses(layout, options.hubs, sums.crosses)
+    blocks = tuple(
+        BlockSums(
+            (block.mapping.T @ (block.mapping * weights[block.levels, None])).tocsr(),
+            block.mapping.T @ border[block.levels],
+        )
+        for block in layout.blocks
+    )
+    if cross is not None:
+        cross = layout.blocks[0].mapping.T @ cross @ layout.blocks[1].mapping
+    return Information(estimate, options, sums.hessian, blocks, cross, heavy)
+
+
+def _add_cells(
+    layout: Layout, keys: FloatArray, weights: FloatArray, border: FloatArray
+) -> tuple[SparseMatrix, HeavyCells] | tuple[None, None]:
+    """Add each cell's sums to its levels' `weights` and `border`, and return the heavy ones."""
+    first, second = layout.blocks
+    count, shape = second.levels.stop, (len(first.row_counts), len(second.row_counts))
+    rows, columns = np.divmod(keys.astype(np.int64), shape[1])
+    indices = np.concatenate([rows, shape[0] + columns]), np.tile(np.arange(len(keys)), 2)
+    incidence = sparse.csc_array((np.ones(2 * len(keys)), indices), (count, len(keys)))
+    cell_weights, cell_border = weights[count:], border[count:]
+    weights[:count] += incidence @ cell_weights
+    products = weights[rows] * weights[shape[0] + columns]
+    excess = cell_weights - products / weights[first.levels].sum()
+    is_heavy = excess > HEAVY_CELL_SCORE * np.sqrt(products)
+    border[:count] += incidence[:, ~is_heavy] @ cell_border[~is_heavy]
+    if not is_heavy.any():
+        return None, None
+    light = [block.mapping.T @ border[block.levels] for block in layout.blocks]
+    cell_weights, cell_border = cell_weights[is_heavy], cell_border[is_heavy]
+    border[:count] += incidence[:, is_heavy] @ cell_border
+    dense = cell_border.T @ (cell_border / cell_weights[:, None])
+    cross = sparse.csr_array((cell_weights, (rows[is_heavy], columns[is_heavy])), shape)
+    return cross, HeavyCells(keys[is_heavy], dense, (light[0], light[1]))
+
+
+def _join_crosses(
+    layout: Layout, hubs: tuple[FloatArray, ...], crosses: tuple[FloatArray, ...]
+) -> SparseMatrix:
+    """Return the hubs' part of the table of the first factor's levels by the second's."""
+    parts = []
+    for side, cross in enumerate(crosses):
+        hub_indices, levels = np.nonzero(cross)
+        indices = levels, hubs[1 - side].astype(np.intp)[hub_indices]
+        shape = [len(block.row_counts) for block in layout.blocks]
+        entries = cross[hub_indices, levels], indices[::-1] if side else indices
+        parts.append(sparse.csr_array(entries, tuple(shape)))
+    return parts[0] + parts[1]

@@ -1,0 +1,67 @@
+"""The penalty of one wide term per unit of its strength: a ridge, or neighbours' differences."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from scipy import sparse
+from scipy.sparse import csgraph
+
+from fewround.model.design.design import Design, Term
+from fewround.model.design.graphs import list_graph_labels
+from fewround.model.design.wide_terms import IndexArray
+from fewround.programs.wide.level_solver import LevelSolver, SparseMatrix
+from fewround.protocol.aggregate import FloatArray
+
+
+@dataclass(frozen=True)
+class LevelPrior:
+    matrix: SparseMatrix
+    centered: IndexArray | None = None  # the levels of a graph's main part, whose mean is 0
+
+    @property
+    def rank(self) -> int:
+        return int(self.matrix.shape[0]) - (self.centered is not None)
+
+    @cached_property
+    def deviations(self) -> FloatArray:
+        """Upper bounds on the prior standard deviations, at unit strength."""
+        if self.centered is None:
+            return np.ones(self.matrix.shape[0])
+        # A prior on one level leaves the differences as they are, and so the centred values.
+        first = self.centered[:1]
+        pinned = self.matrix + sparse.csr_array(([1.0], (first, first)), self.matrix.shape)
+        deviations: FloatArray = np.sqrt(LevelSolver(pinned).compute_inverse_diagonal())
+        deviations[self.centered] += deviations[self.centered].mean()
+        return deviations
+
+    def bound_information(self, weights: FloatArray) -> float:
+        """Return an m with Σ `weights` b² <= m b' `matrix` b, for all allowed coefficients b."""
+        return float(weights.max() if self.centered is None else weights @ self.deviations**2)
+
+
+def create_level_prior(design: Design, term: Term, row_counts: FloatArray) -> LevelPrior | None:
+    """Return None for a term without a penalty. `row_counts` are those of its levels.
+
+    A graph's main part is its largest connected one with rows. Each other part has the further
+    penalty of the mean of its squared coefficients, which shrinks it like a single level.
+    """
+    size = len(row_counts)
+    if term.credibility is None:
+        return None
+    if not (term.wide and term.wide.graph):
+        return LevelPrior(sparse.eye_array(size, format="csr"))
+    factor = design.factors[term.factor_indices[0]]
+    graph = (design.specification.graphs or {})[term.wide.graph]
+    indices = {level: index for index, level in enumerate(factor.levels)}
+    observed = [factor.levels[index] for index in np.flatnonzero(row_counts)]
+    labels = list_graph_labels(graph, [key for key in observed if key != factor.missing_label])
+    pairs = np.array([indices.get(label, -1) for label in labels]).reshape(-1, 2)
+    pairs = pairs[(pairs[:, 0] != pairs[:, 1]) & (pairs >= 0).all(axis=1)]
+    adjacency = sparse.csr_array((np.ones(len(pairs)), pairs.T), (size, size))
+    adjacency = (adjacency + adjacency.T).sign()  # a pair counts once, in either order
+    _, parts = csgraph.connected_components(adjacency, directed=False)
+    sizes = np.bincount(parts)
+    is_main = parts == (sizes * (np.bincount(parts, row_counts) > 0)).argmax()
+    diagonal = adjacency.sum(axis=1) + np.where(is_main, 0.0, 1 / sizes[parts])
+    return LevelPrior((sparse.diags_array(diagonal) - adjacency).tocsr(), np.flatnonzero(is_main))

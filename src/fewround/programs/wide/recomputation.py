@@ -1,0 +1,177 @@
+"""An independent check of a wide fit: a Newton step from NumPy's sums over the files.
+
+Conjugate gradients solve for the step with exact products of the information, cross table included.
+The fit's own pass supplies their preconditioner, and the standard errors.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+from msgspec import structs
+
+from fewround.errors import RefusalError
+from fewround.model.design.design import Design
+from fewround.model.design.penalty import create_penalty, is_penalized
+from fewround.model.design.saved import convert_to_working, load_model
+from fewround.model.design.wide_terms import convert_to_coefficients, has_wide_terms, split_design
+from fewround.model.families.families import get_family
+from fewround.passes.inference.dense_derivatives import check_family_is_supported
+from fewround.passes.wide.dense_products import DenseProducts, DenseProductsRequest
+from fewround.passes.wide.level_sums import Border
+from fewround.programs.binding.column_statistics import summarize_inputs
+from fewround.programs.inference.recomputation import read_strengths, recompute_fit, refuse_penalty
+from fewround.programs.newton.objective import ResponseTotals, create_objective
+from fewround.programs.wide.accuracy import compute_variances
+from fewround.programs.wide.information import Information
+from fewround.programs.wide.layout import bind_layout
+from fewround.programs.wide.level_solver import SingularMatrixError
+from fewround.programs.wide.objective import WideObjective, create_wide_objective
+from fewround.programs.wide.strengths import Posterior
+from fewround.programs.wide.sums import sum_information
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Program, Steps, run_exchange
+from fewround.protocol.results import (
+    Manifest,
+    RecomputationResult,
+    RecomputedCoefficient,
+    create_manifest,
+)
+
+_RESIDUAL_SHARE = 1e-3  # of the initial residual's norm
+_PRODUCT_LIMIT = 100
+
+
+def recompute_any_fit(fit: dict[str, Any]) -> Program:
+    """Like `recompute_fit`, for a model that may have wide terms."""
+    design, reported = load_model(fit)
+    if not has_wide_terms(design):
+        return (yield from recompute_fit(fit))
+    check_family_is_supported(design.specification)
+    strengths = read_strengths(fit)[1] if is_penalized(design) else {}
+    return (yield from _recompute_wide_fit(design, reported, strengths))
+
+
+def _recompute_wide_fit(
+    design: Design, reported: FloatArray, strengths: Mapping[str, Sequence[float]]
+) -> Program:
+    """Return the pooled fit at the `strengths` of each term, and the drift of `reported`."""
+    statistics = yield from summarize_inputs(design.specification, design.roles, [])
+    objective = yield from _load_objective(design, strengths)
+    layout, dense = objective.layout, objective.dense
+    estimate = layout.convert_from_design(
+        convert_to_working(design, reported), dense.bounds.constant
+    )
+    gradient, sums = yield from _multiply_rows(objective, estimate, None)
+    posterior, information = yield from _sum_curvature(objective, estimate, False)
+    step, product = yield from _solve_step(posterior, estimate, gradient)
+    dispersion = 1.0
+    if dense.has_estimated_dispersion:
+        dispersion = sums.pearson / max(sums.observation_count - posterior.degrees_of_freedom, 1)
+    if not dense.family.is_canonical:
+        posterior, information = yield from _sum_curvature(objective, estimate, True)
+    errors = np.empty(layout.size)
+    variances = compute_variances(posterior, information, 0.0).coefficients
+    errors[layout.design_indices] = np.maximum(np.sqrt(dispersion * variances), 1e-150)
+    changes = convert_to_coefficients(design, layout.convert_to_design(step, dense.bounds.constant))
+    drifts = np.abs(changes) / errors
+    columns = (reported + changes).tolist(), errors.tolist(), drifts.tolist()
+    zero_row_count = statistics.selected_row_count - statistics.totals.row_count
+    return RecomputationResult(
+        row_count=sums.observation_count + zero_row_count,
+        drift=float(drifts.max()),
+        deviance=float(sums.deviance - step @ (2 * gradient - product)),
+        dispersion=float(dispersion),
+        pearson_chi2=float(sums.pearson),
+        coefficients=[
+            RecomputedCoefficient(name=name, estimate=value, standard_error=error, drift=drift)
+            for name, value, error, drift in zip(design.parameter_names, *columns, strict=True)
+        ],
+        manifest=create_manifest(Manifest),
+    )
+
+
+def _load_objective(
+    design: Design, strengths: Mapping[str, Sequence[float]]
+) -> Steps[WideObjective]:
+    layout = yield from bind_layout(split_design(design))
+    totals = ResponseTotals(  # no step of a recomputation reads them
+        observation_count=0,
+        saturated_log_likelihood=0.0,
+        weight_total=1.0,
+        mean_response=0.0,
+        null_intercept=0.0,
+        class_counts=(),
+    )
+    dense = create_objective(layout.split.dense, get_family(design.specification), totals)
+    dense = replace(dense, penalty=create_penalty(dense.design, dense.transform, 1.0))
+    objective = create_wide_objective(dense, layout)
+    names = [group.term for group in objective.dense_groups]
+    names += [item.term.name for item, _ in objective.shrunk_terms]
+    values = [value for name in dict.fromkeys(names) for value in strengths.get(name, ())]
+    if len(values) != len(names):
+        raise refuse_penalty("it has other terms")
+    return objective.replace_strengths(np.array(values, np.float64))
+
+
+def _sum_curvature(
+    objective: WideObjective, estimate: FloatArray, is_expected: bool
+) -> Steps[tuple[Posterior, Information]]:
+    border = Border(is_expected=is_expected, is_precise=True, cells=objective.layout.cells)
+    try:
+        if information := (yield from sum_information(objective.layout, estimate, border)):
+            return Posterior(objective, information.create_curvature(objective)), information
+    except SingularMatrixError:
+        pass
+    raise RefusalError(
+        "ill_conditioned",
+        "The information matrix at the file's coefficients is singular on this snapshot, so they"
+        " are not its pooled fit. Check that the file and the snapshot belong together.",
+    )
+
+
+def _multiply_rows(
+    objective: WideObjective, estimate: FloatArray, direction: FloatArray | None
+) -> Steps[tuple[FloatArray, DenseProducts]]:
+    """Return the score, or the information times `direction`, in the parameters of the layout."""
+    layout, constant = objective.layout, objective.dense.bounds.constant
+    design = structs.replace(
+        layout.split.design,
+        specification=layout.split.dense.specification,
+        parameter_names=("",) * layout.size,
+    )
+    moved = None if direction is None else layout.convert_to_design(direction, constant)
+    request = DenseProductsRequest(design, layout.convert_to_design(estimate, constant), moved)
+    sums = yield from run_exchange("recompute", request)
+    product = sums.product[layout.design_indices]
+    for index, vector in layout.list_reference_changes(constant):
+        product[index] += vector @ sums.product[layout.design_indices]
+    return product, sums
+
+
+def _solve_step(
+    posterior: Posterior, estimate: FloatArray, gradient: FloatArray
+) -> Steps[tuple[FloatArray, FloatArray]]:
+    """Return the Newton step from `estimate`, and the unpenalized information times it."""
+    objective, curvature = posterior.objective, posterior.curvature
+    step = objective.layout.center_graphs(estimate) - estimate
+    total = np.zeros(len(estimate))
+    if np.abs(step).max() > 1e-12:  # only an edited file breaks a constraint
+        total, _ = yield from _multiply_rows(objective, estimate, step)
+    residual = gradient - total - objective.multiply_penalty(estimate + step)
+    direction = curvature.solve(residual)
+    square = initial = float(residual @ direction)
+    for _ in range(_PRODUCT_LIMIT):
+        if not math.sqrt(abs(square)) > _RESIDUAL_SHARE * math.sqrt(abs(initial)):
+            break
+        product, _ = yield from _multiply_rows(objective, estimate, direction)
+        penalized = product + objective.multiply_penalty(direction)
+        length = square / float(direction @ penalized)
+        step, total = step + length * direction, total + length * product
+        residual = residual - length * penalized
+        solved, previous = curvature.solve(residual), square
+        square = float(residual @ solved)
+        direction = solved + square / previous * direction
+    return step, total

@@ -1,0 +1,351 @@
+"""The rounds of a wide fit, as a source of steps for the Newton driver.
+
+The first round fits each level to its own totals. The next has the border, which later rounds reuse
+with exact scores and Anderson's acceleration. The result is the estimate of the last round's sums.
+"""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec import structs
+
+from fewround.errors import RefusalError, abbreviate_names
+from fewround.limits import MAXIMUM_ROUND_COUNT
+from fewround.passes.wide.level_sums import FULL_MANTISSA_BITS, Border
+from fewround.programs.newton.accuracy import MAXIMUM_LOG_ERROR
+from fewround.programs.newton.driver import (
+    BaseIteration,
+    RoundOutcome,
+    State,
+    StepSource,
+    Verdict,
+    run_newton,
+)
+from fewround.programs.wide.accuracy import (
+    Variances,
+    WideSolution,
+    assess_estimate,
+    compute_variances,
+    estimate_pearson_dispersion,
+)
+from fewround.programs.wide.certificate import (
+    Minorant,
+    WideCertificate,
+    bound_matrix_rounding,
+    certify_estimate,
+    create_minorant,
+)
+from fewround.programs.wide.curvature import DependentColumnsError
+from fewround.programs.wide.hubs import create_connection_refusal, find_hub_minorant
+from fewround.programs.wide.information import Information
+from fewround.programs.wide.level_solver import SingularMatrixError
+from fewround.programs.wide.objective import WideObjective
+from fewround.programs.wide.steps import (
+    adjust_step,
+    combine_history,
+    compute_one_way_step,
+    initialize_strengths,
+)
+from fewround.programs.wide.strengths import LinearModel, Posterior, estimate_strengths
+from fewround.programs.wide.sums import WideSums, run_round, sum_information
+from fewround.protocol.aggregate import NO_SUMS, FloatArray
+from fewround.protocol.exchange import Steps
+
+_START_DEVIANCE_RATIO = 1.5  # as in `newton.rounds`
+_HISTORY_LENGTH = 20
+_STATIONARY_LOG_CHANGE = 2e-3  # of a strength between rounds, as in `newton.strengths`
+_SEARCH_COUNT = 8  # after so many rounds with new strengths, each doubles that limit
+# Changes of a row's log information. A border is fresh within the first. After a step within the
+# second, the estimate will stay that near. Sums beyond the third do not accelerate a step, and a
+# border beyond the last is replaced.
+_FRESH_CHANGE, _SETTLED_CHANGE, _LINEAR_CHANGE, _STALE_CHANGE = 0.012, 0.05, 0.5, 2.0
+_SLOW_DECREASE_RATIO = 0.1
+_SMALL_BORDER_SIZE = 2**18  # a smaller border is cheap enough for every round
+# Of a border that is not small, with two factors: 4 bytes of each sum. See journal/wide-factors.md.
+_MANTISSA_BITS = 20
+_MAXIMUM_ROUNDING = 0.5  # of the curvature of two factors, as far as the proof needs it
+_MINIMUM_RIDGE_SHARE = 1e-9  # hubs give a better bound than a smaller share
+_STATIONARY_DECREASE, _ROUNDING_DECREASE = 1e-3, 1e-22  # in events, as in `newton.driver`
+
+
+@dataclass(frozen=True)
+class WideStep:
+    objective: WideObjective
+    sums: WideSums
+    step: FloatArray
+    decrease: float
+    solution: WideSolution | None = None  # of `sums.estimate`, if it has a certificate
+
+    @property
+    def estimate(self) -> FloatArray:
+        return self.sums.estimate
+
+    def compute_trial_estimate(self) -> FloatArray:
+        return self.sums.estimate + self.step
+
+
+WideIteration = BaseIteration[WideObjective, WideStep]
+
+
+def run_wide_rounds(
+    objective: WideObjective, estimate: FloatArray, null_deviance: float, tolerance: float
+) -> Steps[tuple[WideSolution, list[RoundOutcome]]]:
+    """Iterate from any `estimate` to a certified solution."""
+
+    def assess_step(_: WideIteration, step: WideStep) -> Verdict:
+        if step.solution is None or math.isinf(step.solution.drift_bound):
+            return Verdict(False)
+        return Verdict(step.solution.is_accurate(tolerance), step.solution.drift_bound)
+
+    rounds: list[RoundOutcome] = []
+    while True:
+        iteration: WideIteration = BaseIteration(objective, estimate, rounds=rounds)
+        iteration.deviance_limit = _START_DEVIANCE_RATIO * null_deviance
+        source, error = _WideSource(objective, tolerance), None
+        try:
+            yield from run_newton(source, [iteration], assess_step, MAXIMUM_ROUND_COUNT)
+        except SingularMatrixError as singular:
+            rounds.append(RoundOutcome(objective.compute_coefficients(iteration.estimate), None))
+            error = singular
+        if iteration.state is State.CONVERGED and iteration.step and iteration.step.solution:
+            return iteration.step.solution, rounds
+        null_estimate = objective.compute_null_estimate()
+        if error is None or np.array_equal(estimate, null_estimate):
+            raise _explain_failure(iteration, error, source.has_curvature)
+        estimate = null_estimate  # a start can saturate rows that the pooled fit does not
+
+
+class _WideSource(StepSource[WideIteration, WideStep]):
+    def __init__(self, objective: WideObjective, tolerance: float) -> None:
+        layout = objective.layout
+        self._tolerance, self._is_crossed = tolerance, len(layout.blocks) == 2
+        self._is_small = layout.blocks[-1].levels.stop * layout.dense_count <= _SMALL_BORDER_SIZE
+        self._history: deque[tuple[FloatArray, FloatArray]] = deque(maxlen=_HISTORY_LENGTH)
+        self._decreases: list[float] = []
+        self._cells = layout.cells
+        self._is_precise = self._has_new_strengths = False
+        self._search_count = 0
+        self._information: Information | None = None  # the last border, and the expected one
+        self._expected: Information | None = None
+        # These follow from them and from the strengths.
+        self._posterior: Posterior | None = None
+        self._minorant: Minorant | None = None
+        self._hub_minorant: Minorant | None = None
+        self._variances: tuple[Variances, Variances] | None = None
+
+    @property
+    def has_curvature(self) -> bool:
+        return self._posterior is not None
+
+    def compute_sums(self, iterations: Sequence[WideIteration]) -> Steps[list[WideSums | None]]:
+        (iteration,) = iterations
+        border = self._create_border() if self._needs_border(iteration) else None
+        has_weights = iteration.step is None
+        return [
+            (yield from run_round(iteration.objective, iteration.estimate, border, has_weights))
+        ]
+
+    def _create_border(self) -> Border:
+        is_rounded = self._is_crossed and not (self._is_small or self._is_precise)
+        bits = _MANTISSA_BITS if is_rounded else FULL_MANTISSA_BITS
+        return Border(is_precise=self._is_precise, mantissa_bits=bits, cells=self._cells)
+
+    def _needs_border(self, iteration: WideIteration) -> bool:
+        objective, estimate, step = iteration.objective, iteration.estimate, iteration.step
+        if step is None:
+            has_effects = bool(estimate[objective.layout.dense_count :].any())
+            return has_effects or not objective.dense.family.curvature_rate
+        if self._information is None or self._is_precise != self._information.options.is_precise:
+            return True
+        change = objective.bound_change(estimate - self._information.estimate)
+        if change <= _FRESH_CHANGE:
+            return False
+        is_settled = objective.bound_change(estimate - step.sums.estimate) <= _SETTLED_CHANGE
+        *_, earlier, last = math.inf, *self._decreases
+        is_slow = last > _SLOW_DECREASE_RATIO * earlier and change > _LINEAR_CHANGE
+        return self._is_small or is_settled or is_slow or change > _STALE_CHANGE
+
+    def compute_step(self, iteration: WideIteration, sums: WideSums) -> Steps[WideStep]:
+        objective = iteration.objective
+        if iteration.step is None:
+            levels = sums.level_scores, sums.level_weights
+            objective = initialize_strengths(objective, sums.estimate, *levels, sums.pearson)
+            if sums.information is None:
+                step = compute_one_way_step(objective, *levels)
+                return WideStep(objective, sums, step, float(sums.gradient @ step))
+        if sums.information is not None:
+            yield from self._replace_information(objective, sums.information)
+        assert self._information is not None and self._posterior is not None
+        model = self._extend_history(objective, self._posterior, sums)
+        if self._has_new_strengths:
+            self._update_strengths(self._posterior, self._information, model)
+        posterior, objective = self._posterior, self._posterior.objective
+        residual = sums.gradient - objective.multiply_penalty(sums.estimate)
+        decrease = abs(float(residual @ posterior.curvature.solve(residual)))
+        solution = None
+        # No certificate is smaller than the step, in standard errors.
+        if not self._has_new_strengths and (
+            decrease <= self._tolerance**2 * estimate_pearson_dispersion(posterior, sums)
+        ):
+            solution = yield from self._certify_estimate(posterior, self._information, sums)
+        step = adjust_step(
+            objective, self._information, model.find_minimum(posterior) - sums.estimate
+        )
+        return WideStep(objective, sums, step, decrease, solution)
+
+    def _replace_information(
+        self, objective: WideObjective, information: Information
+    ) -> Steps[None]:
+        try:
+            curvature = information.create_curvature(objective)
+        except SingularMatrixError:
+            if information.options.is_precise:
+                raise
+            self._is_precise = True
+            layout, estimate = objective.layout, information.estimate
+            if not (
+                precise := (yield from sum_information(layout, estimate, self._create_border()))
+            ):
+                raise
+            information, curvature = precise, precise.create_curvature(objective)
+        self._information, self._cells = (
+            information,
+            information.heavy.keys if information.heavy else NO_SUMS,
+        )
+        self._replace_posterior(Posterior(objective, curvature))
+        self._has_new_strengths = bool(objective.is_estimated.any())
+        if not self._is_crossed:  # the step is exact
+            self._history.clear()
+
+    def _replace_posterior(self, posterior: Posterior) -> None:
+        if self._posterior and self._posterior.objective is not posterior.objective:
+            self._hub_minorant = None
+        self._posterior, self._minorant, self._variances = posterior, None, None
+
+    def _extend_history(
+        self, objective: WideObjective, posterior: Posterior, sums: WideSums
+    ) -> LinearModel:
+        history, estimate = self._history, sums.estimate
+        while history and objective.bound_change(history[0][0] - estimate) > _LINEAR_CHANGE:
+            history.popleft()
+        history.append((estimate, sums.gradient))
+        origin, score = combine_history(objective, posterior.curvature, history)
+        return LinearModel(origin, score, estimate, sums.gradient, sums.deviance, sums.pearson)
+
+    def _update_strengths(
+        self, posterior: Posterior, information: Information, model: LinearModel
+    ) -> None:
+        """Keep the present strengths, until the next border, if the search hardly moves them."""
+        found = estimate_strengths(posterior, information, model)
+        changes = np.log(found.objective.strengths / posterior.objective.strengths)
+        limit = _STATIONARY_LOG_CHANGE * 2 ** max(self._search_count - _SEARCH_COUNT, 0)
+        self._has_new_strengths = bool(np.abs(changes).max() > limit)
+        if self._has_new_strengths:
+            self._search_count += 1
+            self._replace_posterior(found)
+
+    def _certify_estimate(
+        self, posterior: Posterior, information: Information, sums: WideSums
+    ) -> Steps[WideSolution | None]:
+        objective = posterior.objective
+
+        def certify_with(minorant: Minorant) -> WideCertificate | None:
+            arguments = sums.estimate, sums.gradient, sums.score_magnitude, information.total_weight
+            return certify_estimate(objective, minorant, *arguments)
+
+        if self._hub_minorant is None and self._minorant is None:
+            self._minorant = create_minorant(objective, information, posterior.curvature)
+        minorant = self._hub_minorant or self._minorant
+        assert minorant is not None
+        if minorant.kind != "hubs":
+            limit = _MAXIMUM_ROUNDING if self._is_crossed else MAXIMUM_LOG_ERROR / 2
+            if minorant.rounding > limit and not self._is_precise:
+                self._is_precise = True
+                return None
+            if self._is_crossed and minorant.share < _MINIMUM_RIDGE_SHARE:
+                minorant = self._hub_minorant = yield from find_hub_minorant(
+                    objective, sums.estimate
+                )
+        if (certificate := certify_with(minorant)) is None:
+            return None
+        if not (
+            variances := (yield from self._get_variances(posterior, information, sums.estimate))
+        ):
+            return None
+        return assess_estimate(posterior, information, sums, minorant, certificate, *variances)
+
+    def _get_variances(
+        self, posterior: Posterior, information: Information, estimate: FloatArray
+    ) -> Steps[tuple[Variances, Variances] | None]:
+        """Return those of the observed and of the expected information, or None on an overflow."""
+        objective, expected = posterior.objective, self._expected
+        is_canonical = objective.dense.family.is_canonical
+        if not is_canonical and (
+            expected is None
+            or objective.bound_change(estimate - expected.estimate) > _FRESH_CHANGE
+            or expected.options.is_precise != self._is_precise
+        ):
+            border = structs.replace(self._create_border(), is_expected=True)
+            self._expected = yield from sum_information(objective.layout, estimate, border)
+            self._variances = None
+        if self._variances is None and (other := information if is_canonical else self._expected):
+            observed = reported = _describe_variances(posterior, information)
+            if other is not information:
+                reported = _describe_variances(
+                    Posterior(objective, other.create_curvature(objective)), other
+                )
+            self._variances = observed, reported
+        return self._variances
+
+    def record_progress(self, iteration: WideIteration, step: WideStep) -> None:
+        """A stationary estimate has stalled if its score is rounding error, or is no record low."""
+        decrease = step.decrease / step.objective.dense.event_information
+        is_lowest = step.decrease < 0.9 * min(self._decreases[1:], default=math.inf)
+        is_stalled = decrease < _ROUNDING_DECREASE or (
+            decrease < _STATIONARY_DECREASE and not is_lowest
+        )
+        is_stalled &= not self._has_new_strengths
+        iteration.stalled_count = iteration.stalled_count + 1 if is_stalled else 0
+        if self._has_new_strengths:  # a lower score of other strengths is no record
+            self._decreases = self._decreases[-1:]
+        self._decreases.append(step.decrease)
+
+
+def _describe_variances(posterior: Posterior, information: Information) -> Variances:
+    rounding = bound_matrix_rounding(posterior.objective, information, posterior.curvature)
+    return compute_variances(posterior, information, rounding)
+
+
+def _explain_failure(
+    iteration: WideIteration, error: SingularMatrixError | None, had_curvature: bool
+) -> RefusalError:
+    """A matrix that is singular at the first border is aliased. A later one has saturated rows."""
+    layout, step = iteration.objective.layout, iteration.step
+    factors = " and ".join(block.factor.name for block in layout.blocks)
+    if isinstance(error, DependentColumnsError) and not had_curvature:
+        values, vectors = np.linalg.eigh(error.matrix)
+        loadings = np.linalg.norm(vectors[:, values <= max(values[0], 1e-10)], axis=1)
+        names = [layout.split.dense.parameter_names[i] for i in np.flatnonzero(loadings > 1e-3)]
+        message = (
+            f"The levels of {factors} determine a combination of {abbreviate_names(names)}, so the"
+            " coefficients are not identified. Shrink the wide factor with credibility=auto, or"
+            " remove those terms."
+        )
+        return RefusalError("aliasing", message, names)
+    if error and not had_curvature:
+        return create_connection_refusal(layout.blocks)
+    names = []
+    if step is not None and (sizes := np.abs(step.step)).max() > 0.1:
+        indices = layout.design_indices[np.flatnonzero(sizes > sizes.max() / 2)[:100]]
+        names = [layout.split.design.parameter_names[index] for index in indices]
+    remedy = f"Raise the tolerance, or shrink {factors} with credibility=auto."
+    if names:
+        remedy = (
+            f"The estimates of {abbreviate_names(names)} keep moving, as under separation. Shrink"
+            " those terms with credibility=auto, or remove them."
+        )
+    message = f"The fit has no certificate after {len(iteration.rounds)} rounds. {remedy}"
+    return RefusalError("not_converged", message, names)

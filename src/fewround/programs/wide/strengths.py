@@ -1,0 +1,202 @@
+"""The marginal likelihood of a wide model's strengths, on the quadratic model of a round.
+
+Its value and gradient are exact for the curvature. Second derivatives that involve a wide term are
+the average information, which needs only solutions instead of products of sparse inverses.
+"""
+
+import math
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from fewround.programs.newton.credibility_dispersion import FitFigures, estimate_dispersion
+from fewround.programs.newton.strength_search import Criterion, StrengthSearch
+from fewround.programs.wide.curvature import WideCurvature
+from fewround.programs.wide.information import Information
+from fewround.programs.wide.level_solver import SingularMatrixError
+from fewround.programs.wide.objective import WideObjective
+from fewround.protocol.aggregate import FloatArray
+
+_STRENGTH_RANGE = (1e-8, 1e5)  # as multiples of the mean information of a term's coefficients
+_DENSE_STRENGTH_RANGE = (1e-13, 1e5)  # a smooth's mean is that of its smoothest curve
+_ALTERNATION_LIMIT = 20
+_LOG_DISPERSION_TOLERANCE = 1e-3
+
+
+@dataclass(frozen=True)
+class Posterior:
+    """The curvature at the strengths of `objective`, and the figures that follow from it."""
+
+    objective: WideObjective
+    curvature: WideCurvature
+
+    @cached_property
+    def dense_covariance(self) -> FloatArray:
+        """Of the coefficients, at unit dispersion."""
+        transform = self.objective.dense.transform
+        return np.asarray(transform @ self.curvature.dense_inverse @ transform.T)
+
+    @cached_property
+    def traces(self) -> FloatArray:
+        """The degrees of freedom that each strength removes."""
+        objective = self.objective
+        wide = [
+            objective.get_strength(item)
+            * self.curvature.compute_trace(prior.matrix, item.parameters)
+            for item, prior in objective.shrunk_terms
+        ]
+        return np.append(objective.dense_weights @ self.dense_covariance.diagonal(), wide)
+
+    @property
+    def free_count(self) -> int:
+        """The number of parameters with a flat prior."""
+        objective = self.objective
+        shrunk = sum(len(item.design_indices) for item, _ in objective.shrunk_terms)
+        return objective.layout.size - shrunk - int(objective.dense_weights.any(axis=0).sum())
+
+    @property
+    def degrees_of_freedom(self) -> float:
+        objective = self.objective
+        constraint_count = sum(block.constraints.shape[1] for block in objective.layout.blocks)
+        return objective.layout.size - constraint_count - float(self.traces.sum())
+
+
+@dataclass(frozen=True)
+class LinearModel:
+    """The unpenalized score at `origin`, and a round's sums near it."""
+
+    origin: FloatArray
+    score: FloatArray
+    estimate: FloatArray
+    gradient: FloatArray
+    deviance: float
+    pearson: float
+
+    def find_minimum(self, posterior: Posterior) -> FloatArray:
+        residual = self.score - posterior.objective.multiply_penalty(self.origin)
+        return self.origin + posterior.curvature.solve(residual)
+
+    def estimate_dispersion(self, posterior: Posterior) -> float:
+        """Return the dispersion for the strengths of `posterior`, at its minimum."""
+        if not (objective := posterior.objective).dense.has_estimated_dispersion:
+            return 1.0
+        point = self.find_minimum(posterior)
+        score = objective.multiply_penalty(point)
+        deviance = self.deviance - float((self.gradient + score) @ (point - self.estimate))
+        figures = FitFigures(
+            max(deviance, 1e-6 * self.deviance),
+            self.pearson,
+            float(point @ score),
+            posterior.degrees_of_freedom,
+            posterior.free_count,
+        )
+        return estimate_dispersion(objective.dense, figures)
+
+
+def estimate_strengths(
+    posterior: Posterior, information: Information, model: LinearModel
+) -> Posterior:
+    """Return the posterior at the nearest maximum of the marginal likelihood."""
+    dispersion, previous_residual, damping = 0.0, 0.0, 1.0
+    for _ in range(_ALTERNATION_LIMIT):
+        if not (target := model.estimate_dispersion(posterior)) > 0:
+            break
+        residual = math.log(target / (dispersion or target))
+        if dispersion and abs(residual) < _LOG_DISPERSION_TOLERANCE:
+            break
+        if residual * previous_residual < 0:  # as in `newton.strengths`
+            damping *= previous_residual / (previous_residual - residual)
+        dispersion = (dispersion or target) * math.exp(damping * residual)
+        previous_residual = residual
+        posterior = _Likelihood(posterior, information, model, dispersion).find_posterior()
+    return posterior
+
+
+class _Likelihood(StrengthSearch):
+    def __init__(
+        self, posterior: Posterior, information: Information, model: LinearModel, dispersion: float
+    ) -> None:
+        self._initial = self._latest = posterior
+        self._information, self._model, self._dispersion = information, model, dispersion
+        self._is_estimated = posterior.objective.is_estimated
+        lower, upper = _list_limits(posterior.objective, information)[self._is_estimated].T
+        super().__init__(lower, upper, np.ones(len(lower), np.bool_))
+
+    def find_posterior(self) -> Posterior:
+        criterion = self.find_local_maximum(self._get_logs(self._initial))
+        return self._initial if criterion is None else self._create_posterior(criterion.logs)
+
+    def _get_logs(self, posterior: Posterior) -> FloatArray:
+        return np.log(posterior.objective.strengths[self._is_estimated])
+
+    def _create_posterior(self, logs: FloatArray) -> Posterior:
+        for known in (self._initial, self._latest):
+            if np.abs(self._get_logs(known) - logs).max() < 1e-12:
+                return known
+        strengths = self._initial.objective.strengths.copy()
+        strengths[self._is_estimated] = np.exp(logs)
+        objective = self._initial.objective.replace_strengths(strengths)
+        self._latest = Posterior(objective, self._information.create_curvature(objective))
+        return self._latest
+
+    def _evaluate_likelihood(self, logs: FloatArray) -> Criterion | None:
+        logs = np.clip(logs, self._lower, self._upper)
+        try:
+            posterior = self._create_posterior(logs)
+        except SingularMatrixError:
+            return None
+        objective, model, chosen = posterior.objective, self._model, self._is_estimated
+        point, weights = model.find_minimum(posterior), objective.dense_weights
+        parts = _multiply_each_penalty(objective, point)
+        squares = point @ parts / self._dispersion
+        deviance = point @ parts.sum(axis=1) - (model.score + parts.sum(axis=1)) @ (
+            point - model.origin
+        )
+        totals = weights.sum(axis=0)
+        shares = weights / np.where(totals > 0, totals, 1.0)
+        wide_ranks = [prior.rank for _, prior in objective.shrunk_terms]
+        ranks = np.append(shares.sum(axis=1), wide_ranks)
+        gradient = squares + posterior.traces - ranks
+        overlaps = parts.T @ posterior.curvature.solve(parts) / self._dispersion
+        hessian, dense = np.diag(squares - gradient) - overlaps, slice(len(weights))
+        hessian[dense, dense] = (
+            np.diag(gradient[dense])
+            - 2 * overlaps[dense, dense]
+            - weights @ posterior.dense_covariance**2 @ weights.T
+            + shares @ shares.T
+        )
+        prior = np.log(totals[totals > 0]).sum()
+        prior += np.log(objective.strengths[len(weights) :]) @ wide_ranks
+        value = deviance / self._dispersion + posterior.curvature.log_determinant - prior
+        return Criterion(
+            logs, float(value), gradient[chosen], hessian[np.ix_(chosen, chosen)], logs
+        )
+
+
+def _multiply_each_penalty(objective: WideObjective, point: FloatArray) -> FloatArray:
+    """Return a column for each strength: its part of the penalty's gradient at `point`."""
+    parts = np.zeros((len(point), len(objective.strengths)))
+    transform, count = objective.dense.transform, objective.layout.dense_count
+    dense = objective.dense_weights * (transform @ point[:count]) @ transform
+    parts[:count, : len(dense)] = dense.T
+    for index, (item, prior) in enumerate(objective.shrunk_terms, len(dense)):
+        product = prior.matrix @ point[item.parameters]
+        parts[item.parameters, index] = objective.strengths[index] * product
+    return parts
+
+
+def _list_limits(objective: WideObjective, information: Information) -> FloatArray:
+    """Return the lower and the upper limit of each log strength."""
+    inverse = np.linalg.inv(objective.dense.transform)
+    dense = np.maximum(np.einsum("ij,ij->j", information.dense @ inverse, inverse), 1e-250)
+    limits = [
+        np.multiply(_DENSE_STRENGTH_RANGE, (dense[group.indices] / group.weights).mean())
+        for group in objective.dense_groups
+    ]
+    for item, prior in objective.shrunk_terms:
+        size = len(item.design_indices)
+        # A graph's smoothest effects have a penalty of about 1 / size.
+        upper = _STRENGTH_RANGE[1] * (1 if prior.centered is None else math.sqrt(size))
+        limits.append(np.multiply((_STRENGTH_RANGE[0], upper), information.total_weight / size))
+    return np.log(limits)

@@ -1,0 +1,74 @@
+"""The exchanges of a wide fit's sums, and their results in the fit's parameters."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from fewround.passes.wide.level_sums import Border, LevelSums, LevelSumsRequest
+from fewround.programs.wide.information import Information, convert_information
+from fewround.programs.wide.layout import Layout
+from fewround.programs.wide.objective import WideObjective
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import ROUND_NAME, ExchangeDetails, Steps, run_exchange
+
+
+@dataclass(frozen=True)
+class WideSums:
+    """Pooled sums at `estimate`, at unit dispersion and without the penalty."""
+
+    estimate: FloatArray
+    gradient: FloatArray
+    deviance: float
+    pearson: float
+    score_magnitude: float  # Σ |score| over the rows
+    level_scores: FloatArray
+    level_weights: FloatArray  # empty unless they or a border were requested
+    information: Information | None
+
+
+def run_round(
+    objective: WideObjective, estimate: FloatArray, border: Border | None, has_weights: bool
+) -> Steps[WideSums | None]:
+    """Return None if a sum overflows."""
+    layout = objective.layout
+    request = _create_request(layout, estimate, border=border, has_weights=has_weights)
+    details = ExchangeDetails(objective.compute_coefficients(estimate).tolist())
+    sums = yield from run_exchange(ROUND_NAME, request, details=details)
+    if sums.overflow_count:
+        return None
+    scores = [block.mapping.T @ sums.scores[block.levels] for block in layout.blocks]
+    return WideSums(
+        estimate,
+        np.concatenate([sums.gradient, *scores]),
+        sums.deviance,
+        sums.pearson,
+        sums.score_magnitude,
+        sums.scores,
+        _sum_level_weights(layout, border, sums),
+        None if border is None else convert_information(layout, estimate, border, sums),
+    )
+
+
+def sum_information(
+    layout: Layout, estimate: FloatArray, border: Border
+) -> Steps[Information | None]:
+    """Return the information alone, or None if a sum overflows."""
+    request = _create_request(layout, estimate, border=border, has_scores=False)
+    sums = yield from run_exchange("hubs" if border.hubs else "information", request)
+    return None if sums.overflow_count else convert_information(layout, estimate, border, sums)
+
+
+def _create_request(layout: Layout, estimate: FloatArray, **options: Any) -> LevelSumsRequest:
+    dense, effects = estimate[: layout.dense_count], layout.compute_effects(estimate)
+    return LevelSumsRequest(layout.row_design, dense, effects, **options)
+
+
+def _sum_level_weights(layout: Layout, border: Border | None, sums: LevelSums) -> FloatArray:
+    """Return each level's weight, with that of its heavy cells."""
+    weights, cell_weights = np.split(sums.weights.copy(), [len(sums.scores)])
+    if border is not None and len(border.cells):
+        rows, columns = np.divmod(border.cells.astype(np.int64), len(layout.blocks[1].row_counts))
+        np.add.at(weights, rows, cell_weights)
+        np.add.at(weights, layout.blocks[1].levels.start + columns, cell_weights)
+    return weights
