@@ -126,12 +126,12 @@ def test_long_decimal_codes_are_distinct_levels_as_integers_are():
 
 
 def test_level_limit_is_checked_before_labels_leave_a_worker():
-    table = create_table(id=[f"secret{index}" for index in range(2001)])
+    table = create_table(id=[f"secret{index}" for index in range(100_001)])
     request = create_levels_request("y ~ id")
-    aggregate = compute_reply(request, create_source(table, batch_row_count=500))
+    aggregate = compute_reply(request, create_source(table, batch_row_count=30_000))
     assert [error.code for error in aggregate.errors] == ["limit_exceeded"]
     assert "secret" not in repr(aggregate)
-    assert get_refusal("y ~ id", table[:1500], table[1500:]).reason.code == "limit_exceeded"
+    assert get_refusal("y ~ id", table[:60_000], table[60_000:]).reason.code == "limit_exceeded"
     assert get_refusal("y ~ id", create_table(id=["x" * 1001])).reason.code == "limit_exceeded"
 
 

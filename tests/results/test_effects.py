@@ -34,7 +34,7 @@ def deployment(policies, tmp_path_factory):
 
 
 def list_cards(fit):
-    cards = describe_relativities(fit.result, FittedModel(fit.result)).cards
+    cards = describe_relativities(fit.result, FittedModel(fit.result))[0].cards
     return {card.title: card for card in cards}
 
 

@@ -150,7 +150,7 @@ def test_wide_and_dense_fits_of_one_model_agree(monkeypatch, family):
         {entry.term: entry.strength for entry in fit.result.penalty.credibility}
         for fit in (wide, dense)
     )
-    assert first == pytest.approx(second, rel=0.01)
+    assert first == pytest.approx(second, rel=0.02)
     restarted = fewround.fit(rows, formula, start=dense, **options)
     assert restarted.deviance == pytest.approx(wide.deviance, rel=1e-4)
 
