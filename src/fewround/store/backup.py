@@ -41,6 +41,7 @@ from fewround.store.interface import (
 from fewround.store.records import (
     ALL_PREFIXES,
     DATASET_PREFIX,
+    EXCHANGE_LOG_PREFIX,
     HEAD_KEY,
     JOB_PREFIX,
     LEADERSHIP_PREFIX,
@@ -149,7 +150,12 @@ async def accept_current_content(store: Store) -> StoreContent:
 async def _read_entries(store: Store, attempt_count: int = 10) -> dict[str, bytes]:
     try:
         pages = store.iterate_range("", get_prefix_stop(""), BLOB_PAGE_SIZE)
-        return {key: value async for page in pages for key, value in page}
+        return {
+            key: value
+            async for page in pages
+            for key, value in page
+            if not key.startswith(EXCHANGE_LOG_PREFIX)
+        }
     except EtcdRejectionError:  # the leader of a full store has compacted the revision
         if attempt_count == 1:
             raise

@@ -37,6 +37,7 @@ from fewround.store.interface import (
 )
 from fewround.store.records import (
     BLOB_PREFIXES,
+    EXCHANGE_LOG_PREFIX,
     HEAD_KEY,
     LEADERSHIP_PREFIX,
     STORE_FORMAT_VERSION,
@@ -57,6 +58,7 @@ class FencedStore:
     def __init__(self, store: Store, head: Head) -> None:
         self.head = head
         self._store = store
+        self.log_eviction_count = 0  # how often a full store has deleted the exchange logs
         self._number = store.leadership_number
         self._last_revisions: dict[str, int] = {}
         self._overflow_prefixes: dict[str, str] = {}  # of the records read or written, by key
@@ -159,9 +161,33 @@ class FencedStore:
         Chunks that exceed one transaction are written first and listed in the head. The records
         that make them reachable are in the last transaction. Likewise, the head lists the unused
         blobs whose deletions exceed it, and the next write deletes them.
+
+        Exchange logs never make a write fail: a full store deletes them all, and tries again.
         """
+        try:
+            await self._write_entries(records, blobs, deleted_prefixes, use_reserve)
+        except StoreFullError:
+            if _has_exchange_log(blobs) or not await self.has_entries(EXCHANGE_LOG_PREFIX):
+                raise
+            await self._write_transaction({}, [EXCHANGE_LOG_PREFIX], use_reserve=True)
+            self.log_eviction_count += 1
+            await self._write_entries(records, blobs, deleted_prefixes, use_reserve)
+
+    async def has_entries(self, prefix: str) -> bool:
+        async for _ in self._store.iterate_range(prefix, get_prefix_stop(prefix), 1):
+            return True
+        return False
+
+    async def _write_entries(
+        self,
+        records: Mapping[str, object],
+        blobs: Mapping[str, bytes],
+        deleted_prefixes: Sequence[str],
+        use_reserve: bool,
+    ) -> None:
         values, overflow = _encode_records(records)
-        blobs, use_reserve = {**blobs, **overflow}, use_reserve or not values
+        is_log = _has_exchange_log(blobs)
+        blobs, use_reserve = {**blobs, **overflow}, use_reserve or not (values or is_log)
         replaced = {x: self._overflow_prefixes[x] for x in values if x in self._overflow_prefixes}
         *staged, last = group_entries(split_blobs(blobs), sum(map(len, values.values())))
         if last and len(last) + len(values) > MAXIMUM_WRITE_KEY_COUNT:
@@ -216,6 +242,10 @@ class FencedStore:
         values = values | {HEAD_KEY: encode_head(head)}
         await self._store.write(self._number, values, deleted_prefixes, use_reserve=use_reserve)
         self.head = head
+
+
+def _has_exchange_log(blob_prefixes: Iterable[str]) -> bool:
+    return any(prefix.startswith(EXCHANGE_LOG_PREFIX) for prefix in blob_prefixes)
 
 
 def _encode_records(records: Mapping[str, object]) -> tuple[dict[str, bytes], dict[str, bytes]]:

@@ -19,6 +19,7 @@ from fewround.store.record_repository import RecordRepository, serialize_write
 from fewround.store.records import (
     ASSIGNMENT_PREFIX,
     ATTEMPT_PREFIX,
+    EXCHANGE_LOG_PREFIX,
     JOB_PREFIX,
     REQUEST_PREFIX,
     RESULT_PREFIX,
@@ -41,6 +42,8 @@ class JobRepository(RecordRepository):
         self._jobs: dict[str, JobStatus] = {}
         self._request_ids: dict[str, set[str]] = {}  # by job id, besides that of its status
         self._marked_job_ids: set[str] = set()  # given `_UNSAVED_REQUEST_ID` in this leadership
+        # By job id, the store's `log_eviction_count` when its exchange log was read or begun.
+        self._log_versions: dict[str, int] = {}
         # Entries of assignment logs by key, so that a new job's full manifest needs no read.
         self._assignments = LruCache[str, bytes](_CACHED_ASSIGNMENT_BYTES, len)
 
@@ -100,6 +103,29 @@ class JobRepository(RecordRepository):
         await self._store.write({f"{ATTEMPT_PREFIX}jobs/": attempts}, {})
         self.attempts = attempts
 
+    async def load_exchange_log(self, job_id: str) -> list[bytes]:
+        """Return the chunks of the job's log."""
+        prefix = f"{EXCHANGE_LOG_PREFIX}{job_id}/"
+        self._log_versions[job_id] = self._store.log_eviction_count
+        return await self._store.read_blobs(prefix, prefix)
+
+    @serialize_write
+    async def extend_exchange_log(self, job_id: str, index: int, chunk: bytes) -> bool:
+        """Write the next chunk. Return False if the job is final, or its earlier chunks are gone."""
+        if job_id not in self._jobs or self._is_final(job_id):
+            return False
+        if not index:
+            self._log_versions[job_id] = self._store.log_eviction_count
+        if self._log_versions.get(job_id) != self._store.log_eviction_count:
+            return False
+        key = format_sequence_key(EXCHANGE_LOG_PREFIX, job_id, index)
+        await self._store.write({}, {key: await compress_blob(chunk, 1)})
+        return True
+
+    @serialize_write
+    async def delete_exchange_log(self, job_id: str) -> None:
+        await self._store.write({}, {}, [f"{EXCHANGE_LOG_PREFIX}{job_id}/"])
+
     async def load_submission(self, job_id: str) -> AnySubmission:
         content = await self._read_job_blob(SUBMISSION_PREFIX, job_id)
         submission: AnySubmission = msgspec.json.decode(content, type=AnySubmission)
@@ -124,7 +150,9 @@ class JobRepository(RecordRepository):
         format_key = partial(format_sequence_key, ASSIGNMENT_PREFIX, status.assignment_log)
         entries = {format_key(index): entry for index, entry in (assignments or {}).items()}
         blobs |= {key: await compress_blob(entry) for key, entry in entries.items()}
-        await self._save_status(status, blobs, f"{SUBMISSION_PREFIX}{job_id}/")
+        unused = (f"{prefix}{job_id}/" for prefix in (SUBMISSION_PREFIX, EXCHANGE_LOG_PREFIX))
+        await self._save_status(status, blobs, *unused)
+        self._log_versions.pop(job_id, None)
         for key, entry in entries.items():
             self._assignments.put_value(key, entry)
 

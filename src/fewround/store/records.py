@@ -42,6 +42,8 @@ CHANGE_PREFIX = "changes/"  # + name/sequence/: BlockChanges
 IDENTITY_PREFIX = "identities/"  # + name/sequence/: the identities added, 16 bytes each
 IMPORT_PREFIX = "imports/"  # + model/digest of the delivery's name and job id/: a result document
 EXPIRED_PREFIX = "expired/"  # + model/digest of the delivery's name/: a published ModelResult
+# + job id/index/: see `coordinator.resumption`. A full store deletes these, and backups omit them.
+EXCHANGE_LOG_PREFIX = "exchange-logs/"
 
 BLOB_PREFIXES = (
     SUBMISSION_PREFIX,
@@ -51,6 +53,7 @@ BLOB_PREFIXES = (
     IDENTITY_PREFIX,
     IMPORT_PREFIX,
     EXPIRED_PREFIX,
+    EXCHANGE_LOG_PREFIX,
 )
 
 
@@ -78,6 +81,7 @@ class AttemptRecord(Struct, frozen=True, kw_only=True):
 
     ended_keys: dict[str, tuple[str, ...]] = {}  # by job id, its former leaders' `process_key`
     isolated_keys: dict[str, tuple[str, ...]] = {}  # those that ended while the job ran alone
+    exchange_counts: dict[str, int] = {}  # by job id, the most exchanges that its log has had
     isolated_job_id: str = ""  # the job that runs alone now
     process_key: str = ""  # of the leader that wrote the record
     has_ended_cleanly: bool = False

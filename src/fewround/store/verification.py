@@ -13,6 +13,7 @@ from fewround.store.records import (
     CHANGE_PREFIX,
     DATASET_PREFIX,
     DELIVERY_PREFIX,
+    EXCHANGE_LOG_PREFIX,
     EXPIRED_PREFIX,
     HEAD_KEY,
     IDENTITY_PREFIX,
@@ -34,8 +35,8 @@ def verify_entries(entries: Mapping[str, bytes], *, allow_damaged_results: bool 
     """Raise `StoreFormatError` unless `entries`, in key order, are a complete and intact store."""
     if HEAD_KEY not in entries:
         raise StoreCorruptionError(HEAD_KEY, "it is missing")
-    staged_prefixes = decode_head(entries[HEAD_KEY]).staged_prefixes
-    entries = {key: entries[key] for key in entries if not key.startswith(staged_prefixes)}
+    ignored_prefixes = EXCHANGE_LOG_PREFIX, *decode_head(entries[HEAD_KEY]).staged_prefixes
+    entries = {key: entries[key] for key in entries if not key.startswith(ignored_prefixes)}
     for key in entries:
         if key != HEAD_KEY and not key.startswith(ALL_PREFIXES):
             raise StoreCorruptionError(ascii(key), "no release writes this key")

@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Coroutine, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import aiohttp
@@ -53,6 +53,7 @@ from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.inventories import InventoryService
 from fewround.worker.pauses import PauseDetector
 from fewround.worker.preparation import Preparation
+from fewround.worker.retained_tasks import RetainedTasks
 from fewround.worker.shares import ShareService
 from fewround.worker.tasks import TaskService
 
@@ -77,6 +78,7 @@ class Worker:
     shares: ShareService
     zone: str | None = None
     leader_session: "Session | None" = None
+    retained_tasks: RetainedTasks = field(default_factory=RetainedTasks)
 
 
 class Session:
@@ -111,6 +113,7 @@ class Session:
         )
 
     def cancel_requests(self) -> None:
+        """End the scans, and leave the tasks to the next leader."""
         for request in self._requests.values():
             request.cancel()
 
@@ -124,10 +127,13 @@ class Session:
                     self._record_leader_state(message.leader_state)
                 self._start_request(message.scan_id, self._run_scan(message))
             case Cancellation(token, index) if (token, index) in self._requests:
+                worker.retained_tasks.cancel_task(token, index)
                 self._requests[token, index].cancel()
-            case ReleaseRequest():
+            case ReleaseRequest(token, index):
+                if task := worker.retained_tasks.find_task(token, index):
+                    message = replace(message, token=task.token, index=task.index)
                 if release := worker.tasks.release_ranges(message):
-                    await self._send_message(release)
+                    await self._send_message(replace(release, token=token, index=index))
             case LeaderState():
                 self._record_leader_state(message)
             case PreparationRequest():
@@ -164,6 +170,7 @@ class Session:
         if worker.leader_session and worker.leader_session is not self:
             worker.leader_session.cancel_requests()
         worker.leader_session = self
+        worker.retained_tasks.retain_jobs(leader_state.active_job_ids)
         worker.engine.retain_jobs(leader_state.active_job_ids)
         worker.preparation.retain_jobs(leader_state.active_job_ids)
 
@@ -186,12 +193,15 @@ class Session:
         self._requests[key].add_done_callback(lambda _: self._requests.pop(key))
 
     async def _run_task(self, task: Task) -> None:
+        reply = await self._worker.retained_tasks.run_task(task, self, self._attempt_task)
+        await self._send_message(reply)
+
+    async def _attempt_task(self, task: Task) -> Contribution | TaskFailure:
         try:
-            reply = await self._worker.attempts.run_job_task(task, self._compute_reply)
+            return await self._worker.attempts.run_job_task(task, self._compute_reply)
         except Exception as error:
             logger.exception("task_failed", job_id=task.token.job_id)
-            reply = TaskFailure(task.token, task.index, None, describe_error(error))
-        await self._send_message(reply)
+            return TaskFailure(task.token, task.index, None, describe_error(error))
 
     async def _compute_reply(self, task: Task) -> Contribution | TaskFailure:
         worker = self._worker
@@ -233,6 +243,7 @@ class Session:
     async def _send_heartbeat(self, probed_at: float | None = None) -> None:
         tasks = self._worker.tasks
         progress = tasks.describe_progress() if self._requests else ()
+        progress = self._worker.retained_tasks.translate_progress(progress)
         await self._send_message(Heartbeat(progress, tasks.segments.is_resuming, probed_at))
 
     async def _send_message(self, message: WorkerMessage) -> None:

@@ -91,6 +91,7 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     client: str = ""  # the clients of a priority get equal shares of the cluster
     expected_share: float = 1.0  # of the work of a fit of `snapshot`
     age: float = 0.0  # of a resumed job: about the fits that each client has had since submission
+    first_exchange_index: int = 0  # of a resumed job: the number of its replayed exchanges
     committed_at: float = 0.0  # of `snapshot`, in Unix seconds
     # A function, since a later commit may remove the job's blocks. None if no commit can follow.
     get_latest_commit: Callable[[], LatestCommit] | None = None

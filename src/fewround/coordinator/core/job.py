@@ -73,7 +73,7 @@ class JobRun:
         self._can_start_early = bool(job.snapshot.row_count) and all(
             name in locations.inventories for name in registry.list_workers(Liveness.READY)
         )
-        self._exchange_count = 0
+        self._exchange_count = job.first_exchange_index
         self._plan: AssignmentPlan | None = None  # of the latest exchange, or what closed it
         self._planning: Work | None = None  # it ends by creating the requested exchange
         self._first_tasks: list[Send] = []
