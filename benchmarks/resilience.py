@@ -4,7 +4,7 @@ Run it with the interpreter of the release that is to be measured. All nodes and
 cores. No two fits of the clients are equal, and each is compared with a fit on the idle cluster.
 
 Cases with one lasso path of five folds:
-  late-kill       the leader is killed after 80% of the job's usual time
+  late-kill       the leader is killed after 80% of the job's usual CPU time
   repeated-kills  each leader is killed 3 s after it has begun to serve
   repeated-stops  the same with SIGTERM
 Cases with closed-loop clients:
@@ -50,14 +50,18 @@ REACTION_SECONDS = 15  # of a slow node, before the interval that counts
 STORE_DELAY_SECONDS = 0.3
 
 
-def run_long_job(nodes, interval=0.0, signal_number=signal.SIGKILL, end_limit=0):
-    """Return the job's document, seconds, workers' CPU seconds, and number of leaders' ends."""
+def run_long_job(nodes, is_due=None, signal_number=signal.SIGKILL, end_limit=0):
+    """Return the job's document, seconds, workers' CPU seconds, and number of leaders' ends.
+
+    `is_due` gets the seconds for which the leader has served the job, and the CPU seconds so far.
+    """
     start_time = serving_time = time.perf_counter()
     cpu_seconds, end_count = nodes.measure_cpu_seconds(nodes.workers), 0
     model = {"formula": LASSO_PATH.formula, **LASSO_PATH.model}
     job_id = nodes.client.submit({"dataset": DATASET, "model": model})["job_id"]
     while not nodes.client.get_job(job_id)["finished_at"]:
-        if end_count < end_limit and time.perf_counter() > serving_time + interval:
+        used_seconds = nodes.measure_cpu_seconds(nodes.workers) - cpu_seconds
+        if end_count < end_limit and is_due(time.perf_counter() - serving_time, used_seconds):
             nodes.restart_node(nodes.wait_for_leader(), signal_number)
             nodes.wait_for_leader()
             serving_time, end_count = time.perf_counter(), end_count + 1
@@ -78,12 +82,13 @@ def check_path(document, reference):
 
 def measure_long_job(nodes, case):
     nodes.wait_for_idle_workers()
-    reference, usual_seconds, usual_cpu_seconds, _ = run_long_job(nodes)
+    controls = run_long_job(nodes), run_long_job(nodes)
+    reference, usual_seconds, usual_cpu_seconds, _ = min(controls, key=lambda item: item[2])
     nodes.wait_for_idle_workers()
     faults = {
-        "late-kill": (0.8 * usual_seconds, signal.SIGKILL, 1),
-        "repeated-kills": (LEADER_SECONDS, signal.SIGKILL, MAXIMUM_END_COUNT),
-        "repeated-stops": (LEADER_SECONDS, signal.SIGTERM, MAXIMUM_END_COUNT),
+        "late-kill": (lambda _, used: used > 0.8 * usual_cpu_seconds, signal.SIGKILL, 1),
+        "repeated-kills": (lambda age, _: age > LEADER_SECONDS, signal.SIGKILL, MAXIMUM_END_COUNT),
+        "repeated-stops": (lambda age, _: age > LEADER_SECONDS, signal.SIGTERM, MAXIMUM_END_COUNT),
     }[case]
     document, seconds, cpu_seconds, end_count = run_long_job(nodes, *faults)
     if document["status"] == "complete":

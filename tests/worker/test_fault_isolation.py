@@ -29,6 +29,7 @@ from fewround.worker.disk_maintenance import DiskMaintenance
 from fewround.worker.engine import CHILD_FAILURE_PREFIX
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.priority import CoreQueue
+from fewround.worker.retained_tasks import RetainedTasks
 from fewround.worker.session import Session, encode_message
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.stores import run_in_event_loop
@@ -206,6 +207,7 @@ async def test_idle_task_that_ended_children_does_not_run_again(tmp_path):
 @run_in_event_loop
 async def test_any_exception_in_a_task_gives_a_reply(tmp_path):
     worker, socket = Mock(attempts=TaskAttempts(tmp_path / "file")), AsyncMock()
+    worker.retained_tasks = RetainedTasks()
     worker.preparation.record_task.side_effect = ValueError("a row's value")
     await Session(worker, socket)._run_task(TASK)
     reply = decode_worker_message(socket.send_bytes.call_args.args[0])

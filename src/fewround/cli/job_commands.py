@@ -119,9 +119,11 @@ def format_job_row(job: JobStatus) -> list[str]:
 
 
 def format_placement(workers: list[WorkerStatus]) -> list[str]:
-    """Return the lines about draining workers and zones, if there are any."""
+    """Return the lines about draining and slow workers and zones, if there are any."""
     draining = [worker.name for worker in workers if worker.is_draining]
     lines = [f"  draining: {', '.join(draining)}"] if draining else []
+    if slow := [worker.name for worker in workers if worker.is_slow]:
+        lines.append(f"  slow: {', '.join(slow)}")
     zones = sorted({worker.zone for worker in workers if worker.zone})
     for zone in zones:
         states = [worker.state for worker in workers if worker.zone == zone]

@@ -2,6 +2,7 @@
 
 A job is a *suspect* once two leaders' processes have ended while it was unfinished. Suspects run
 one at a time, and the store names that one. Only it is charged if the process ends again.
+A job's counts return to zero whenever the store has more of its exchanges than ever before.
 
 A successor cannot tell a crash from a pause or a partition. A former leader's process therefore
 counts as ended only until it leads again, and so at most once.
@@ -58,13 +59,40 @@ class JobAttempts:
             x: update_keys(previous.isolated_keys.get(x, ()), x == previous.isolated_job_id)
             for x in job_ids
         }
+        counts = previous.exchange_counts
         self._record = AttemptRecord(
             ended_keys={x: update_keys(previous.ended_keys.get(x, ())) for x in job_ids},
             isolated_keys={x: keys for x, keys in isolated_keys.items() if keys},
+            exchange_counts={key: count for key, count in counts.items() if key in job_ids},
             process_key=process_key if job_ids else "",
         )
         self._is_gated = bool(job_ids)
         return self._schedule_jobs()
+
+    def is_resumed(self, job_id: str) -> bool:
+        return job_id in self._record.ended_keys
+
+    def has_seen_crash(self, job_id: str) -> bool:
+        return bool(self._record.ended_keys.get(job_id))
+
+    def record_inherited_log(self, job_id: str, exchange_count: int) -> None:
+        """Earlier leaders have saved these exchanges, so repeating them is no progress."""
+        counts = self._record.exchange_counts
+        if exchange_count > counts.get(job_id, 0):
+            self._record = replace(self._record, exchange_counts=counts | {job_id: exchange_count})
+
+    async def record_progress(self, job_id: str, exchange_count: int) -> None:
+        """Reset the job's counts if its log has never had `exchange_count` exchanges."""
+        record = self._record
+        if self.has_seen_crash(job_id) and exchange_count > record.exchange_counts.get(job_id, 0):
+            self._record = replace(
+                record,
+                ended_keys=record.ended_keys | {job_id: ()},
+                isolated_keys=record.isolated_keys | {job_id: ()},
+                exchange_counts=record.exchange_counts | {job_id: exchange_count},
+            )
+            if not self._is_gated:  # otherwise the scheduler saves it
+                await self._save_record()
 
     async def wait_for_turn(self, job: JobStatus) -> None:
         """Return when `job` may take its next step, or raise `JobFailedError`."""
@@ -75,7 +103,8 @@ class JobAttempts:
         ):
             raise JobFailedError(
                 f"The leader's process ended {_MAXIMUM_ISOLATED_END_COUNT} times while only this "
-                "job ran. Check the coordinators' memory and logs, or use a smaller model."
+                "job ran, and it made no progress. Check the coordinators' memory and logs, or use "
+                "a smaller model."
             )
         if self._is_gated:
             self._has_new_waiter.set()
@@ -89,11 +118,10 @@ class JobAttempts:
                     await self._save_record(has_ended_cleanly=True)
 
     async def _schedule_jobs(self) -> None:
-        ended_keys, isolated_id = self._record.ended_keys, ""
-        suspect_ids = {x for x, keys in ended_keys.items() if len(keys) >= _SUSPECT_END_COUNT}
+        isolated_id, suspect_ids = "", set(self._record.ended_keys)
         while True:
             self._has_new_waiter.clear()
-            suspect_ids = {x for x in suspect_ids if x in self._active_ids}
+            suspect_ids = set(filter(self._is_suspect, suspect_ids))
             isolated_id = self._choose_job(isolated_id, suspect_ids)
             await self._save_record(isolated_job_id=isolated_id)
             for job_id in list(self._waiters):
@@ -101,10 +129,14 @@ class JobAttempts:
                     self._waiters.pop(job_id)[1].set()
             if not suspect_ids:
                 self._is_gated = False
-                return
+                return await self._save_record()  # any progress during the last write
             with suppress(TimeoutError):
                 async with asyncio.timeout(_POLL_SECONDS):
                     await self._has_new_waiter.wait()
+
+    def _is_suspect(self, job_id: str) -> bool:
+        end_count = len(self._record.ended_keys[job_id])
+        return job_id in self._active_ids and end_count >= _SUSPECT_END_COUNT
 
     def _choose_job(self, isolated_id: str, suspect_ids: set[str]) -> str:
         """Return the job that runs alone next, or "" if no suspect can run."""

@@ -20,6 +20,7 @@ from fewround.coordinator.core.events import JobOpened, LatestCommit
 from fewround.coordinator.documents import abbreviate_status, encode_unsuccessful_job
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.early_run import EarlyRun
+from fewround.coordinator.equal_jobs import EqualJobs, compute_sharing_key
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.coordinator.execution import Execution
 from fewround.coordinator.hashing.deferred import DeferredComparisons
@@ -35,6 +36,7 @@ from fewround.coordinator.levels_cache import LevelsCache
 from fewround.coordinator.models.lineage import Lineage
 from fewround.coordinator.preparations import schedule_preparation
 from fewround.coordinator.removed_files import describe_removed_blocks
+from fewround.coordinator.resumption.exchange_log import ExchangeLog, LogBudget
 from fewround.errors import Reason, RefusalError, abbreviate_names, create_reason
 from fewround.programs.jobs import create_program, estimate_work_share
 from fewround.protocol.api import (
@@ -110,6 +112,8 @@ class JobService:
         self._run_commit = run_commit
         self._deferred_comparisons = deferred_comparisons
         self._levels = LevelsCache()
+        self._log_budget = LogBudget()
+        self._equal_jobs = EqualJobs()
         self._latest_commits: dict[str, LatestCommit] = {}  # by dataset
         self._results = JobResults(repository, driver)
         self._submissions = JobSubmissions(repository, driver, run_commit, self._results, self)
@@ -161,6 +165,12 @@ class JobService:
         """End the job, unless it was accepted."""
         if job_id in self.active and job_id not in self._repository.jobs:
             self.active[job_id].task.cancel()
+
+    async def save_progress(self) -> None:
+        """Save the replies of the running jobs, for the next leader."""
+        jobs = (job for job in self.active.values() if not job.task.cancelling())
+        executions = [job.execution for job in jobs if job.execution]
+        await asyncio.gather(*(execution.save_progress() for execution in executions))
 
     def list_usages(self) -> list[JobUsage]:
         return [job.usage for job in self.active.values()]
@@ -222,7 +232,8 @@ class JobService:
         if job.is_committing and status and self._driver.core.is_awaiting_members(status.dataset):
             return True
         is_paused = run and (run.delay_reason or not run.is_admitted)
-        return bool(is_paused or job.store_problem or job.commit_delay)
+        is_following = job.execution and job.execution.followed_execution
+        return bool(is_paused or is_following or job.store_problem or job.commit_delay)
 
     def _start_job(
         self, status: JobStatus, submission: AnySubmission | None, usage: JobUsage
@@ -406,9 +417,14 @@ class JobService:
         data = DataIdentity(status.dataset, snapshot.id)
         program = create_program(submission, fits, new_blocks, deliveries, data)
         levels = self._levels if kind.uses_cached_levels else LevelsCache()
-        execution = Execution(self._driver, job, program, set(members), levels, is_committed)
+        log = ExchangeLog(repository, self._log_budget, self.attempts, status.job_id, snapshot)
+        execution = Execution(self._driver, job, program, set(members), levels, log, is_committed)
         self.active[status.job_id].execution = execution
-        result = await execution.run_job(partial(self.attempts.wait_for_turn, status))
+        result = await self._equal_jobs.run_job(
+            None if is_committed else compute_sharing_key(status, submission),
+            execution,
+            partial(self.attempts.wait_for_turn, status),
+        )
         if isinstance(result, FitResult) and result.changes:
             result.changes.removed_blocks = removed_blocks
         return result

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Mapping
+from contextlib import suppress
 from enum import IntEnum, auto
 from functools import partial
 from typing import Literal
@@ -63,6 +64,7 @@ _BROADCAST_BATCH_SIZE = 32
 _REFUSED_COMMIT_COUNT = 16
 _ACCEPTED_COMMIT_COUNT = 4
 _PREPARATION_DELAY_SECONDS = 0.01  # the commit's response is sent first
+_STOP_TIMEOUT_SECONDS = 1.0  # for saving the jobs' replies
 RECONNECT_GRACE_SECONDS = 2 * MAXIMUM_RECONNECT_SECONDS
 
 logger = structlog.get_logger()
@@ -146,6 +148,7 @@ class Leader:
         self._has_standbys = has_standbys
         self._is_failover = False  # one of `live_terms` has served, and this store continues it
         self._recent_followers: set[str] = set()  # the workers that reported `has_recent_leader`
+        self._slow_workers: set[str] = set()  # as last logged
         self._is_ended = False
         self._leader_state: LeaderState | None = None
         self._outdated_workers: set[str] = set()  # the admitted workers that lack `_leader_state`
@@ -158,6 +161,11 @@ class Leader:
                 connection.send_message(RegistrationRequest())
             try:
                 await self._run_clock()
+            except asyncio.CancelledError:
+                self._is_ended = True
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self.jobs.save_progress(), _STOP_TIMEOUT_SECONDS)
+                raise
             finally:
                 self._is_ended = True
 
@@ -261,6 +269,7 @@ class Leader:
                     task_counts[name],
                     self.workers.zones.get(name),
                     name in draining,
+                    name in core.registry.slow_workers,
                 )
                 for name in sorted(self.list_members() | self._admitted.keys())
             ],
@@ -301,6 +310,17 @@ class Leader:
             if self.is_serving:
                 self.shared.update_datasets()
             self.broadcast_leader_state()
+            self._log_slow_workers()
+
+    def _log_slow_workers(self) -> None:
+        known, self._slow_workers = (
+            self._slow_workers,
+            self.driver.core.registry.slow_workers.list_workers(),
+        )
+        for name in self._slow_workers - known:
+            logger.warning("worker_slow", worker=name)
+        for name in (known - self._slow_workers) & self._admitted.keys():
+            logger.info("worker_recovered", worker=name)
 
     def _admit_worker(self, connection: WorkerConnection, registration: Registration) -> None:
         self._check_revision(registration.store_revision, f"worker {connection.name}")

@@ -31,6 +31,8 @@ EXCHANGE_SECONDS = Histogram(
 DISCARDED_CONTRIBUTIONS = Counter(
     "fewround_discarded_contributions", "Contributions not counted, by cause", ["cause"]
 )
+REPLAYED_EXCHANGES = Counter("fewround_replayed_exchanges", "Exchanges that a former leader saved")
+SHARED_JOBS = Counter("fewround_shared_jobs", "Jobs that got the result of an equal job")
 WORKER_BYTES = Counter("fewround_worker_bytes", "Bytes of finished jobs' messages")
 UNDER_REPLICATED_BLOCKS = Gauge(
     "fewround_under_replicated_blocks", "Committed blocks with too few copies or none", ["dataset"]
@@ -40,6 +42,7 @@ SINGLE_ZONE_BLOCKS = Gauge(
 )
 ZONE_WORKERS = Gauge("fewround_zone_workers", "Workers by zone and state", ["zone", "state"])
 DRAINING_WORKERS = Gauge("fewround_draining_workers", "Workers that get no new work")
+SLOW_WORKERS = Gauge("fewround_slow_workers", "Workers whose tasks their replicas compute too")
 SNAPSHOT_AGE = Gauge("fewround_snapshot_age_seconds", "Age of the latest snapshot", ["dataset"])
 FAILURES = Counter("fewround_failures", "Failed commits and jobs", ["dataset", "cause"])
 # Alerts use it, because `increase` misses the first failure of a dataset or of a process.
@@ -110,6 +113,7 @@ def record_cluster(cluster: ClusterStatus | None, repository: Repository | None)
 def _record_placement(cluster: ClusterStatus | None) -> None:
     workers = cluster.workers if cluster else []
     DRAINING_WORKERS.set(sum(worker.is_draining for worker in workers))
+    SLOW_WORKERS.set(sum(worker.is_slow for worker in workers))
     ZONE_WORKERS.clear()
     counts = collections.Counter[tuple[str, str]]((x.zone, x.state) for x in workers if x.zone)
     for zone, state in product({zone for zone, _ in counts}, _WORKER_STATES):

@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Awaitable
-from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
@@ -14,7 +13,8 @@ from fewround.coordinator.access.audit import RejectionLog
 from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.leader import RECONNECT_GRACE_SECONDS, Access, Leader
+from fewround.coordinator.handover import Handover
+from fewround.coordinator.leader import Access, Leader
 from fewround.coordinator.live_terms import observe_terms
 from fewround.coordinator.replica_checks import check_replicas
 from fewround.coordinator.retention import expire_jobs, write_checkpoints
@@ -22,7 +22,6 @@ from fewround.coordinator.standby import DatasetCaches
 from fewround.node import sleep_before_retry
 from fewround.protocol.datasets import StoreRevision
 from fewround.protocol.messages import (
-    HeartbeatRequest,
     OwnRanges,
     RegistrationRequest,
     WorkerMessage,
@@ -39,8 +38,6 @@ from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 
 _TERM_RETRY_SECONDS = 0.2
 _IDLE_POLL_SECONDS = 0.25
-_OFFER_POLL_SECONDS = 0.25
-_OFFER_POLL_COUNT = 8  # polls, not seconds, so that a pause of this process causes no offer
 
 logger = structlog.get_logger()
 
@@ -58,6 +55,7 @@ class Coordinator:
         self._listening_since = time.monotonic()
         self._live_terms: dict[str, StoreRevision] = {}
         self._caches = DatasetCaches(Path(configuration.state_directory), self._connections)
+        self._handover = Handover(store, self._connections)
 
     async def run(self) -> NoReturn:
         """Lead whenever the store allows it. Raise `StoreFormatError` if it is unusable."""
@@ -146,7 +144,9 @@ class Coordinator:
                     tasks.create_task(_log_failure(self._caches.follow_store(self._store))),
                     tasks.create_task(observe_terms(self._store, self._live_terms)),
                 ]
-            await self._store.acquire_leadership(self.configuration.name, self._accept_offer)
+            await self._store.acquire_leadership(
+                self.configuration.name, self._handover.accept_offer
+            )
             for task in following:
                 task.cancel()
 
@@ -185,7 +185,8 @@ class Coordinator:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._watch_leadership())
-                tasks.create_task(self._offer_leadership_while_isolated(leader))
+                if self.configuration.etcd_endpoints:
+                    tasks.create_task(self._handover.offer_leadership(leader.list_members))
                 tasks.create_task(_log_failure(self._prepare_datasets(leader)))
                 tasks.create_task(_log_failure(write_checkpoints(leader)))
                 tasks.create_task(_keep_checking_replicas(leader))
@@ -205,37 +206,6 @@ class Coordinator:
     async def _watch_leadership(self) -> None:
         await self._store.wait_for_leadership_loss()
         raise LeadershipLostError("the leadership has expired")
-
-    async def _offer_leadership_while_isolated(self, leader: Leader) -> NoReturn:
-        """Publish the number of responsive workers while it is at most half of the members."""
-        poll_count = 0
-        while True:
-            await asyncio.sleep(_OFFER_POLL_SECONDS)
-            worker_count = self._count_workers_active_since(time.monotonic() - SILENT_SECONDS)
-            is_isolated = 2 * worker_count <= len(leader.list_members())
-            poll_count = poll_count + 1 if is_isolated else 0
-            with suppress(StoreFullError):
-                await self._store.offer_leadership(
-                    worker_count if poll_count >= _OFFER_POLL_COUNT else None
-                )
-
-    async def _accept_offer(self, leader_worker_count: int) -> bool:
-        """Return whether over twice as many workers answer this standby as the leader.
-
-        The wait lets workers that have just started connect to the leader too.
-        """
-        if len(self._connections) <= 2 * leader_worker_count:
-            return False
-        requested_at = time.monotonic()
-        for connection in self._connections.values():
-            connection.send_message(HeartbeatRequest())
-        await asyncio.sleep(RECONNECT_GRACE_SECONDS)
-        return self._count_workers_active_since(requested_at) > 2 * leader_worker_count
-
-    def _count_workers_active_since(self, start_time: float) -> int:
-        return sum(
-            connection.last_message_time > start_time for connection in self._connections.values()
-        )
 
     def _drop_connection(self, connection: WorkerConnection) -> None:
         connection.close()

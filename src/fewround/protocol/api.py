@@ -280,6 +280,7 @@ class WorkerStatus(Struct, frozen=True):
     task_count: int
     zone: str | None = None  # the last that it has reported
     is_draining: bool = False
+    is_slow: bool = False  # its replicas compute its tasks too
 
 
 class ClusterStatus(Struct, frozen=True, kw_only=True):

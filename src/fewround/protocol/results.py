@@ -121,6 +121,7 @@ class Manifest(Record, kw_only=True):
     snapshot_block_count: Count | None = None
     blocks: list[ManifestBlock] = []
     submitter: str | None = None  # the name of the submission's token, if it has one
+    computed_by: str | None = None  # the id of an equal job, whose exchanges these are
     excluded_row_count: Count | None = None
     column_digests: dict[str, str] = {}  # of a data frame: the content of each column that was read
     numeric_digests: dict[str, str] = {}  # of a log-link fit's data frame: each numeric column

@@ -209,7 +209,7 @@ def _check_round(result: FitResult, entry: RoundEntry) -> Iterator[str]:
         yield f"it counts {entry.row_count:,} of the {manifest.snapshot_row_count:,} rows."
     digest = compute_estimate_digest(manifest.dataset, manifest.snapshot, entry.estimate)
     fields = entry.token.split("/")  # epoch, job, exchange, request digest, estimate digest
-    if fields[1:2] != [result.job_id] or fields[-1] != digest:
+    if fields[1:2] != [manifest.computed_by or result.job_id] or fields[-1] != digest:
         yield "its token is not that of this job, snapshot and estimate."
     if stale := [item.worker for item in entry.contributions if item.token != entry.token]:
         yield f"a contribution has another token than the round: {abbreviate_names(stale)}."

@@ -23,6 +23,7 @@ from fewround.store.etcd_space import EtcdSpace, create_full_error
 from fewround.store.interface import (
     AcceptOffer,
     LeadershipLostError,
+    Offer,
     StoreError,
     StoreFullError,
     StoreUnavailableError,
@@ -46,14 +47,14 @@ class _Fence(Struct, frozen=True):
     lease: int
     write_count: int = 0
     write_id: str = ""
-    offered_worker_count: int | None = None  # see `Store.offer_leadership`
+    offer: Offer | None = None
 
 
 class _Leadership:
     def __init__(self, fence: _Fence, read_fence: Callable[[], Awaitable[_Fence | None]]) -> None:
         self.fence = fence
         self.stored_fence = SharedRead(read_fence)
-        self.offered_worker_count: int | None = None  # written with the next `fence`
+        self.offer: Offer | None = None  # written with the next `fence`
         self.ended = asyncio.Event()
         self.write_lock = asyncio.Lock()
         self.tasks: list[asyncio.Task[None]] = []
@@ -97,11 +98,14 @@ class EtcdStore:
             asyncio.create_task(self._space.run_maintenance()),
         ]
 
-    async def offer_leadership(self, worker_count: int | None) -> None:
+    async def offer_leadership(self, offer: Offer | None) -> None:
         leadership = self._get_leadership(self.leadership_number)
-        if leadership.fence.offered_worker_count != worker_count:
-            leadership.offered_worker_count = worker_count
+        if leadership.fence.offer != offer:
+            leadership.offer = offer
             await self.write(self.leadership_number, {}, use_reserve=True)
+
+    async def probe_store(self) -> None:
+        await self._read_fence()
 
     async def wait_for_leadership_loss(self) -> None:
         if self._leadership is not None:
@@ -169,7 +173,7 @@ class EtcdStore:
                 previous,
                 write_count=previous.write_count + 1,
                 write_id=secrets.token_hex(8),
-                offered_worker_count=leadership.offered_worker_count,
+                offer=leadership.offer,
             )
             try:
                 if byte_count:
@@ -224,8 +228,12 @@ class EtcdStore:
         response = await self._call_with_space("lease/grant", {"TTL": _LEASE_SECONDS})
         self._lease = int(response["ID"])
         fence = _Fence(name, self._lease)
-        if not await self._apply_transaction(previous, fence, []):
-            return None
+        while not await self._apply_transaction(previous, fence, []):
+            # Each write of the leader changes its fence, although its offer may stand.
+            stored = await self._read_fence() if previous else None
+            if not (previous and stored and _is_same_offer(stored, previous)):
+                return None
+            previous = stored
         # The previous leader is fenced; revoking its lease makes its next renewal fail.
         if previous:
             await self._revoke_lease(previous.lease)
@@ -235,12 +243,11 @@ class EtcdStore:
         """Return None once nobody leads, or the fence of a leader whose offer is accepted."""
         accepted = None
         while fence := await self._read_fence():
-            worker_count = fence.offered_worker_count
             # The offer is unchanged since `accept_offer` returned.
-            if (fence.lease, worker_count) == accepted:
+            if (fence.lease, fence.offer) == accepted:
                 return fence
-            if worker_count is not None and accept_offer and await accept_offer(worker_count):
-                accepted = (fence.lease, worker_count)
+            if fence.offer and accept_offer and await accept_offer(fence.offer):
+                accepted = (fence.lease, fence.offer)
             else:
                 accepted = None
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
@@ -278,6 +285,10 @@ class EtcdStore:
                 f"Leadership {leadership_number} of this coordinator has ended."
             )
         return self._leadership
+
+
+def _is_same_offer(first: _Fence, second: _Fence) -> bool:
+    return (first.lease, first.offer) == (second.lease, second.offer)
 
 
 def _encode_key(key: str) -> bytes:

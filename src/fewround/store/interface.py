@@ -3,12 +3,22 @@
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import Protocol
 
+from msgspec import Struct
+
 # The limits of one write. etcd accepts 1.5 MiB and 128 operations, and adds some of its own.
 MAXIMUM_WRITE_BYTES = 2**20
 MAXIMUM_WRITE_KEY_COUNT = 100
 
-# Given the number of workers that the leader hears, returns whether this standby should lead.
-AcceptOffer = Callable[[int], Awaitable[bool]]
+
+class Offer(Struct, frozen=True):
+    """How well a leader serves. A standby that would serve far better takes its leadership."""
+
+    worker_count: int  # those that it hears
+    cpu_share: float | None = None  # of one core; None unless the leader is slow
+    store_seconds: float = 0.0  # of its fastest recent read
+
+
+AcceptOffer = Callable[[Offer], Awaitable[bool]]  # whether this standby should lead
 
 
 class StoreError(Exception):
@@ -56,8 +66,11 @@ class Store(Protocol):
     async def acquire_leadership(self, name: str, accept_offer: AcceptOffer | None = None) -> None:
         """End the current leadership, if any, and block until this process leads a new one."""
 
-    async def offer_leadership(self, worker_count: int | None) -> None:
+    async def offer_leadership(self, offer: Offer | None) -> None:
         """Let a standby take over if its `accept_offer` agrees. None withdraws the offer."""
+
+    async def probe_store(self) -> None:
+        """Make one small read, which waits behind no other request of this process."""
 
     async def wait_for_leadership_loss(self) -> None:
         """Block until the current leadership is known to have ended."""

@@ -111,7 +111,7 @@ class JobRepository(RecordRepository):
 
     @serialize_write
     async def extend_exchange_log(self, job_id: str, index: int, chunk: bytes) -> bool:
-        """Write the next chunk. Return False if the job is final, or its earlier chunks are gone."""
+        """Write the next chunk. Return False if the job is final, or its log was evicted."""
         if job_id not in self._jobs or self._is_final(job_id):
             return False
         if not index:

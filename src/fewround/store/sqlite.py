@@ -15,6 +15,7 @@ from fewround.files import sync_directory
 from fewround.store.interface import (
     AcceptOffer,
     LeadershipLostError,
+    Offer,
     StoreFormatError,
     StoreFullError,
     StoreUnavailableError,
@@ -89,8 +90,11 @@ class SqliteStore:
         self.leadership_number += 1
         self._leadership_ended = asyncio.Event()
 
-    async def offer_leadership(self, worker_count: int | None) -> None:
+    async def offer_leadership(self, offer: Offer | None) -> None:
         """Do nothing: a standby would be on this machine, with the same network."""
+
+    async def probe_store(self) -> None:
+        """No standby could read this store faster."""
 
     async def wait_for_leadership_loss(self) -> None:
         await self._leadership_ended.wait()

@@ -122,7 +122,8 @@ class RetainedTasks:
             return
         result = computation.result
         reply = None if result.cancelled() or result.exception() else result.result()
-        if not isinstance(reply, Contribution) or reply.aggregate.errors:
+        # A commit's samples have no later leader that would ask for them.
+        if not isinstance(reply, Contribution) or reply.aggregate.errors or reply.aggregate.samples:
             self._drop_computation(computation)
             return
         self._running.remove(computation)
@@ -143,7 +144,10 @@ class RetainedTasks:
 
     def _find_computation(self, token: Token, index: int) -> _Computation | None:
         for computation in self._computations.get(token.job_id, ()):
-            if (request := computation.request) and (request.token, request.index) == (token, index):
+            if (request := computation.request) and (request.token, request.index) == (
+                token,
+                index,
+            ):
                 return computation
         return None
 

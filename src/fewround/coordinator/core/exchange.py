@@ -229,6 +229,13 @@ class ExchangeRun:
     def has_quorum(self) -> bool:
         return self._policy.has_quorum(self.outstanding.values())
 
+    def record_timings(self) -> None:
+        """Compare the workers' speeds, once the exchange has closed."""
+        self._policy.record_timings(
+            (entry for entry in self._assignments if not entry.is_takeover),
+            {index: reply.seconds for index, reply in self.accepted.items()},
+        )
+
     def cancel_tasks(self, indices: Iterable[int]) -> list[Send]:
         return [
             Send(self.outstanding.pop(index).worker, Cancellation(self.coverage.token, index))

@@ -282,6 +282,8 @@ class JobRun:
         coverage = exchange.coverage
         if self._covers_snapshot:
             self._registry.record_speeds(exchange.rows_per_second)
+        if self._covers_snapshot and not self.job.is_commit:
+            exchange.record_timings()
         if self._covers_snapshot and not self._is_plan_valid(exchange):
             parts = [(entry.worker, entry.ranges) for entry in accepted] + skipped
             unassigned_rows = coverage.get_uncovered_rows({id(part) for _, part in skipped})

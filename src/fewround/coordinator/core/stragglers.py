@@ -6,14 +6,15 @@ the cluster is busy, and then a replica is no faster.
 
 import math
 import statistics
-from collections.abc import Collection, Iterable, Iterator, Set
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from itertools import islice
 
 from fewround.coordinator.core.assignments import Assignment, TaskState
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import ExchangeRequested
 from fewround.coordinator.core.parts import Part
-from fewround.coordinator.core.worker_registry import WorkerRegistry
+from fewround.coordinator.core.slow_workers import TaskTiming
+from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.messages import RowRange
 
 # Ready workers lose at most this share of the snapshot's rows in an exchange, plus one task.
@@ -48,6 +49,7 @@ class StragglerPolicy:
         self.transfer_budget = _TRANSFER_BUDGET * row_count  # the rows that remain of it
         self._registry = registry
         self._locations = locations
+        self._reads_rows = request.measures_speed
         self._quorum_row_count = self._tail_row_count = math.inf
         if request.accepts_quorum:
             self._quorum_row_count = request.quorum_share * row_count
@@ -80,8 +82,12 @@ class StragglerPolicy:
         )
 
     def needs_hedge(self, entry: Assignment) -> bool:
-        """A suspect's task is hedged even after the quorum, to decode its rows for the round."""
-        if self._registry.is_suspect(entry.worker):
+        """A suspect's task is hedged even after the quorum, to decode its rows for the round.
+
+        A slow worker's stored results still take less time than a replica's pass over the rows.
+        """
+        registry = self._registry
+        if (registry.is_suspect if self._reads_rows else registry.is_unresponsive)(entry.worker):
             return True
         return entry.state is TaskState.SLOW and self.covered_row_count < self._quorum_row_count
 
@@ -129,6 +135,22 @@ class StragglerPolicy:
                 entry.offers = self._choose_offers(entry, seconds_per_row, finish_times)
                 if entry.offers:
                     yield entry
+
+    def record_timings(self, tasks: Iterable[Assignment], seconds: Mapping[int, float]) -> None:
+        """Report the plan's `tasks` of a closed exchange. `seconds` has each reply's, by index."""
+        now, timings = self._registry.now, []
+        for entry in tasks if self._reads_rows else ():
+            duration = seconds.get(entry.task.index)
+            is_answered = duration is not None
+            if duration is None and self._registry.get_liveness(entry.worker) is Liveness.READY:
+                duration = entry.progress.seconds if entry.progress else 0.0
+                duration += entry.estimate_remaining_seconds(now) if duration else 0.0
+            if duration is not None and self._registry.get_liveness(entry.worker):
+                timings.append(
+                    TaskTiming(entry.worker, entry.part.row_count, duration, is_answered)
+                )
+        is_complete = self._quorum_row_count == math.inf
+        self._registry.slow_workers.record_exchange(timings, self._started_at, now, is_complete)
 
     def _is_hedge_faster(self, entry: Assignment, seconds_per_row: float) -> bool:
         """Return whether the other holders would finish all of the task's rows first."""

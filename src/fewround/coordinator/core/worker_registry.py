@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
+from fewround.coordinator.core.slow_workers import SlowWorkers
 from fewround.lru import LruCache
 from fewround.protocol.messages import IDLE_HEARTBEAT_SECONDS, Heartbeat
 
@@ -24,6 +25,7 @@ LATE_SECONDS = 0.45  # for an optional reply, on a link of any delay
 SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
 BRIEF_SILENCE_SECONDS = 15.0  # a commit waits this long for the scan of a worker that it needs
 _SPEED_SMOOTHING = 0.25
+_SUDDEN_LOSS_RATIO = 0.25  # to the median speed
 _OWN_CACHE_SHARE = 0.85  # the rest of a cache is for the rows of a failed or slow worker
 _MAXIMUM_WARMING_SHARE = 0.125  # the replicas' caches have no room for the rows of more workers
 _BORROWED_BLOCK_COUNT = 12  # about what fits in a cache beside the worker's own blocks
@@ -88,7 +90,9 @@ class WorkerRegistry:
         self.row_limits: dict[str, float] = {}  # by worker, the row count that fits in its cache
         self.upload_times: dict[str, float] = {}  # by worker, when part of a message last arrived
         self.draining_workers: frozenset[str] = frozenset()
+        self.slow_workers = SlowWorkers()
         self._workers: dict[str, _Worker] = {}
+        self._once_fast_workers: set[str] = set()  # in some exchange, near the median speed
         self._last_message_times: dict[str, float] = {}  # of the workers that have disconnected
         self._first_connected_at: float | None = None
         self._due_probes: dict[str, float] = {}  # by worker, since when it is quiet
@@ -102,6 +106,7 @@ class WorkerRegistry:
 
     def remove_worker(self, name: str) -> None:
         self._last_message_times[name] = self._workers.pop(name).last_message_time
+        self.slow_workers.remove_worker(name)
         self.version += 1
 
     def set_draining_workers(self, names: frozenset[str]) -> None:
@@ -118,10 +123,14 @@ class WorkerRegistry:
         return self.get_liveness(name) is Liveness.READY and self._workers[name].ready_since <= time
 
     def is_suspect(self, name: str) -> bool:
-        """Return whether the worker is not ready, or has let its link's timeout pass.
+        """Return whether the worker is slow, or `is_unresponsive`.
 
         That is often a false alarm, so any reaction to it must be cheap to undo.
         """
+        return self.is_unresponsive(name) or name in self.slow_workers
+
+    def is_unresponsive(self, name: str) -> bool:
+        """Return whether the worker is not ready, or has let its link's timeout pass."""
         worker = self._workers.get(name)
         return worker is None or worker.is_suspect
 
@@ -214,10 +223,15 @@ class WorkerRegistry:
         return block_id in self._workers[name].borrowed_block_ids
 
     def record_speeds(self, rows_per_second: Mapping[str, float]) -> None:
+        """A sudden loss of speed is left to `slow_workers`, since moved rows would not return."""
         if not rows_per_second:
             return
         median = statistics.median(rows_per_second.values())
         for name, rate in rows_per_second.items():
+            if rate >= _SUDDEN_LOSS_RATIO * median:
+                self._once_fast_workers.add(name)
+            elif name in self._once_fast_workers:
+                continue
             previous = self.speeds.get(name, 1.0)
             self.speeds[name] = previous * (rate / median / previous) ** _SPEED_SMOOTHING
 

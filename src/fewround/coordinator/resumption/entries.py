@@ -82,7 +82,9 @@ def decode_log(chunks: Iterable[bytes]) -> SavedLog:
         chunk = msgspec.msgpack.decode(content, type=_Chunk)
         if chunk.protocol_version != PROTOCOL_VERSION:
             raise ValueError(f"the log has the protocol version {chunk.protocol_version}")
-        pending = [*pending, chunk] if pending and pending[0].batch_id == chunk.batch_id else [chunk]
+        pending = (
+            [*pending, chunk] if pending and pending[0].batch_id == chunk.batch_id else [chunk]
+        )
         if not chunk.remaining_count:
             batch = msgspec.msgpack.decode(b"".join(item.content for item in pending), type=Batch)
             if batch.first_index > len(log.exchanges):

@@ -8,7 +8,7 @@ it, or from the first request that differs, the workers compute the replies agai
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -17,6 +17,7 @@ import structlog
 from msgspec import Raw
 from msgspec.structs import replace
 
+from fewround.coordinator.attempts import JobAttempts
 from fewround.coordinator.core.events import AcceptedContribution, ResumeProgram
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.documents import ExchangeRecord, list_covering_records
@@ -75,19 +76,19 @@ class ExchangeLog:
         self,
         repository: Repository,
         budget: LogBudget,
+        attempts: JobAttempts,
         job_id: str,
         snapshot: Snapshot,
-        on_save: Callable[[int], None],
     ) -> None:
-        """`on_save` gets the number of exchanges that the store has."""
         self.started_at = time.time()  # of the job, perhaps under an earlier leader
-        self.saves_each_exchange = False
         self.replayed_count = 0
         self._repository = repository
         self._budget = budget
         self._job_id = job_id
         self._snapshot = snapshot
-        self._on_save = on_save
+        self._attempts = attempts
+        # Otherwise leaders that end soon after each other could leave it without any progress.
+        self._saves_each_exchange = attempts.has_seen_crash(job_id)
         self._replayable: deque[SavedExchange] = deque()
         self._loaded_assignments: list[Entry] = []
         self._replayed_records: dict[int, SavedRecord] = {}  # by the id of their `ExchangeRecord`
@@ -102,20 +103,22 @@ class ExchangeLog:
     def has_replayable_exchanges(self) -> bool:
         return bool(self._replayable)
 
-    async def load_exchanges(self) -> int:
-        """Read what earlier leaders have saved, and return the number of those exchanges."""
+    async def load_exchanges(self) -> None:
+        """Read what earlier leaders have saved."""
+        if not self._attempts.is_resumed(self._job_id):
+            return
         try:
             chunks = await self._repository.load_exchange_log(self._job_id)
             log = await asyncio.to_thread(decode_log, chunks) if chunks else SavedLog()
         except (StoreFormatError, ValueError, msgspec.DecodeError) as error:
             logger.warning("exchange_log_discarded", job_id=self._job_id, error=str(error))
             await self._repository.delete_exchange_log(self._job_id)
-            return 0
+            return
         self._replayable, self._loaded_assignments = deque(log.exchanges), log.assignments
         self._chunk_count, self._assignment_count = len(chunks), len(log.assignments)
         self._count_bytes(sum(map(len, chunks)))
         self.started_at = log.started_at or self.started_at
-        return len(log.exchanges)
+        self._attempts.record_inherited_log(self._job_id, len(log.exchanges))
 
     def replay_exchange(
         self, exchange: Exchange, token_digest: str
@@ -160,7 +163,7 @@ class ExchangeLog:
     ) -> None:
         """Append the encoded `reply`, and start to save it if the unsaved work is worth that."""
         free_bytes = min(self._budget.free_bytes, MAXIMUM_JOB_BYTES - self._byte_count)
-        self._is_accepting &= self._is_writable and len(reply) <= free_bytes
+        self._is_accepting &= len(reply) <= free_bytes
         if self._is_accepting:
             self._count_bytes(len(reply))
             self._unsaved.append(_UnsavedExchange(exchange, token_digest, reply, record))
@@ -170,19 +173,19 @@ class ExchangeLog:
     async def save_exchanges(self) -> None:
         """Save all unsaved exchanges, unless the store has yet to accept the job."""
         async with self._write_lock:
-            if not (self._unsaved and self._job_id in self._repository.jobs):
+            if not (self._is_writable and self._unsaved and self._job_id in self._repository.jobs):
                 return
             unsaved, self._unsaved = self._unsaved, []
-            is_writable, self._is_writable = self._is_writable, False  # after any exception too
+            self._is_writable = False  # it stays so unless the whole batch is written
             try:
-                is_writable = is_writable and await self._write_batch(unsaved)
+                if await self._write_batch(unsaved):
+                    self._is_writable = True
+                    self._saved_count += len(unsaved)
+                    await self._attempts.record_progress(self._job_id, self._saved_count)
             except StoreError as error:
                 logger.info("exchange_log_ended", job_id=self._job_id, error=str(error))
-                return
-            self._is_writable = is_writable
-            if is_writable:
-                self._saved_count += len(unsaved)
-                self._on_save(self._saved_count)
+            finally:
+                self._is_accepting &= self._is_writable
 
     def close(self) -> None:
         """Release the log's share of the budget. The job's final status deletes the log."""
@@ -192,8 +195,8 @@ class ExchangeLog:
         self._unsaved, self._is_accepting = [], False
 
     async def _save_while_worthwhile(self) -> None:
-        while self._is_worth_saving():
-            await asyncio.sleep(0 if self.saves_each_exchange else _SAVE_DELAY_SECONDS)
+        while self._is_writable and self._is_worth_saving():
+            await asyncio.sleep(0 if self._saves_each_exchange else _SAVE_DELAY_SECONDS)
             await self.save_exchanges()
 
     def _is_worth_saving(self) -> bool:
@@ -205,11 +208,12 @@ class ExchangeLog:
             write_seconds += _CHECKPOINT_SECONDS_PER_BLOCK * self._snapshot.block_count
         work_seconds = sum(map(_measure_work, records))
         minimum_seconds = max(_MINIMUM_WORK_SECONDS, _WORK_RATIO * write_seconds)
-        return self.saves_each_exchange or work_seconds >= minimum_seconds
+        return self._saves_each_exchange or work_seconds >= minimum_seconds
 
     async def _write_batch(self, unsaved: Sequence[_UnsavedExchange]) -> bool:
         chunks = await asyncio.to_thread(lambda: list(split_batch(self._create_batch(unsaved))))
-        self._count_bytes(sum(map(len, chunks)) - sum(len(item.reply) for item in unsaved))
+        if self._byte_count:  # otherwise it was closed meanwhile
+            self._count_bytes(sum(map(len, chunks)) - sum(len(item.reply) for item in unsaved))
         for chunk in chunks:  # other writes can pass between them
             if not await self._repository.extend_exchange_log(
                 self._job_id, self._chunk_count, chunk
@@ -221,13 +225,13 @@ class ExchangeLog:
     def _create_batch(self, unsaved: Sequence[_UnsavedExchange]) -> Batch:
         batch = Batch(self._saved_count, [], [], self.started_at)
         for item in unsaved:
-            record = item.record and self._describe_record(item.record, batch.assignments)
+            record = self._describe_record(item.record, batch.assignments) if item.record else None
             digest = compute_exchange_digest(item.exchange, item.token_digest)
             batch.exchanges.append(SavedExchange(digest, Raw(item.reply), record))
         return batch
 
     def _describe_record(self, record: ExchangeRecord, assignments: list[Entry]) -> SavedRecord:
-        """Return the saved form of `record`, and append to `assignments` any entry that it needs."""
+        """Return the saved form of `record`, and append any new entry to `assignments`."""
         result = record.result
         is_covering = result.row_count == self._snapshot.row_count
         if is_covering and (entry := self._encoder.encode_parts(result.contributions)):

@@ -32,7 +32,7 @@ class PartsEncoder:
         return self._head.index >= 0
 
     def encode_parts(self, contributions: Sequence[AcceptedContribution]) -> Entry | None:
-        """Return the next entry, or None if the last one applies. The rows must tile the snapshot."""
+        """Return the next entry, or None if the last applies. The rows must tile the snapshot."""
         slots = assign_slots([(item.worker, item.ranges.row_count) for item in contributions])
         parts = {slot: item.ranges for slot, item in zip(slots, contributions, strict=True)}
         self._head, entry = append_difference(
