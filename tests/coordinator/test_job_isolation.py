@@ -7,6 +7,7 @@ from unittest.mock import Mock
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from structlog.testing import capture_logs
 
 from fewround.coordinator import attempts, job_submissions, jobs
@@ -93,8 +94,9 @@ async def test_job_counts_as_running_until_its_result_is_saved(tmp_path, monkeyp
     monkeypatch.setattr(jobs.Execution, "_run_program", run_program)
     monkeypatch.setattr(jobs.JobResults, "save_result", save_result)
     async with run_new_process(tmp_path, monkeypatch) as leader:
-        for _ in range(2 * MAXIMUM_RUNNING_JOB_COUNT):
-            await leader.jobs.submit_job(SUBMISSION)
+        for index in range(2 * MAXIMUM_RUNNING_JOB_COUNT):  # equal ones would share a result
+            model = replace(SUBMISSION.model, where=f"age > {index}")
+            await leader.jobs.submit_job(replace(SUBMISSION, model=model))
         while len({*unsaved_ids, *leader.driver.core.jobs}) < 2 * MAXIMUM_RUNNING_JOB_COUNT:
             await asyncio.sleep(0.01)
         await asyncio.sleep(0.05)  # any further job would finish now

@@ -1,8 +1,8 @@
 """Which workers answer, but stay far slower than the others (journal/slow-nodes.md).
 
 A slow worker still gets its tasks, but its replicas compute them too from the start. So its caches
-stay warm, and the same tasks that showed it to be slow also show when it has recovered. Each task is
-compared only with those of its own exchange, so a busy cluster or machine makes no worker slow.
+stay warm, and the same tasks that showed it to be slow also show when it has recovered. Each task
+is compared only with those of its own exchange, so a busy cluster or machine makes no worker slow.
 """
 
 from collections.abc import Sequence
