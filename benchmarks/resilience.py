@@ -14,6 +14,7 @@ Cases with closed-loop clients:
   slow-store      each of the leader's requests to etcd takes 0.3 s longer
   slow-worker     one worker runs for a tenth of the time
   busy-machine    four busy loops for each core; it counts needless reactions
+  no-fault        the noise of these figures
 """
 
 import contextlib
@@ -139,6 +140,7 @@ SLOWDOWNS = {
     "slow-store": delay_store,
     "slow-worker": lambda nodes: throttle_process(nodes.processes[nodes.workers[1]].pid),
     "busy-machine": occupy_machine,
+    "no-fault": contextlib.nullcontext,
 }
 LONG_JOB_CASES = ("late-kill", "repeated-kills", "repeated-stops")
 REACTIONS = ("leadership_started", "worker_slow", "worker_recovered")

@@ -61,11 +61,11 @@ def test_equal_jobs_take_no_slot_and_get_results_of_their_own(cluster):
     job_ids = [submit_fit(cluster, client=str(x)) for x in range(2 * MAXIMUM_RUNNING_JOB_COUNT)]
     other = start_fit(cluster, model=create_model(1))
     wait_for_state(cluster, job_ids[-1], "running")
-    assert cluster.client.cancel(job_ids.pop())["status"] == "cancelled"
+    assert cluster.client.cancel_job(job_ids.pop())["status"] == "cancelled"
     set_faults(cluster)
     source = check_result(cluster, first)
     assert "computed_by" not in source["manifest"] | check_result(cluster, other)["manifest"]
-    cluster.client.delete(first)
+    cluster.client.delete_job(first)
     for job_id in job_ids:
         document = check_result(cluster, job_id)
         assert (document["job_id"], document["manifest"]["computed_by"]) == (job_id, first)
@@ -79,7 +79,7 @@ def test_equal_jobs_take_no_slot_and_get_results_of_their_own(cluster):
 
 def test_jobs_continue_when_the_one_that_computes_is_cancelled(cluster):
     first, job_ids = start_fit(cluster), [submit_fit(cluster) for _ in range(3)]
-    cluster.client.cancel(first)
+    cluster.client.cancel_job(first)
     set_faults(cluster)
     manifests = [check_result(cluster, job_id)["manifest"] for job_id in job_ids]
     assert {manifest.get("computed_by") for manifest in manifests} <= {None, *job_ids}

@@ -29,6 +29,7 @@ def parse_arguments():
     hooks.add_argument("--cache-bytes", type=int, help="of each worker; adds interrupted writes")
     hooks.add_argument("--small-limits", action="store_true", help="use relays and divided tasks")
     run.add_argument("--nightly", action="store_true", help="add a partitioned, typed dataset")
+    run.add_argument("--zones", action="store_true", help="add lost zones and slow nodes")
     run.add_argument("--upgrade-from", metavar="PYTHON", help="interpreter of an earlier release")
     run.add_argument("--pause-factor", type=float, default=1, help="scales pauses of the producer")
     deliver.add_argument("data_directory", type=Path, help="of the worker; receives history/")
@@ -48,7 +49,10 @@ def parse_arguments():
         command.add_argument("--seconds", type=float, default=60)
         command.add_argument("--job-clients", type=int, help="that submit jobs (default: 9)")
         command.add_argument("--output", type=Path, required=True, help="a new directory")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if getattr(arguments, "zones", False) and (arguments.coordinators < 3 or arguments.workers % 3):
+        parser.error("--zones needs three coordinators, and a multiple of three workers")
+    return arguments
 
 
 def report_history(events, output_directory):
@@ -98,6 +102,7 @@ def main():
             has_small_limits=arguments.small_limits,
             previous_interpreter=arguments.upgrade_from,
             has_nightly_dataset=arguments.nightly,
+            has_zones=arguments.zones,
             pause_factor=arguments.pause_factor,
             **schedule,
             **size,

@@ -161,25 +161,42 @@ def check_exactly_once(history):
 
 
 def check_current_contributions(history):
-    """Each contribution has its round's token, which no other round of any job has."""
-    tokens = set()
+    """Each contribution has its round's token, which no other round of any computation has."""
+    rounds = {}  # by token, the job that computed it, its index and its estimate
     for job, _ in history.list_fits():
-        for entry in job.result["manifest"]["rounds"]:
-            if entry["token"] in tokens:
+        for index, entry in enumerate(job.result["manifest"]["rounds"]):
+            identity = history.get_computing_job(job).id, index, entry["estimate"]
+            if rounds.setdefault(entry["token"], identity) != identity:
                 yield f"Job {job.id}: token {entry['token']} belongs to two rounds"
-            tokens.add(entry["token"])
             for contribution in entry["contributions"]:
                 if contribution["token"] != entry["token"]:
                     yield f"Job {job.id}: round {entry['token']} used {contribution['token']}"
 
 
+def describe_request(job):
+    """Return what must be equal in two jobs that share a computation."""
+    fields = {key: job.submission.get(key) for key in ("model", "options", "previous_job_id")}
+    return fields, job.snapshots, "commit" in job.submission
+
+
+def check_shared_results(history):
+    """A job gets only the result of a job with its request and snapshot that ran in its time."""
+    for job, _ in history.list_fits():
+        if source_id := job.result["manifest"].get("computed_by"):
+            source = history.jobs.get(source_id)
+            if source in (None, job) or describe_request(source) != describe_request(job):
+                yield f"Job {job.id} has the result of {source_id}, which is no equal job"
+            elif source.finished_at < job.submitted_at:
+                yield f"Job {job.id} has the result of {source_id}, which had ended before"
+
+
 def check_holders(history):
-    """A worker contributes only rows that were on its disk at some time during the job."""
+    """A worker contributes only rows that were on its disk at some time during the computation."""
     for job, _ in history.list_fits() if history.list_workers() else []:
-        manifest = job.result["manifest"]
+        manifest, submitted_at = job.result["manifest"], history.get_computing_job(job).submitted_at
         for contribution in (c for entry in manifest["rounds"] for c in entry["contributions"]):
             worker = contribution["worker"]
-            states = history.list_disk_states(worker, job.submitted_at, job.finished_at)
+            states = history.list_disk_states(worker, submitted_at, job.finished_at)
             held_rows = {tuple(rows) for files in states for rows in files.values() if rows}
             for index, start, stop in list_ranges(manifest, contribution):
                 block = manifest["blocks"][index]
@@ -204,6 +221,7 @@ CHECKS = [
     check_manifest,
     check_exactly_once,
     check_current_contributions,
+    check_shared_results,
     check_holders,
     check_verification,
 ]

@@ -74,6 +74,8 @@ def summarize_history(history):
         "refits_by_rows_read": Counter(refit_checks.classify_reads(x) for x in fits if x.is_refit),
         "fits_with_silent_workers": sum(bool(manifest["silent_workers"]) for manifest in manifests),
         "fits_across_leaders": sum(has_changed_leader(history, job) for job in fits),
+        "resumed_fits": sum(map(has_replayed_exchange, manifests)),
+        "shared_fits": sum("computed_by" in manifest for manifest in manifests),
         "discarded_contributions": discarded,
         "largest_drift": max((answer_checks.measure_drift(*pair) for pair in pairs), default=None),
         "largest_standard_error_deviation": max(
@@ -101,6 +103,11 @@ def has_changed_leader(history, job):
         status["epoch"] < job.result["manifest"]["epoch"] and call["start"] > job.acknowledged_at
         for call, status in history.list_responses("get_status")
     )
+
+
+def has_replayed_exchange(manifest):
+    tokens = (entry.get("token") for entry in manifest["exchanges"] + manifest["rounds"])
+    return any(int(token.partition("/")[0]) < manifest["epoch"] for token in filter(None, tokens))
 
 
 def is_interrupted(job, faults):

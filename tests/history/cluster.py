@@ -32,7 +32,9 @@ class LocalCluster:
         coordinator_count,
         has_small_limits=False,
         cache_bytes=None,
+        zone_count=0,
     ):
+        self.zone_count = zone_count
         self.data_root, self.state_directory = data_root, state_directory
         self.coordinator_count, self.has_small_limits = coordinator_count, has_small_limits
         self.configuration_path = state_directory / "cluster.json"
@@ -67,6 +69,7 @@ class LocalCluster:
     def start_nodes(self, is_store_old=False):
         """Start every node that is not running."""
         options = ["--replicas", REPLICA_COUNT, "--coordinators", self.coordinator_count]
+        options += ["--zones", self.zone_count] if self.zone_count else []
         process = self.run_cluster_command("up", self.data_root, *options)
         if process.returncode and not (is_store_old and "restore" in process.stderr):
             raise TimeoutError(f"cluster up exited with {process.returncode}: {process.stderr}")

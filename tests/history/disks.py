@@ -92,6 +92,16 @@ class Disks:
             for worker in self.workers:
                 self.replace_disk(worker, self.versions[-1])
 
+    def spread_blocks(self, zone_count):
+        """Move a copy of each block whose holders are in one zone. Workers have zones in turn."""
+        with self.lock:
+            for block in self.versions[-1]:
+                first, second = map(self.workers.index, self.get_holders(block))
+                if (first - second) % zone_count == 0:
+                    target = self.workers[(second + 1) % len(self.workers)]
+                    self.holders[block.path] = [self.workers[first], target]
+                    self.repair_disks()
+
     def truncate_file(self, worker, block, generator):
         """Truncate the file, keeping its inode."""
         content = block.content

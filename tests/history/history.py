@@ -134,6 +134,10 @@ class History:
             and job.result["manifest"]["snapshot"] in self.snapshot_indices
         ]
 
+    def get_computing_job(self, job):
+        """Return the equal job that the result of `job` names, or else `job` itself."""
+        return self.jobs.get(job.result["manifest"].get("computed_by"), job)
+
     def get_descriptions(self, snapshot):
         return self.deliveries[self.snapshot_indices[snapshot]]["blocks"]
 

@@ -118,7 +118,8 @@ def check_read_blocks(history):
             indices = {index for index, _, _ in list_ranges(manifest, contribution)}
             for index in sorted(indices - set(first["read_blocks"])):
                 worker, block = contribution["worker"], manifest["blocks"][index]
-                if not may_have_stored_sums(history, job, worker, block["id"]):
+                source = history.get_computing_job(job)
+                if not may_have_stored_sums(history, source, worker, block["id"]):
                     yield f"Job {job.id}: {worker} had no stored sums of {block['path']}"
 
 

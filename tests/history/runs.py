@@ -9,6 +9,7 @@ from tests.history import data
 from tests.history.cache_faults import CacheFaultInjector
 from tests.history.clients import HttpClient, PythonClient
 from tests.history.cluster import LocalCluster
+from tests.history.cluster_faults import ZONE_COUNT, ClusterFaultInjector
 from tests.history.commit_checks import PRODUCER_PREFIX
 from tests.history.deliveries import Producer
 from tests.history.disks import Disks
@@ -27,6 +28,7 @@ LOG_EVENTS = (
     *("ranges_released", "relay_ended", "relay_unresponsive"),
     *("child_ended", "child_unresponsive", "Traceback"),
     *("layout_built", "layout_rejected", "sums_not_stored"),
+    *("leader_slow", "worker_slow", "worker_recovered", "exchange_log_diverged"),
 )
 
 
@@ -121,6 +123,7 @@ def run_local(
     has_nightly_dataset=False,
     month_count=1,
     cache_bytes=None,
+    has_zones=False,
 ):
     """Inject faults for `seconds`, heal them, kill and restart all nodes, and read everything.
 
@@ -128,7 +131,12 @@ def run_local(
     """
     data_root = output_directory / "data"
     cluster = LocalCluster(
-        data_root, output_directory / "state", coordinator_count, has_small_limits, cache_bytes
+        data_root,
+        output_directory / "state",
+        coordinator_count,
+        has_small_limits,
+        cache_bytes,
+        ZONE_COUNT * has_zones,
     )
     cluster.interpreter = previous_interpreter or sys.executable
     with open_recorder(output_directory) as recorder, contextlib.ExitStack() as cleanup:
@@ -168,6 +176,10 @@ def run_local(
             workload, disks, clients, generator, base_row_count, identity, pause_factor
         )
         workload.repeat_step("producer", producer.run_next_delivery)
+        if has_zones:
+            other_injectors.append(ClusterFaultInjector(recorder, cluster, disks, workload, seed))
+            for fault in other_injectors[-1].list_faults():
+                other_injectors[-1].run_episode([fault])
         inject_faults(injector, workload, seconds, other_injectors)
         if nightly:
             nightly.workload.stop_clients()

@@ -317,6 +317,10 @@ EDITS = {
         "stale_token": lambda e: e.contribution.update(token="earlier"),
         "reused_token": reuse_token,
     },
+    "check_shared_results": {
+        "other_request": lambda e: e.manifest.update(computed_by=e.last_job.id),
+        "unknown_job": lambda e: e.manifest.update(computed_by="unknown"),
+    },
     "check_holders": {
         "served_from_cache": empty_disks,
         "served_from_damaged_file": lambda e: damage_copies(e, worker_count=2),

@@ -34,3 +34,21 @@ def test_promises_hold_under_faults(
     assert summary["snapshots"] > 1
     assert summary["leader_epochs"] > 1
     assert not has_nightly_dataset or summary["nightly"]["checked_refits"] > 0
+
+
+def test_promises_hold_and_jobs_end_without_a_zone_and_beside_slow_nodes(tmp_path):
+    events = run_local(
+        tmp_path,
+        5,
+        0,
+        3,
+        worker_count=6,
+        base_row_count=50_000,
+        job_client_count=6,
+        has_zones=True,
+    )
+    history = History(events)
+    assert find_violations(history) == {}, f"The history and the logs are in {tmp_path}"
+    summary = summarize_history(history)
+    assert summary["faults"].keys() >= {"lose_zone", "stop_leader", "slow_leader", "slow_worker"}
+    assert summary["resumed_fits"] > 0

@@ -4,12 +4,13 @@ import argparse
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
+from tests.simulation.resuming_world import run_resuming_schedule
 from tests.simulation.world import run_schedule
 
 
 def run_numbered_schedule(seed):
     try:
-        return run_schedule(seed)
+        return run_schedule(seed) + (Counter() if seed % 7 else run_resuming_schedule(seed))
     except Exception as error:
         print(f"seed {seed}: {error!r}")
         return Counter(violations=1)

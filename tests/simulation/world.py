@@ -62,6 +62,7 @@ class Store:
 
 class World:
     faults = faults.FAULTS
+    exchange_count = EXCHANGE_COUNT
 
     def __init__(self, seed, worker_count):
         self.random = random.Random(seed)
@@ -193,6 +194,10 @@ class World:
             get_latest_commit=lambda: self.latest_commit,
         )
 
+    def create_request(self, leader, job_id, index):
+        """As in a real fit, the first requests are the same under every leader, and later not."""
+        return f"{job_id}/{index}/{leader.core.epoch if index > 1 else 0}"
+
     def check_refusal(self, job, reason):
         require(job.delay_timeout < 1, "refused before its delay timeout")
         require(self.statistics["faults"] or self.loss_rate or self.delay_rate, "no cause")
@@ -217,7 +222,7 @@ class World:
                 self._check_scanned_workers(self.jobs[job_id], scanned_workers)
                 leader.audits.pop(job_id).check_exchange_result(contributions)
                 self.statistics.update(discarded)
-                if token.exchange_index + 1 < EXCHANGE_COUNT:
+                if token.exchange_index + 1 < self.exchange_count:
                     delay = self.random.uniform(0, 0.02)
                     self.schedule(
                         delay, self._request_exchange, leader, job_id, token.exchange_index + 1
@@ -233,8 +238,7 @@ class World:
                 require(False, f"unexpected instruction {instruction}")
 
     def _request_exchange(self, leader, job_id, index):
-        # As in a real fit, the first requests are the same under every leader, and later ones not.
-        request = f"{job_id}/{index}/{leader.core.epoch if index > 1 else 0}"
+        request = self.create_request(leader, job_id, index)
         accepts_quorum = index == QUORUM_EXCHANGE_INDEX
         blocks, block_ids = self.snapshot.blocks, None
         if index == SUBSET_EXCHANGE_INDEX:
@@ -325,7 +329,10 @@ class World:
             self.schedule(step, self._continue_task, leader, worker, running, step)
         else:
             del worker.running_tasks[key]
-            self._send_to_leader(leader, worker, worker.answer_task(running))
+            self._finish_task(leader, worker, running)
+
+    def _finish_task(self, leader, worker, running):
+        self._send_to_leader(leader, worker, worker.answer_task(running))
 
     def _send_to_leader(self, leader, worker, message):
         self._transmit(self._deliver_to_leader, leader, worker, message)

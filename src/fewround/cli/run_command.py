@@ -77,7 +77,7 @@ def run_run(arguments: Namespace) -> int:
         error.add_note("An accepted run continues. Repeat the call to wait for it.")
         raise
     except ClientError as error:
-        if error.code != "unreachable":
+        if error.code not in ("unreachable", "too_many_jobs"):
             raise
         print_notice(f"Error: {error}")
         if arguments.json:

@@ -37,6 +37,7 @@ from fewround.store.audit_lines import audit_logger, audit_write
 from fewround.store.interface import LeadershipLostError, StoreFullError, StoreUnavailableError
 from fewround.store.repository import Repository
 
+MAXIMUM_UNFINISHED_RUN_COUNT = 32  # of one dataset, so that its backlog stops no other's night
 # An early job counts as running while it waits for the commit, and more would fill the admission.
 _MAXIMUM_EARLY_JOB_COUNT = 4
 _POLL_SECONDS = 0.25
@@ -94,6 +95,7 @@ class RunService:
         self._run_commit = run_commit
         self._check_serving = check_serving
         self._active: dict[str, _ActiveRun] = {}  # by run id, in the order of acceptance
+        self._submitted: list[tuple[str, str]] = []  # the run id and dataset of each open request
         self._night_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     def resume_runs(self) -> None:
@@ -106,6 +108,30 @@ class RunService:
         """Commit, and return the status of the run, which is durable unless it is refused."""
         run_id = request.request_id or secrets.token_hex(16)
         request = replace(request, models=run_submission.select_models(self._repository, request))
+        self._check_run_count(run_id, request.dataset)
+        self._submitted.append(entry := (run_id, request.dataset))
+        try:
+            return await self._submit_run(run_id, request, submitter)
+        finally:
+            self._submitted.remove(entry)
+
+    def _check_run_count(self, run_id: str, dataset: str) -> None:
+        """Refuse a run before its commit. One that has been admitted is not refused afterwards."""
+        run_ids = {
+            key for key, run in self._active.items() if run.record.request.dataset == dataset
+        }
+        run_ids.update(key for key, name in self._submitted if name == dataset)
+        is_repeated = run_id in run_ids or self._find_run(run_id)
+        if len(run_ids) >= MAXIMUM_UNFINISHED_RUN_COUNT and not is_repeated:
+            raise ApiError(
+                "too_many_jobs",
+                f"{len(run_ids)} runs of dataset {dataset!r} are unfinished, which is the limit. "
+                "Nothing was committed. Wait for some of them, or cancel their jobs.",
+            )
+
+    async def _submit_run(
+        self, run_id: str, request: RunRequest, submitter: Submitter
+    ) -> RunStatus:
         if request.snapshot is not None:
             target = run_submission.resolve_target(
                 self._repository, request.dataset, request.snapshot

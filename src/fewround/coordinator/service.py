@@ -166,6 +166,7 @@ class Coordinator:
                 dataset = repository.datasets[name]
                 task = await self._caches.prepare_commit(repository, dataset, inventories, driver)
             await asyncio.wait([task])
+            await leader.jobs.lineage.list_holds(name, snapshot_id)
         names = [name for name, dataset in repository.datasets.items() if dataset.latest_snapshot]
         await asyncio.gather(*map(leader.jobs.prepare_assignment_log, names))
 

@@ -73,6 +73,13 @@ class History:
         table = PackedBlocks(HeldBlock).apply_changes(blocks)
         return Snapshot(name, snapshot_id, OrderedBlocks(table))
 
+    async def iterate_snapshots(self, dataset, snapshot_ids):
+        last_number = -1
+        for snapshot_id in snapshot_ids:
+            assert int(snapshot_id) > last_number
+            last_number = int(snapshot_id)
+            yield await self.load_snapshot(dataset.name, snapshot_id)
+
     def write_block(self, rows):
         self.block_rows[block_id := next(self._block_ids)] = rows
         return block_id
@@ -96,6 +103,7 @@ class History:
             blocks |= {self.write_block({number}) for _ in range(1 + number % 2)}
         self.states.append(blocks)
         self.datasets["claims"].snapshots[str(number)] = SimpleNamespace(sequence=number)
+        self.datasets["claims"].latest_snapshot = str(number)
 
     async def run_night(self, is_broken):
         """Return the status of the latest snapshot's result."""

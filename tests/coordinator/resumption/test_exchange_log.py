@@ -117,7 +117,8 @@ def test_restored_parts_equal_the_encoded_ones(seed):
 async def test_each_leader_continues_the_log_of_the_earlier_ones(tmp_path):
     for count in range(3):
         async with open_log(SqliteStore(tmp_path)) as (log, _):
-            assert len(records := replay_rounds(log)) == count
+            records = replay_rounds(log)
+            assert len(records) == count
             add_round(log, count, value_count=entries.CHUNK_BYTES // 4)
             await log.save_exchanges()
     log.restore_rows(records)

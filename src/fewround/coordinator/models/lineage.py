@@ -1,7 +1,8 @@
 """Reads a dataset's history to tell which delivery added a block, and which blocks are held."""
 
 import asyncio
-from collections.abc import Iterable, Set
+from collections import defaultdict, deque
+from collections.abc import Iterable, Sequence, Set
 
 from fewround.coordinator.models import decisions
 from fewround.coordinator.models.holds import (
@@ -53,6 +54,33 @@ def list_new_deliveries(dataset: DatasetRecord, previous: str, snapshot: str) ->
     return {name: key for key, deliveries in names.items() for name in deliveries or [key]}
 
 
+class _SnapshotReader:
+    """Loads snapshots in the order of their commits, and replays no entry of the log twice."""
+
+    def __init__(self, repository: Repository, dataset: DatasetRecord) -> None:
+        self._repository, self._dataset = repository, dataset
+        self.parent_ids = dict(zip(dataset.snapshots, ["", *dataset.snapshots], strict=False))
+        self._requested_ids: deque[str] = deque()
+        requested_ids = iter(self._requested_ids.popleft, None)
+        self._snapshots = repository.iterate_snapshots(dataset, requested_ids)
+        self._last = Snapshot(dataset.name, "", ())
+
+    async def load_snapshot(self, snapshot_id: str) -> Snapshot:
+        """Return the snapshot, which must not precede the last one. "" has no blocks."""
+        latest_id = self._dataset.latest_snapshot or ""
+        if snapshot_id == self._last.id:
+            return self._last
+        # An ordinary night needs only the last two, which the repository keeps.
+        if snapshot_id == latest_id or (
+            snapshot_id == self.parent_ids[latest_id] and not self._last.id
+        ):
+            self._last = await self._repository.load_snapshot(self._dataset.name, snapshot_id)
+        else:
+            self._requested_ids.append(snapshot_id)
+            self._last = await anext(self._snapshots)
+        return self._last
+
+
 class Lineage:
     """Its caches spare the models of a run from comparing the same snapshots again."""
 
@@ -78,9 +106,9 @@ class Lineage:
             return {}
         groups: dict[str, frozenset[str]] = {}
         earlier_ids: set[str] = set()
+        steps = await self._load_steps(dataset, deliveries.values())
         for delivery, key in deliveries.items():
-            async with self._lock:
-                step = await self._load_step(dataset, key)
+            step = steps[key]
             groups[delivery] = _select_additions(dataset, delivery, key, step)
             row_count = sum(step.removed[item] for item in earlier_ids & step.removed.keys())
             if row_count and row_count < sum(step.added.values()):
@@ -107,51 +135,48 @@ class Lineage:
         if decisions.has_broken_rate(changes) or blamed.isdisjoint(deliveries):
             blamed = set(deliveries)
         includes_removals = not decisions.is_cause_in_additions(changes)
-        sequence = dataset.snapshots[snapshot_id].sequence
-        return {
-            delivery: key
+        candidates = [
+            Change(delivery, key, previous, includes_removals)
             for delivery, key in deliveries.items()
             if delivery in blamed
-            and await self._has_change(
-                dataset, Change(delivery, key, previous, includes_removals), sequence
-            )
-        }
+        ]
+        lasting = await self._select_lasting_changes(dataset, candidates, snapshot_id)
+        return {change.delivery: change.snapshot for change in lasting}
 
     async def find_reinstatements(
         self, model: ModelRecord, previous: str, snapshot: str
     ) -> dict[str, str]:
         """Return the snapshot of each delivery since `previous` that redoes an undone hold."""
-        dataset, found = self._repository.datasets[model.dataset], {}
+        dataset = self._repository.datasets[model.dataset]
         sequence = dataset.snapshots[snapshot].sequence
-        traces = [
-            await self._follow_change(dataset, hold.change, sequence)
-            for hold in list_open_holds(list_results(self._repository, model.name))
-        ]
+        held = [hold.change for hold in list_open_holds(list_results(self._repository, model.name))]
+        traces = (await self._follow_changes(dataset, held, sequence)).values()
         if all(trace.covers_snapshot(sequence) for trace in traces):
             return {}
-        for delivery, key in list_new_deliveries(dataset, previous, snapshot).items():
-            async with self._lock:
-                step = await self._load_step(dataset, key)
-            is_redone = any(x.is_redone_by(dataset.snapshots[key].sequence, step) for x in traces)
-            change = Change(delivery, key, previous, includes_removals=False)
-            if is_redone and await self._has_change(dataset, change, sequence):
-                found[delivery] = key
-        return found
+        deliveries = list_new_deliveries(dataset, previous, snapshot)
+        steps = await self._load_steps(dataset, deliveries.values())
+        candidates = [
+            Change(delivery, key, previous, includes_removals=False)
+            for delivery, key in deliveries.items()
+            if any(
+                item.is_redone_by(dataset.snapshots[key].sequence, steps[key]) for item in traces
+            )
+        ]
+        lasting = await self._select_lasting_changes(dataset, candidates, snapshot)
+        return {change.delivery: change.snapshot for change in lasting}
 
     async def list_holds(self, name: str, snapshot: str) -> list[OpenHold]:
         """Return the holds, of any model, whose changes `snapshot` may have."""
         dataset = self._repository.datasets[name]
-        sequence = dataset.snapshots[snapshot].sequence
         results = decisions.sort_results(
             item
             for item in list_dataset_results(self._repository, name)
             if item.hold or item.accepted_deliveries
         )
-        return [
-            hold
-            for hold in list_open_holds(results)
-            if await self._has_change(dataset, hold.change, sequence)
-        ]
+        holds = list_open_holds(results)
+        changes = [hold.change for hold in holds]
+        lasting = set(await self._select_lasting_changes(dataset, changes, snapshot))
+        return [hold for hold in holds if hold.change in lasting]
 
     async def list_held_deliveries(self, job: JobStatus) -> list[HeldDelivery] | None:
         """Return the holds on the job's snapshot, except those that this job judges again."""
@@ -169,55 +194,110 @@ class Lineage:
             )
         ] or None
 
-    async def _has_change(self, dataset: DatasetRecord, change: Change, sequence: int) -> bool:
-        """Return whether `change` lasts until the snapshot with `sequence`."""
-        if sequence < dataset.snapshots[change.snapshot].sequence:
-            return False
-        return (await self._follow_change(dataset, change, sequence)).covers_snapshot(sequence)
+    async def _select_lasting_changes(
+        self, dataset: DatasetRecord, changes: Sequence[Change], snapshot_id: str
+    ) -> list[Change]:
+        """Return those of `changes` that the snapshot may have."""
+        sequence = dataset.snapshots[snapshot_id].sequence
+        traces = await self._follow_changes(dataset, changes, sequence)
+        return [change for change, trace in traces.items() if trace.covers_snapshot(sequence)]
 
-    async def _follow_change(
-        self, dataset: DatasetRecord, change: Change, sequence: int
-    ) -> ChangeTrace:
-        """Return the trace of `change`, at least as far as `sequence` or its end."""
-        key = dataset.name, dataset.snapshots[change.snapshot].sequence, change
+    async def _follow_changes(
+        self, dataset: DatasetRecord, changes: Sequence[Change], sequence: int
+    ) -> dict[Change, ChangeTrace]:
+        """Return the trace of each change up to `sequence`, at least as far as that or its end."""
+        keys = {
+            change: (dataset.name, start, change)
+            for change in changes
+            if (start := dataset.snapshots[change.snapshot].sequence) <= sequence
+        }
+        if not keys:
+            return {}
         async with self._lock:
-            if (trace := self._traces.get_value(key)) is None:
-                trace = await self._begin_trace(dataset, change)
-                self._traces.put_value(key, trace)
-            is_behind = trace.end_sequence is None and trace.sequence < sequence
-            for later, record in list(dataset.snapshots.items()) if is_behind else ():
-                if trace.end_sequence is None and trace.sequence < record.sequence <= sequence:
-                    trace.apply_step(record.sequence, await self._load_step(dataset, later))
-        return trace
+            traces = {change: self._traces.get_value(key) for change, key in keys.items()}
+            new_changes = [change for change, trace in traces.items() if trace is None]
+            known = {change: trace for change, trace in traces.items() if trace}
+            known |= await self._extend_traces(dataset, known.values(), new_changes, sequence)
+            for change in new_changes:
+                self._traces.put_value(keys[change], known[change])
+        return {change: known[change] for change in keys}
 
-    async def _begin_trace(self, dataset: DatasetRecord, change: Change) -> ChangeTrace:
-        """A return to the published blocks is no change, so that a revert is never held."""
-        step = await self._load_step(dataset, change.snapshot)
-        total = await self._load_step(dataset, change.snapshot, change.previous_snapshot)
-        additions = _select_additions(dataset, change.delivery, change.snapshot, step)
-        added_ids = additions.intersection(total.added)
-        has_removals = step.removed and (change.includes_removals or not additions)
-        return ChangeTrace(
-            dataset.snapshots[change.snapshot].sequence,
-            added_ids,
-            missing_ids=set(total.removed if has_removals else ()),
-            former_ids={*step.removed, *total.removed},
-        )
+    async def _extend_traces(
+        self,
+        dataset: DatasetRecord,
+        traces: Iterable[ChangeTrace],
+        new_changes: Sequence[Change],
+        sequence: int,
+    ) -> dict[Change, ChangeTrace]:
+        """Bring `traces` to `sequence`, and return those of `new_changes`.
 
-    async def _load_step(self, dataset: DatasetRecord, snapshot_id: str, since: str = "") -> Step:
-        """Return the difference from the snapshot `since`, or else from the preceding one."""
-        if since not in dataset.snapshots:
-            ids = ["", *dataset.snapshots]
-            since = ids[ids.index(snapshot_id) - 1]
-        if step := self._steps.get_value(key := (dataset.name, snapshot_id, since)):
+        All share one pass over the commits, since a new leader has no trace of any hold.
+        """
+        behind = [item for item in traces if item.end_sequence is None and item.sequence < sequence]
+        if not (behind or new_changes):
+            return {}
+        reader, begun = _SnapshotReader(self._repository, dataset), {}
+        starting: defaultdict[str, list[Change]] = defaultdict(list)  # by snapshot
+        base_ids = set()  # the published snapshots, unless they directly precede their change
+        for change in new_changes:
+            starting[change.snapshot].append(change)
+            if change.previous_snapshot != reader.parent_ids[change.snapshot]:
+                base_ids.add(change.previous_snapshot)
+        bases: dict[str, Snapshot] = {}
+        for key, record in list(dataset.snapshots.items()):
+            if record.sequence > sequence:
+                break
+            due = [x for x in behind if x.end_sequence is None and x.sequence < record.sequence]
+            if due or key in starting:
+                step = await self._load_step(reader, dataset, key)
+            for trace in due:
+                trace.apply_step(record.sequence, step)
+            totals: dict[str, Step] = {}  # since each published snapshot
+            for change in starting.get(key, ()):
+                if (base := bases.get(change.previous_snapshot)) and base.id not in totals:
+                    snapshot = await reader.load_snapshot(key)
+                    totals[base.id] = await asyncio.to_thread(_compare_snapshots, base, snapshot)
+                total = totals.get(change.previous_snapshot, step)
+                begun[change] = _begin_trace(dataset, change, step, total)
+                behind.append(begun[change])
+            if key in base_ids:
+                bases[key] = await reader.load_snapshot(key)
+        return begun
+
+    async def _load_steps(self, dataset: DatasetRecord, ids: Iterable[str]) -> dict[str, Step]:
+        """Return the step that made each of `ids`, which are in the order of their commits."""
+        async with self._lock:
+            reader = _SnapshotReader(self._repository, dataset)
+            return {key: await self._load_step(reader, dataset, key) for key in dict.fromkeys(ids)}
+
+    async def _load_step(
+        self, reader: _SnapshotReader, dataset: DatasetRecord, snapshot_id: str
+    ) -> Step:
+        """Return the difference from the preceding snapshot."""
+        parent_id = reader.parent_ids[snapshot_id]
+        if step := self._steps.get_value(key := (dataset.name, snapshot_id, parent_id)):
             return step
-        parent = Snapshot(dataset.name, "", ())
-        if since:
-            parent = await self._repository.load_snapshot(dataset.name, since)
-        snapshot = await self._repository.load_snapshot(dataset.name, snapshot_id)
+        parent = await reader.load_snapshot(parent_id)
+        snapshot = await reader.load_snapshot(snapshot_id)
         step = await asyncio.to_thread(_compare_snapshots, parent, snapshot)
         self._steps.put_value(key, step)
         return step
+
+
+def _begin_trace(dataset: DatasetRecord, change: Change, step: Step, total: Step) -> ChangeTrace:
+    """Return the trace of `change` at its own snapshot, which `step` has made.
+
+    `total` is the difference from the published snapshot. A return to its blocks is no change, so
+    that a revert is never held.
+    """
+    additions = _select_additions(dataset, change.delivery, change.snapshot, step)
+    has_removals = step.removed and (change.includes_removals or not additions)
+    return ChangeTrace(
+        dataset.snapshots[change.snapshot].sequence,
+        frozenset(key for key in additions if key in total.added),
+        missing_ids=set(total.removed if has_removals else ()),
+        former_ids={*step.removed, *total.removed},
+    )
 
 
 def _select_additions(
