@@ -25,11 +25,11 @@ def test_run_beyond_the_limit_commits_nothing_and_succeeds_later(tmp_path):
         with pytest.raises(ClientError, match="Nothing was committed") as refusal:
             client.submit_run("claims", delivery_name="late")
         assert refusal.value.code == "too_many_jobs"
-        cluster.run_command("run", "claims", "--delivery-name", "late", exit_code=75)
+        cluster.run_command("run", "claims", "--name", "late", exit_code=75)
         with pytest.raises(ClientError, match="late"):
             client.submit(create_submission(snapshot="late"))
         runs.append(client.submit_run("other", delivery_name="night"))
         cluster.restart("coordinator-1")
         cluster.recover()
         assert {client.wait_for_run(run)["results"][0]["status"] for run in runs} == {"published"}
-        cluster.run_command("run", "claims", "--delivery-name", "late")
+        cluster.run_command("run", "claims", "--name", "late")
