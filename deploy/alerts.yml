@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $value }} workers do not answer. `fewround status` names them."
 
+      - alert: FewroundWorkerSlow
+        expr: max(fewround_slow_workers) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} workers are far slower than the others. `fewround status` names them."
+
       - alert: FewroundUnderReplicated
         expr: max by (dataset) (fewround_under_replicated_blocks) > 0
         for: 30m # a replaced file counts until its commit

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.slowdowns import throttle_process
 from fewround import CommitRefusedError, RefusalError
 from fewround.cli.main import main
 from fewround.cluster import certificates
@@ -26,7 +27,7 @@ from tests.coordinator.processes import (
     submit_fit,
     wait_for_state,
 )
-from tests.end_to_end.portfolio import FORMULA, create_table, write_blocks, write_table
+from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, create_table, write_blocks, write_table
 from tests.support.cluster import COMMAND, run_cluster, run_command, wait_until
 from tests.support.etcd import find_program
 
@@ -130,6 +131,26 @@ def test_no_alert_fires_for_an_accepted_night_or_a_refused_dry_run(cluster):
     night = cluster.run_command("refit", fit.job_id, "--commit", "--max-rate-change", 0.2)
     assert "Under-replicated" not in night.stdout + cluster.run_command("status").stdout
     assert_alerts((before, []), (scrape_cluster(cluster), []))
+
+
+def test_a_slow_worker_loses_its_rows_until_it_has_recovered(cluster):
+    def fit_until(is_slow):
+        def has_state():
+            document = cluster.client.fit(DATASET, FORMULA, exposure="exposure").document
+            assert_matches_pooled_fit(document, TABLE)
+            contributions = document["manifest"]["rounds"][-1]["contributions"]
+            has_rows = "w1" in {item["worker"] for item in contributions}
+            worker = cluster.client.get_status()["workers"][1]
+            return (worker["state"], worker["is_slow"], has_rows) == ("ready", is_slow, not is_slow)
+
+        wait_until(has_state)
+        assert ("slow: w1" in cluster.run_command("status").stdout) == is_slow
+        return scrape_cluster(cluster)
+
+    healthy = fit_until(is_slow=False)
+    with throttle_process(cluster.get_node("w1").read_pid()):
+        slow = fit_until(is_slow=True)
+    assert_alerts((healthy, []), (slow, ["WorkerSlow"]), (fit_until(is_slow=False), []))
 
 
 def test_a_worker_that_missed_a_night(cluster):

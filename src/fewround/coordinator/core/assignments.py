@@ -29,6 +29,8 @@ class Assignment:
     hedges: list["Assignment"] = field(default_factory=list)
     original: "Assignment | None" = None  # of a hedge
     reply: Contribution | None = None  # of a hedge, while it waits for the others
+    # From its assignment or its worker's previous reply, whichever is later, until its own reply.
+    service_seconds: float | None = None
     progress: TaskProgress | None = None
     reported_at: float = 0.0
     stalled_since: float = 0.0  # the value of `progress.seconds` when its row count last grew

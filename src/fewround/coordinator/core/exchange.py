@@ -144,6 +144,7 @@ class ExchangeRun:
             self.record_failure(worker, TaskFailure(message.token, message.index, None, problem))
             return None
         self.outstanding.pop(message.index, None)
+        assignment.service_seconds = self._registry.record_reply(worker, assignment.assigned_at)
         if assignment.part.borrowed_block_ids:
             self._registry.record_borrowed_blocks(worker, assignment.part.borrowed_block_ids)
         if not (original := assignment.original):
@@ -231,10 +232,7 @@ class ExchangeRun:
 
     def record_timings(self) -> None:
         """Compare the workers' speeds, once the exchange has closed."""
-        self._policy.record_timings(
-            (entry for entry in self._assignments if not entry.is_takeover),
-            {index: reply.seconds for index, reply in self.accepted.items()},
-        )
+        self._policy.record_timings(entry for entry in self._assignments if not entry.is_takeover)
 
     def cancel_tasks(self, indices: Iterable[int]) -> list[Send]:
         return [

@@ -9,12 +9,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-_SLOW_FACTOR = 3.0  # a task's time beyond this multiple of the usual one adds to a worker's delay
-_SLOW_DELAY_SECONDS = 3.0  # the delay at which a worker is slow
+_SLOW_FACTOR = 2.0  # a task's time beyond this multiple of the usual one adds to a worker's delay
+_SLOW_DELAY_SECONDS = 2.5  # the delay at which a worker is slow
 _MAXIMUM_TASK_DELAY_SECONDS = 1.0  # so that one pause, or one cold cache, does not count for more
-_TOLERATED_SHARE = 0.25  # of the time; a worker's delay falls at this rate
+_TOLERATED_SHARE = 0.1  # of the time; a worker's delay falls at this rate
 # A worker has recovered if it was in time for half of its tasks in a trial of at least this length.
-_RECOVERED_FACTOR = 2.0
+_RECOVERED_FACTOR, _CLOCK_RESOLUTION_SECONDS = 1.5, 0.03
 _TRIAL_SECONDS, _TRIAL_TASK_COUNT = 2.0, 8
 _MAXIMUM_TRIAL_SECONDS = 64.0  # the length doubles each time that a worker becomes slow again
 _MAXIMUM_SLOW_SHARE = 0.25  # of an exchange's workers, since the replicas must do their work
@@ -23,7 +23,7 @@ _MAXIMUM_SLOW_SHARE = 0.25  # of an exchange's workers, since the replicas must 
 class TaskTiming(NamedTuple):
     worker: str
     row_count: int
-    seconds: float  # with a core; of an unanswered task, an estimate, or 0 if it has not started
+    seconds: float  # see `Assignment.service_seconds`; for an unanswered task, an estimate or 0
     is_answered: bool
 
 
@@ -54,18 +54,22 @@ class SlowWorkers:
     ) -> None:
         """Update each worker from its planned task. `is_complete` is False after a quorum."""
         others = [item for item in timings if item.is_answered and item.worker not in self._trials]
-        if not others:
-            return
-        index = 3 * (len(others) - 1) // 4  # the upper quartile
-        seconds = sorted(item.seconds for item in others)[index]
-        seconds_per_row = sorted(item.seconds / item.row_count for item in others)[index]
+        total_seconds = sum(item.seconds for item in others)
+        total_row_count = sum(item.row_count for item in others)
         slow_limit = max(int(_MAXIMUM_SLOW_SHARE * len(timings)), 1)
         for timing in timings:
-            usual_seconds = max(seconds, seconds_per_row * timing.row_count)
+            is_counted = timing.is_answered and timing.worker not in self._trials
+            if not (other_count := len(others) - is_counted):
+                continue
+            # A mean, since the clock's ticks round most short tasks to no time at all.
+            usual_seconds = (total_seconds - is_counted * timing.seconds) * max(
+                1 / other_count, timing.row_count / (total_row_count - is_counted * timing.row_count)
+            )
             if timing.worker in self._trials:
                 if timing.is_answered or is_complete:
-                    is_in_time = timing.seconds <= _RECOVERED_FACTOR * usual_seconds
-                    self._continue_trial(timing.worker, timing.is_answered and is_in_time, now)
+                    limit = _RECOVERED_FACTOR * usual_seconds + _CLOCK_RESOLUTION_SECONDS
+                    is_in_time = timing.is_answered and timing.seconds <= limit
+                    self._continue_trial(timing.worker, is_in_time, now)
             elif timing.is_answered or timing.seconds > _SLOW_FACTOR * usual_seconds:
                 excess = timing.seconds - _SLOW_FACTOR * usual_seconds
                 delay = self._add_delay(timing.worker, excess, started_at, now)

@@ -6,7 +6,7 @@ the cluster is busy, and then a replica is no faster.
 
 import math
 import statistics
-from collections.abc import Collection, Iterable, Iterator, Mapping, Set
+from collections.abc import Collection, Iterable, Iterator, Set
 from itertools import islice
 
 from fewround.coordinator.core.assignments import Assignment, TaskState
@@ -136,11 +136,11 @@ class StragglerPolicy:
                 if entry.offers:
                     yield entry
 
-    def record_timings(self, tasks: Iterable[Assignment], seconds: Mapping[int, float]) -> None:
-        """Report the plan's `tasks` of a closed exchange. `seconds` has each reply's, by index."""
+    def record_timings(self, tasks: Iterable[Assignment]) -> None:
+        """Report the plan's `tasks` of a closed exchange."""
         now, timings = self._registry.now, []
         for entry in tasks if self._reads_rows else ():
-            duration = seconds.get(entry.task.index)
+            duration = entry.service_seconds
             is_answered = duration is not None
             if duration is None and self._registry.get_liveness(entry.worker) is Liveness.READY:
                 duration = entry.progress.seconds if entry.progress else 0.0

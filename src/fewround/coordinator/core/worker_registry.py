@@ -94,6 +94,7 @@ class WorkerRegistry:
         self._workers: dict[str, _Worker] = {}
         self._once_fast_workers: set[str] = set()  # in some exchange, near the median speed
         self._last_message_times: dict[str, float] = {}  # of the workers that have disconnected
+        self._reply_times: dict[str, float] = {}  # by worker, of its last answer to a task
         self._first_connected_at: float | None = None
         self._due_probes: dict[str, float] = {}  # by worker, since when it is quiet
 
@@ -176,6 +177,12 @@ class WorkerRegistry:
         self._workers[name].is_warming_up = heartbeat.is_warming_up
         if heartbeat.probed_at is not None:
             self._workers[name].link.record_delay(heartbeat.probed_at, self.now)
+
+    def record_reply(self, name: str, assigned_at: float) -> float:
+        """Return the `Assignment.service_seconds` of a task that the worker has just answered."""
+        started_at = max(assigned_at, self._reply_times.get(name, assigned_at))
+        self._reply_times[name] = self.now
+        return self.now - started_at
 
     def record_message(self, name: str) -> None:
         worker = self._workers[name]
