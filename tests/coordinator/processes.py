@@ -1,5 +1,6 @@
 """Single HTTP requests and fault injection for the tests with real processes."""
 
+import itertools
 import json
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, creat
 from tests.support.cluster import create_environment, wait_until
 
 TABLE = create_table()
+_JOB_NUMBERS = itertools.count(1)
 
 
 def create_submission(dataset="claims", **fields):
@@ -22,6 +24,11 @@ def create_submission(dataset="claims", **fields):
 
 def submit_fit(cluster, dataset="claims", **fields):
     return cluster.client.submit(create_submission(dataset, **fields))["job_id"]
+
+
+def create_distinct_options():
+    """Return options with which a job equals no other, and so shares no result."""
+    return {"tolerance": 0.01 - 1e-9 * next(_JOB_NUMBERS)}
 
 
 def check_result(cluster, job_id):

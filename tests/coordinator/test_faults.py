@@ -13,6 +13,7 @@ from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from tests.coordinator.processes import (
     TABLE,
     check_result,
+    create_distinct_options,
     create_submission,
     get_worker_states,
     load_faulty_node,
@@ -146,7 +147,7 @@ def test_busy_worker_sends_heartbeats_and_yields_to_a_higher_priority(cluster):
     wait_until(lambda: cluster.client.get_status()["workers"][0]["task_count"])
     time.sleep(4.5)  # longer than a worker may be silent
     assert cluster.client.get_job(job_id)["status"] == "running"
-    check_result(cluster, submit_fit(cluster, priority=1))
+    check_result(cluster, submit_fit(cluster, priority=1, options=create_distinct_options()))
     assert cluster.client.get_job(job_id)["status"] == "running"
     set_faults(cluster)
     check_result(cluster, job_id)
@@ -156,11 +157,14 @@ def test_refit_and_other_clients_start_before_the_backlog_of_a_client(cluster):
     client = cluster.client
     previous = client.refit(check_result(cluster, submit_fit(cluster))["job_id"])
     set_faults(cluster, spin_at_priority=0)
-    running_ids = [submit_fit(cluster) for _ in range(MAXIMUM_RUNNING_JOB_COUNT)]
-    backlog_id = submit_fit(cluster)
+    *running_ids, backlog_id = (
+        submit_fit(cluster, options=create_distinct_options())
+        for _ in range(MAXIMUM_RUNNING_JOB_COUNT + 1)
+    )
     words = "fit", "claims", "--formula", FORMULA, "--exposure", "exposure", "--no-wait"
     command_id = cluster.run_command(*words).stdout.strip()
-    http_id = json.loads(send_request(cluster, "/v1/jobs", create_submission())[1])["job_id"]
+    submission = create_submission(options=create_distinct_options())
+    http_id = json.loads(send_request(cluster, "/v1/jobs", submission)[1])["job_id"]
     refit_id = client.submit_refit(previous)["job_id"]
 
     def count_tasks():

@@ -121,10 +121,10 @@ def test_two_long_pauses_make_no_worker_slow():
 
 
 def test_worker_that_is_slow_again_must_be_fast_for_longer():
-    history = record_exchanges(lambda i, x: 0.5 if x == "w0" and i % 1000 < 30 else 0.05, 4000)
+    history = record_exchanges(lambda i, x: 0.5 if x == "w0" and i % 1000 < 8 else 0.05, 4000)
     lengths = [sum(map(bool, history[start : start + 1000])) for start in range(0, 4000, 1000)]
     assert lengths[0] > 0
-    assert lengths[3] > 4 * lengths[0]
+    assert lengths[3] > 6 * lengths[0]
 
 
 def test_at_most_a_quarter_of_the_workers_are_slow():

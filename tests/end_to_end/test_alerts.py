@@ -27,7 +27,13 @@ from tests.coordinator.processes import (
     submit_fit,
     wait_for_state,
 )
-from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, create_table, write_blocks, write_table
+from tests.end_to_end.portfolio import (
+    FORMULA,
+    assert_matches_pooled_fit,
+    create_table,
+    write_blocks,
+    write_table,
+)
 from tests.support.cluster import COMMAND, run_cluster, run_command, wait_until
 from tests.support.etcd import find_program
 

@@ -63,7 +63,8 @@ class SlowWorkers:
                 continue
             # A mean, since the clock's ticks round most short tasks to no time at all.
             usual_seconds = (total_seconds - is_counted * timing.seconds) * max(
-                1 / other_count, timing.row_count / (total_row_count - is_counted * timing.row_count)
+                1 / other_count,
+                timing.row_count / (total_row_count - is_counted * timing.row_count),
             )
             if timing.worker in self._trials:
                 if timing.is_answered or is_complete:
