@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
+from fewround.block_ids import pack_ids
 from fewround.coordinator.core.events import AcceptedContribution
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.manifests.assignments import (
@@ -15,7 +16,6 @@ from fewround.coordinator.manifests.assignments import (
     assign_slots,
     find_checkpoint,
     list_checkpoint_ids,
-    pack_ids,
 )
 from fewround.protocol.datasets import RowRange, Snapshot
 
