@@ -10,13 +10,20 @@ from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import PreparationRequest, Task, Token
 from fewround.storage import block_results
 from fewround.storage.block_results import BlockResults
+from fewround.storage.derived_store import DerivedStore
 from fewround.storage.registered_sums import list_registered_directories
 from fewround.worker import preparation
 from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner
+from fewround.worker.segment_planner import SegmentPlanner
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.designs import create_levels_request
 from tests.support.stores import run_in_event_loop
+
+
+def create_preparation(data, queue, root):
+    planner = SegmentPlanner(queue, data.scanner, DerivedStore(), data.root / "usage", 0)
+    return preparation.Preparation(data.scanner, queue, root, planner)
 
 
 def open_results(root, request):
@@ -33,7 +40,7 @@ async def test_requested_entries_keep_own_blocks_apart_from_replicas(tmp_path, m
     ranges = tuple((entry.block_id, 0, 10) for entry in data.scan_files().values())
     queue = IdleQueue(TaskRunner(data.reader, root))
     service, levels = (
-        preparation.Preparation(data.scanner, queue, root),
+        create_preparation(data, queue, root),
         create_levels_request("y ~ x"),
     )
     request = StoredBindingRequest(levels)
@@ -49,11 +56,11 @@ async def test_requested_entries_keep_own_blocks_apart_from_replicas(tmp_path, m
             await asyncio.sleep(0.01)
     assert store.is_prepared
     assert store.list_missing_ranges(ranges[::2]) == []
-    restarted = preparation.Preparation(data.scanner, queue, root)
+    restarted = create_preparation(data, queue, root)
     assert restarted.own_ranges == {DATASET: list(ranges[::2])}
     path = tmp_path / "own-blocks.msgpack"
     path.write_bytes(path.read_bytes()[:-1] + b"\1")
-    assert preparation.Preparation(data.scanner, queue, root).own_ranges == {}
+    assert create_preparation(data, queue, root).own_ranges == {}
 
 
 @run_in_event_loop
@@ -66,7 +73,7 @@ async def test_every_finished_jobs_entries_are_stored_for_the_other_blocks(tmp_p
         )
     ranges = [(entry.block_id, 0, 10) for entry in data.scan_files().values()]
     queue = IdleQueue(TaskRunner(data.reader, root))
-    service, stores = preparation.Preparation(data.scanner, queue, root), []
+    service, stores = create_preparation(data, queue, root), []
     for job_id, formula in (("first", "y ~ x"), ("second", "y ~ z"), ("repeated", "y ~ x")):
         request = StoredBindingRequest(create_levels_request(formula))
         content = Raw(encode_value(request))
@@ -89,7 +96,7 @@ async def test_refit_with_a_next_basis_prepares_the_replicas_at_both_bases(tmp_p
     data, root = DataDirectory(tmp_path), tmp_path / "sums"
     data.write_file("own", dict.fromkeys("yxz", np.arange(10)))
     [own] = ((entry.block_id, 0, 10) for entry in data.scan_files().values())
-    service = preparation.Preparation(data.scanner, IdleQueue(TaskRunner(data.reader, root)), root)
+    service = create_preparation(data, IdleQueue(TaskRunner(data.reader, root)), root)
     requests = [StoredBindingRequest(create_levels_request(f"y ~ {name}")) for name in "xz"]
     current_request, next_request = (Raw(encode_value(request)) for request in requests)
     service.retain_jobs({"refit"})
@@ -114,7 +121,7 @@ async def test_latest_fits_own_rows_precede_the_backlog_of_earlier_fits(tmp_path
     own, replica = ((entry.block_id, 0, 10) for entry in data.scan_files().values())
     queue, is_idle = IdleQueue(TaskRunner(data.reader, root)), asyncio.Event()
     queue.submit_work("earlier work", is_idle.wait)
-    service, names, tasks = preparation.Preparation(data.scanner, queue, root), {}, []
+    service, names, tasks = create_preparation(data, queue, root), {}, []
     run_task = queue.run_task
 
     async def record_task(task, rank):
@@ -150,7 +157,7 @@ async def test_registered_model_waits_for_no_idle_work_and_is_never_evicted(tmp_
     queue.submit_work("starved work", asyncio.Event().wait)
     run_task = runner.run_task
     monkeypatch.setattr(runner, "run_task", lambda task: ranks.append(task.rank) or run_task(task))
-    service = preparation.Preparation(data.scanner, queue, root)
+    service = create_preparation(data, queue, root)
     request = StoredBindingRequest(create_levels_request("y ~ x"))
     requests, store = (Raw(encode_value(request)),), open_results(root, request)
     service.record_request(PreparationRequest("fit", DATASET, requests, "a", (), frozenset("a")))

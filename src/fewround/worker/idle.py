@@ -40,12 +40,14 @@ class IdleQueue:
                     await work()
             except Exception:  # no result depends on it, so the worker keeps serving
                 structlog.get_logger().exception("idle_work_failed", key=key)
-            finally:
-                if self._calls.get(key) is call:
-                    del self._calls[key]
+
+        def forget_call(_: object) -> None:
+            if self._calls.get(key) is call:
+                del self._calls[key]
 
         self.cancel_work(key)
         call = self._calls[key] = asyncio.create_task(run_work())
+        call.add_done_callback(forget_call)
         return call
 
     def cancel_work(self, key: Hashable) -> None:

@@ -13,8 +13,10 @@ from itertools import chain
 from pathlib import Path
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from fewround.cache_files import load_cached_value, save_cached_value
+from fewround.passes.contract import get_segment_hints
 from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.stored_results import BlockRequest, split_ranges
 from fewround.protocol.codec import encode_value
@@ -24,6 +26,8 @@ from fewround.storage.registered_sums import register_directories, retain_models
 from fewround.storage.scanner import Scanner
 from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID
 from fewround.worker.idle import IdleQueue
+from fewround.worker.segment_planner import SegmentPlanner
+from fewround.worker.segments.catalog import Division
 
 _DELAY_SECONDS = 2.0  # so that a script's next command has the cores and the disk to itself
 _TASK_ROW_COUNT = 2**24  # between tasks, `_prepare_entries` stops if the disk is full
@@ -54,7 +58,10 @@ class _Job:
 
 
 class Preparation:
-    def __init__(self, scanner: Scanner, queue: IdleQueue, results_directory: Path) -> None:
+    def __init__(
+        self, scanner: Scanner, queue: IdleQueue, results_directory: Path, segments: SegmentPlanner
+    ) -> None:
+        self._segments = segments
         self._scanner = scanner
         self._queue = queue
         self._root = results_directory
@@ -127,7 +134,11 @@ class Preparation:
                 key = dataset, purpose, stage
                 run = partial(prepare, dataset, request, own_ranges)
                 if is_fit and requests is prepared:
-                    fit_work.append(_Work(key, run, is_own=prepare == self._prepare_own_rows))
+                    if is_own := prepare == self._prepare_own_rows:
+                        run = partial(
+                            self._prepare_own_rows, dataset, request, own_ranges, is_fit=True
+                        )
+                    fit_work.append(_Work(key, run, is_own))
                 else:
                     self._queue.submit_work(key, run)
         self._submit_fit_work(fit_work)
@@ -147,14 +158,21 @@ class Preparation:
         self, message: PreparationRequest, own: list[RowRange], has_own_results: bool
     ) -> None:
         """Compute all that a model's next refit may need. The job may have run on other workers."""
+        dataset = message.dataset
         used = list({self._get_purpose(item): item for item in message.used_requests}.values())
         for prepare, requests in (
             (self._prepare_own_rows, [*message.requests, *([] if has_own_results else used)]),
             (self._prepare_replicas, [*used, *message.requests]),
         ):
             async with self._model_lock:  # the own rows of other waiting models precede replicas
+                is_replica = prepare == self._prepare_replicas
+                ranges = self._segments.list_replica_ranges(dataset) if is_replica else own
+                template = Task(_TOKEN, 0, _REGISTERED_RANK, dataset, (), Raw())
+                await self._segments.pack_rows_now(
+                    template, self._list_held_ranges(dataset, ranges), is_replica
+                )
                 for request in requests:
-                    await prepare(message.dataset, request, own, _REGISTERED_RANK)
+                    await prepare(dataset, request, own, _REGISTERED_RANK)
 
     def _submit_fit_work(self, latest: list[_Work]) -> None:
         """Move the work of all fits to the end of the queue, since most are never refitted.
@@ -184,10 +202,16 @@ class Preparation:
         return ranges
 
     async def _prepare_own_rows(
-        self, dataset: str, request: Raw, own: list[RowRange], rank: _Rank = IDLE_RANK
+        self,
+        dataset: str,
+        request: Raw,
+        own: list[RowRange],
+        rank: _Rank = IDLE_RANK,
+        is_fit: bool = False,
     ) -> None:
-        held = [rows for rows in own if self._scanner.find_files(dataset, rows[0])]
-        if await self._prepare_entries(dataset, request, held, rank):
+        """Most fits are never refitted, so their packed rows are left to a pass of the refit."""
+        held = self._list_held_ranges(dataset, own)
+        if await self._prepare_entries(dataset, request, held, rank, omits_packed_rows=is_fit):
             await asyncio.to_thread(self._open_results(dataset, request).mark_prepared)
 
     async def _prepare_replicas(
@@ -195,21 +219,37 @@ class Preparation:
     ) -> None:
         await asyncio.to_thread(self._open_results(dataset, request).remove_unheld_segments)
         ranges = await asyncio.to_thread(self._list_other_ranges, dataset, own)
-        await self._prepare_entries(dataset, request, ranges, rank)
+        await self._prepare_entries(dataset, request, ranges, rank, omits_packed_rows=True)
 
     async def _prepare_entries(
-        self, dataset: str, request: Raw, ranges: list[RowRange], rank: _Rank
+        self,
+        dataset: str,
+        request: Raw,
+        ranges: Sequence[RowRange],
+        rank: _Rank,
+        omits_packed_rows: bool,
     ) -> bool:
         """Return False if the disk is full, or the entries are too large to keep."""
         list_missing = self._open_results(dataset, request).list_missing_ranges
-        for part in _group_ranges(await asyncio.to_thread(list_missing, ranges)):
-            await self._queue.run_task(Task(_TOKEN, 0, rank, dataset, part, request), rank)
-            if len(await asyncio.to_thread(list_missing, part)) == len(part):
+        missing = tuple(await asyncio.to_thread(list_missing, ranges))
+        division = Division([], missing)
+        if hints := get_segment_hints(decode_request(request)):
+            division = self._segments.catalog.divide_ranges(missing, hints.list_names())
+        task = division.apply_to_task(Task(_TOKEN, 0, rank, dataset, (), request))
+        steps = [] if omits_packed_rows else division.list_steps()
+        for part in chain(steps, _group_ranges(division.other_ranges)):
+            await self._queue.run_task(replace(task, ranges=part), rank)
+            entries = list(split_ranges(part))
+            if len(await asyncio.to_thread(list_missing, entries)) == len(entries):
                 return False
         return True
 
+    def _list_held_ranges(self, dataset: str, ranges: Sequence[RowRange]) -> tuple[RowRange, ...]:
+        return tuple(rows for rows in ranges if self._scanner.find_files(dataset, rows[0]))
+
     def _list_other_ranges(self, dataset: str, own_ranges: Sequence[RowRange]) -> list[RowRange]:
         block_ids = {file.block_id for file in self._scanner.list_current_files()}
+        block_ids -= self._segments.list_former_blocks(dataset)
         files = [file for key in block_ids for file in self._scanner.find_files(dataset, key)]
         files.sort(key=lambda file: file.path)
         ranges = split_ranges(dict.fromkeys((x.block_id, x.start, x.stop) for x in files))
@@ -231,7 +271,7 @@ class Preparation:
         return encode_value(request.get_purpose())
 
 
-def _group_ranges(ranges: list[RowRange]) -> Iterator[tuple[RowRange, ...]]:
+def _group_ranges(ranges: Sequence[RowRange]) -> Iterator[tuple[RowRange, ...]]:
     first = row_count = 0
     for stop_index, (_, start, stop) in enumerate(ranges, 1):
         row_count += stop - start

@@ -127,11 +127,7 @@ class SegmentPlanner:
                 task, tuple(rows for rows in division.other_ranges if rows[0] in borrowed_ids)
             )
         if request.is_warming and count_rows(missing) > self.cache_row_count:
-            async with self._build_lock:
-                self._cancel_updates()
-                await self.refresh_catalog()
-                await self._pack_missing_rows(task, missing, self._create_request(task.dataset))
-                self._submit_update(task.dataset)
+            await self.pack_rows_now(task, missing)
             return self.catalog.divide_ranges(task.ranges, hints.list_names())
         return division
 
@@ -147,6 +143,36 @@ class SegmentPlanner:
             is_lost = len(self.catalog.records) < known_count
             if is_lost or (hints and self._usages[task.dataset].record_hints(hints)):
                 self._submit_update(task.dataset)
+
+    async def pack_rows_now(
+        self, template: Task, ranges: Ranges, is_replica: bool = False, is_concurrent: bool = False
+    ) -> None:
+        """Pack those of `ranges` that no segment serves, at the rank of `template`."""
+        dataset = template.dataset
+        async with self._build_lock:
+            request = replace(
+                self._create_request(dataset), is_replica=is_replica, is_concurrent=is_concurrent
+            )
+            if self._list_missing_ranges(ranges, request):
+                self._cancel_updates()
+                await self._pack_missing_rows(template, ranges, request)
+                if not is_concurrent:
+                    self._submit_update(dataset)
+
+    def list_former_blocks(self, dataset: str) -> set[str]:
+        """Return the blocks of a packed dataset that have left this worker's own rows."""
+        if not any(record.dataset == dataset for record in self.catalog.records):
+            return set()
+        usage = self._usages[dataset]
+        return usage.owned_ids - {rows[0] for rows in usage.own_ranges}
+
+    def list_replica_ranges(self, dataset: str) -> Ranges:
+        """Return the rows of the local files that no job has assigned to this worker."""
+        block_ids = {file.block_id for file in self._scanner.list_current_files()}
+        block_ids -= self._usages[dataset].owned_ids
+        copies = (self._scanner.find_files(dataset, block_id) for block_id in sorted(block_ids))
+        files = (items[0] for items in copies if items and not items[0].remote)
+        return tuple((file.block_id, file.start, file.stop) for file in files)
 
     async def refresh_catalog(self) -> None:
         self.catalog.set_records(await self._queue.engine.list_segments())
@@ -196,10 +222,7 @@ class SegmentPlanner:
                 self._queue.submit_work(object(), work, is_concurrent=True)
 
     async def _pack_borrowed_rows(self, dataset: str, ranges: Ranges) -> None:
-        async with self._build_lock:
-            self._cancel_updates()
-            request = replace(self._create_request(dataset), is_concurrent=True)
-            await self._pack_missing_rows(_create_task(dataset), ranges, request)
+        await self.pack_rows_now(_create_task(dataset), ranges, is_concurrent=True)
         self._borrowing_jobs.pop_value(ranges)
 
     def _submit_update(self, dataset: str, is_starved: bool = False) -> None:
@@ -259,29 +282,24 @@ class SegmentPlanner:
 
     async def _pack_replicas(self, dataset: str) -> None:
         """Pack the files that other workers read, so that a takeover need not decode them."""
-        owned_ids = self._usages[dataset].owned_ids
-        block_ids = {file.block_id for file in self._scanner.list_current_files()} - owned_ids
-        files = (
-            file for key in sorted(block_ids) for file in self._scanner.find_files(dataset, key)[:1]
-        )
-        ranges = tuple((file.block_id, file.start, file.stop) for file in files if not file.remote)
-        if ranges:
+        if ranges := self.list_replica_ranges(dataset):
             request = replace(self._create_request(dataset), is_replica=True)
             await self._pack_missing_rows(_create_task(dataset), ranges, request)
             await self._compact_rows(_create_task(dataset), ranges, request)
-            choices, _ = self.catalog.choose_segments(ranges)
-            for record, _ in choices:
+            for record, _ in self.catalog.choose_segments(ranges)[0]:
                 if record.core_index is None:
-                    await asyncio.to_thread(
-                        self._store.mark_used, KIND, record.id, REPLICA_AGE_SECONDS
-                    )
+                    arguments = KIND, record.id, REPLICA_AGE_SECONDS
+                    await asyncio.to_thread(self._store.mark_used, *arguments)
+
+    def _list_missing_ranges(self, ranges: Ranges, request: PackRequest) -> Ranges:
+        """Return the rows that no segment serves, or none if they are too few for a build."""
+        is_usable = partial(serves_hints, hints=request.hints)
+        _, missing = self.catalog.choose_segments(ranges, is_usable)
+        missing = self._omit_failed_ranges(missing, (request.hints, request.is_replica))
+        return missing if count_rows(missing) >= MINIMUM_ROW_COUNT else ()
 
     async def _pack_missing_rows(self, task: Task, ranges: Ranges, request: PackRequest) -> None:
-        _, missing = self.catalog.choose_segments(
-            ranges, partial(serves_hints, hints=request.hints)
-        )
-        missing = self._omit_failed_ranges(missing, (request.hints, request.is_replica))
-        if count_rows(missing) >= MINIMUM_ROW_COUNT:
+        if missing := self._list_missing_ranges(ranges, request):
             await self._pack_rows(task, missing, request)
             is_usable = partial(serves_hints, hints=request.hints)
             _, missing = self.catalog.choose_segments(missing, is_usable)

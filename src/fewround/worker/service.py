@@ -140,7 +140,7 @@ async def _serve_coordinators(
 
     tasks = TaskService(engine, core_count, segments, record_task)
     samples = HashSampleService(scanner, Path(settings.state_directory), tasks)
-    preparation = Preparation(scanner, idle_queue, settings.results_directory)
+    preparation = Preparation(scanner, idle_queue, settings.results_directory, segments)
     worker = Worker(
         inventories,
         engine,
