@@ -203,12 +203,3 @@ def test_pool_releases_only_the_pages_of_free_extents():
     pool.release_memory(0)
     assert all(array.min() == 7 for array in arrays)
     assert np.count_nonzero(pool.allocate_array(size, np.uint8) == 0) >= size // 2
-
-
-def test_pages_are_faulted_in_between_interrupt_checks(monkeypatch):
-    pool, checks, size = memory.MemoryPool(), [], 3 * memory.HUGE_PAGE_BYTES
-    monkeypatch.setattr(memory, "allocate_array", pool.allocate_array)
-    pool.allocate_array(size, np.uint8).fill(7)
-    memory.fault_in_pages(size, lambda: checks.append(True))
-    assert len(checks) == 3
-    assert not pool.allocate_array(size, np.uint8)[:: memory.mmap.PAGESIZE].any()

@@ -10,7 +10,6 @@ import threading
 import weakref
 from bisect import bisect_left, insort
 from collections import deque
-from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -105,14 +104,6 @@ def _map_region(byte_count: int) -> mmap.mmap:
 
 POOL = MemoryPool()
 allocate_array = POOL.allocate_array
-
-
-def fault_in_pages(byte_count: int, check_interrupt: Callable[[], None]) -> None:
-    """Touch the extent that the next array of this size gets, so that filling it delays no job."""
-    array = allocate_array(byte_count, np.uint8)
-    for start in range(0, byte_count, HUGE_PAGE_BYTES):
-        check_interrupt()
-        array[start : start + HUGE_PAGE_BYTES : mmap.PAGESIZE] = 0
 
 
 def copy_array(values: NDArray[Any], dtype: DTypeLike) -> NDArray[Any]:

@@ -1,15 +1,16 @@
-"""Compiling every kernel ahead of its first use. No design or dtype needs another."""
+"""Compiling the loops ahead of their first use. Only a fused kernel depends on the model."""
 
 import numpy as np
 
-from fewround.kernels.cells import CellBatch, CellGroups, CellSums, Slices, expand_codes
+from fewround.kernels.fused.driver import compile_driver
+from fewround.kernels.fused.entry_lists import compile_entry_lists
+from fewround.kernels.fused.expansion import compile_expansion
 from fewround.kernels.losses import compile_loss
 from fewround.kernels.lowering import compile_lowering
 from fewround.kernels.scores import add_group_scores, compute_scores
 from fewround.kernels.sums import compute_sums
 from fewround.model.design.design import Design, EncodedBatch, Term
 from fewround.model.families.families import FAMILIES
-from fewround.model.matrices import get_addend_limit
 from fewround.protocol.rows import Column
 from fewround.protocol.specification import ModelSpecification
 
@@ -33,15 +34,10 @@ def compile_sums() -> None:
     compute_sums(_DESIGN, FAMILIES[0], np.zeros(1), [_BATCH])
 
 
-def compile_cells() -> None:
-    codes, groups = np.zeros(0, np.uint16), CellGroups([np.zeros((1, 0), np.intp)] * 2)
-    slices = Slices(np.zeros(0, np.uint8), codes.reshape(0, 1, 1), np.zeros(0, np.int64), codes)
-    batch = CellBatch(0, (), (), _BATCH.response, None, None, None, groups, slices, False)
-    CellSums(_DESIGN, groups, FAMILIES[0], np.zeros(1), 1, None, get_addend_limit(False)).add_batch(
-        batch
-    )
-    for dtype in (np.uint8, np.uint16):
-        expand_codes(np.zeros(1, dtype), slices, 0, 0)
+def compile_fused_loops() -> None:
+    compile_driver()
+    compile_expansion()
+    compile_entry_lists()
 
 
 def compile_losses() -> None:

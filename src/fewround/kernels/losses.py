@@ -1,6 +1,7 @@
 """Each family's row function, compiled to a loop over a tile."""
 
 import functools
+import operator
 from typing import Any
 
 from numba import types
@@ -34,7 +35,7 @@ from fewround.model.families.families import FAMILIES, Family
 TOTAL_COUNT = 4  # the score, observed information, deviance and Pearson term
 # The modes of a loss. LLVM removes the terms that a mode does not use, and with a constant
 # predictor, that of the first row, it moves the exponential out of the loop.
-ALL_TERMS, SCORE_ONLY, CONSTANT_PREDICTOR, ZERO_RESPONSE = _MODES = range(4)
+ALL_TERMS, SCORE_ONLY, CONSTANT_PREDICTOR, DIFFERENCE = _MODES = range(4)
 _POINTER = types.CPointer(types.float64)
 _SIGNATURE = types.void(types.intp, _POINTER, types.intp, types.float64, _POINTER)
 
@@ -46,7 +47,7 @@ def compile_loss(family_name: str, link: str) -> Any:
     It writes the weighted score and information of each row, and adds their sums to `totals`. The
     weights must be zero from `row_count` up to the next multiple of `TRACED_LANE_COUNT`.
     `SCORE_ONLY` only writes the score, and `CONSTANT_PREDICTOR` only adds the first three sums.
-    `ZERO_RESPONSE` is `ALL_TERMS` without reading the response.
+    `DIFFERENCE` is `ALL_TERMS` less the terms of a zero response.
     """
     family_index = [(family.name, family.link) for family in FAMILIES].index((family_name, link))
 
@@ -89,8 +90,10 @@ def _trace_tile(
             for column in (RESPONSE, PREDICTOR, EXPOSURE, WEIGHTS)
         )
         predictor = constant if mode == CONSTANT_PREDICTOR else predictor
-        response = Traced(builder, FLOATS(0.0)) if mode == ZERO_RESPONSE else response
-        terms = family.row_function(response, predictor, exposure, broadcast(parameter))
+        arguments = predictor, exposure, broadcast(parameter)
+        terms: Any = family.row_function(response, *arguments)
+        if mode == DIFFERENCE:
+            terms = map(operator.sub, terms, family.row_function(0.0, *arguments))
         is_counted = (exposure != 0.0) & (weight != 0.0)
         # A selection, not a product: the terms of a row that adds nothing may be infinite.
         values = [is_counted.select(weight * term, 0.0).value for term in terms]

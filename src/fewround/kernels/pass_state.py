@@ -1,6 +1,5 @@
-"""The state of a pass, and the steps that the loops over plain rows and over cells share."""
+"""The state of a pass of the plain kernel, and its steps that involve the loss."""
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -15,9 +14,9 @@ from fewround.kernels.layout import Layout
 from fewround.kernels.losses import (
     ALL_TERMS,
     CONSTANT_PREDICTOR,
+    DIFFERENCE,
     SCORE_ONLY,
     TOTAL_COUNT,
-    ZERO_RESPONSE,
     compile_loss,
 )
 from fewround.kernels.predictor import compute_effects
@@ -51,6 +50,7 @@ class PassState(NamedTuple):
     tables: FloatArray  # a row for each copy; without any, a row of the score of each effect
     totals: FloatArray  # a row of `TOTAL_COUNT` for the model, and one for the null model
     sums: CompensatedSums  # `tables` and `totals` are among its partial sums
+    subtracts_zeros: bool
 
 
 def start_pass(
@@ -60,14 +60,12 @@ def start_pass(
     copy_count: int,
     null_intercept: float | None,
     addend_limit: int,
-    extra_shapes: Sequence[tuple[int, ...]] = (),
-) -> tuple[PassState, list[FloatArray]]:
-    """Return the state, and further partial sums of `extra_shapes` that are flushed with it."""
+    subtracts_zeros: bool,
+) -> PassState:
     step_count = count_steps(layout.plan, copy_count)
     shape = (copy_count, layout.table_size) if copy_count else (1, layout.effect_count)
-    shapes = [shape, (2, TOTAL_COUNT), *extra_shapes]
-    sums, (tables, totals, *extras) = allocate_sums(shapes, addend_limit)
-    state = PassState(
+    sums, (tables, totals) = allocate_sums([shape, (2, TOTAL_COUNT)], addend_limit)
+    return PassState(
         compile_reader().address,
         compile_loss(family.name, family.link).address,
         float(family.parameter),
@@ -80,8 +78,8 @@ def start_pass(
         tables,
         totals,
         sums,
+        subtracts_zeros,
     )
-    return state, extras
 
 
 def expand_effects(layout: Layout, sums: FloatArray) -> FloatArray:
@@ -112,16 +110,16 @@ def evaluate_null_model(state: PassState, roles: Pointer, tile: Pointer, count: 
         return
     output, intercept = get_column(tile, PREDICTOR), get_pointer(state.null_estimate)
     output[0], mode = intercept[0], CONSTANT_PREDICTOR
-    if get_descriptor(roles, OFFSET)[VALUES]:
-        offsets, mode = get_column(tile, OFFSET), ALL_TERMS
+    if state.subtracts_zeros or get_descriptor(roles, OFFSET)[VALUES]:
+        offsets, mode = get_column(tile, OFFSET), DIFFERENCE if state.subtracts_zeros else ALL_TERMS
         combine_columns(output, count, offsets, get_column(tile, ONES), intercept, 1)
     totals = advance_pointer(get_pointer(state.totals), TOTAL_COUNT)
     call_address(state.loss_address, (mode, tile, count, state.family_parameter, totals))
 
 
 @define_inline
-def evaluate_loss(state: PassState, roles: Pointer, tile: Pointer, count: int) -> None:
+def evaluate_loss(state: PassState, tile: Pointer, count: int) -> None:
     """A total that grows by one term per tile, not per row, loses few digits on long passes."""
-    mode = ALL_TERMS if get_descriptor(roles, RESPONSE)[VALUES] else ZERO_RESPONSE
-    mode, totals = mode if state.copy_count else SCORE_ONLY, get_pointer(state.totals)
+    mode = ALL_TERMS if state.copy_count else SCORE_ONLY
+    mode, totals = DIFFERENCE if state.subtracts_zeros else mode, get_pointer(state.totals)
     call_address(state.loss_address, (mode, tile, count, state.family_parameter, totals))

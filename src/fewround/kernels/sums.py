@@ -14,7 +14,6 @@ from fewround.kernels.accumulation import (
     accumulate_pair_tables,
     accumulate_scores,
 )
-from fewround.kernels.cells import CellBatch, CellGroups, CellSums
 from fewround.kernels.columns import (
     get_descriptor,
     resolve_descriptors,
@@ -118,7 +117,8 @@ class SumsAccumulator:
 
     `with_expected` requests `Sums.expected_hessian`, and `null_intercept` requests `Sums.null`.
     Without `with_hessian` it takes about half the time, and only `compute_gradient` is valid.
-    An estimate that overflows gives non-finite sums. `is_precise` excludes a `CellBatch`.
+    An estimate that overflows gives non-finite sums.
+    `subtracts_zeros` sums what each row adds beyond the same row with a zero response.
     """
 
     def __init__(
@@ -132,6 +132,7 @@ class SumsAccumulator:
         with_expected: bool = False,
         null_intercept: float | None = None,
         is_precise: bool = False,
+        subtracts_zeros: bool = False,
     ) -> None:
         # Precise sums are flushed after each short tile, so they use the smallest tables.
         layout = get_layout(design, 0 if is_precise else row_count)
@@ -141,12 +142,10 @@ class SumsAccumulator:
         self._with_expected = with_expected
         self._row_count = 0
         copy_count = SumsOptions(with_hessian, with_expected).count_copies(family)
-        options = (copy_count, null_intercept, addend_limit)
-        self._state, _ = start_pass(layout, family, estimate, *options)
-        self._cell_sums: dict[CellGroups, CellSums] = {}
-        self._create_cell_sums: Callable[[CellGroups], CellSums] = lambda groups: CellSums(
-            design, groups, family, estimate, *options
-        )
+        if subtracts_zeros:  # only the observed information of some links depends on the response
+            copy_count = with_hessian and not family.is_canonical
+        options = int(copy_count), null_intercept, addend_limit, subtracts_zeros
+        self._state = start_pass(layout, family, estimate, *options)
         self._lowerer = BatchLowerer(design)
         self._lowered: dict[Lowering, SumsAccumulator] = {}
         self._create_lowered: Callable[[Lowering], SumsAccumulator] = lambda item: SumsAccumulator(
@@ -158,15 +157,11 @@ class SumsAccumulator:
             with_expected=with_expected,
             null_intercept=null_intercept,
             is_precise=is_precise,
+            subtracts_zeros=subtracts_zeros,
         )
 
     def add_batch(self, batch: EncodedBatch) -> None:
         self._row_count += batch.row_count
-        if isinstance(batch, CellBatch):
-            if batch.groups not in self._cell_sums:
-                self._cell_sums[batch.groups] = self._create_cell_sums(batch.groups)
-            self._cell_sums[batch.groups].add_batch(batch)
-            return
         for lowering, part in self._lowerer.iterate_parts(batch):
             if lowering and lowering not in self._lowered:
                 self._lowered[lowering] = self._create_lowered(lowering)
@@ -181,35 +176,32 @@ class SumsAccumulator:
     def _collect_totals(self) -> None:
         for part in (self, *self._lowered.values()):
             part._state.sums.collect_totals()
-        for cells in self._cell_sums.values():
-            cells.state.sums.collect_totals()
 
     def compute_sums(self) -> Sums:
         self._collect_totals()
-        expansions = [expand_tables(self._layout, copy) for copy in self._state.tables]
-        totals = self._state.totals
-        for lowering, part in self._lowered.items():
-            totals, transform = totals + part._state.totals, lowering.transform
-            for (gradient, hessian), copy in zip(expansions, part._state.tables, strict=True):
-                lowered_gradient, lowered_hessian = expand_tables(part._layout, copy)
-                gradient += lowered_gradient @ transform
-                half = transform.T @ lowered_hessian @ transform / 2
-                hessian += half + half.T
-        for cells in self._cell_sums.values():
-            totals = totals + cells.state.totals
-            for copy_index, (gradient, hessian) in enumerate(expansions):
-                gradient += cells.compute_gradient(copy_index)
-                hessian += cells.compute_hessian(copy_index)
-        gradient, hessian = expansions[0]
-        expected = expansions[-1][1] if self._with_expected else None
+        totals = sum((part._state.totals for part in self._lowered.values()), self._state.totals)
+        zeros = np.zeros((self._layout.parameter_count,) * 2)
+        expansions = list(map(self._expand_copy, range(self._state.copy_count)))
+        gradient, hessian = expansions[0] if expansions else (self.compute_gradient(), zeros)
+        expected = None
+        if self._with_expected:
+            expected = zeros if self._state.subtracts_zeros else expansions[-1][1]
         (_, _, deviance, pearson), null_totals = totals.tolist()
         null = NullSums(*null_totals[:3]) if len(self._state.null_estimate) else None
         return Sums(self._row_count, gradient, hessian, expected, deviance, pearson, null)
 
+    def _expand_copy(self, copy: int) -> tuple[FloatArray, FloatArray]:
+        gradient, hessian = expand_tables(self._layout, self._state.tables[copy])
+        for lowering, part in self._lowered.items():
+            lowered_gradient, lowered_hessian = part._expand_copy(copy)
+            gradient += lowered_gradient @ lowering.transform
+            half = lowering.transform.T @ lowered_hessian @ lowering.transform / 2
+            hessian += half + half.T
+        return gradient, hessian
+
     def compute_gradient(self) -> FloatArray:
         self._collect_totals()
         gradient = expand_effects(self._layout, self._state.tables[0])
-        gradient += sum(cells.compute_gradient() for cells in self._cell_sums.values())
         parts = (part.compute_gradient() @ key.transform for key, part in self._lowered.items())
         return np.asarray(sum(parts, gradient), np.float64)
 
@@ -277,7 +269,7 @@ def _accumulate_batch(
             get_column(tile, WEIGHTS)[row] = 0.0  # so that whole vectors can be processed
         evaluate_null_model(state, roles, tile, count)
         queue = evaluate_predictor(plan, get_pointer(state.effects), tile, count, first_step)
-        evaluate_loss(state, roles, tile, count)
+        evaluate_loss(state, tile, count)
         _accumulate_tile(plan, state, tile, count, queue)
         advance_queue(state.queue, first_step, state.step_count)
     return True

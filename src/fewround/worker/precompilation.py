@@ -15,19 +15,15 @@ from contextlib import ExitStack, contextmanager, suppress
 import scipy.special  # noqa: F401  # the families import it on first use, which a job would wait for
 import structlog
 
-from fewround.columns.duplicates import compile_duplicates
 from fewround.columns.row_loops import compile_row_loops
 from fewround.expressions.splines import compile_splines
 from fewround.jit import get_cache_directory, read_cache_entry, write_cache_entry
 from fewround.kernels.compilation import (
-    compile_cells,
+    compile_fused_loops,
     compile_losses,
     compile_predictor,
     compile_sums,
 )
-from fewround.kernels.fused.driver import compile_driver
-from fewround.kernels.fused.entry_lists import compile_entry_lists
-from fewround.kernels.fused.expansion import compile_expansion
 from fewround.kernels.level_sums import compile_level_sums
 from fewround.kernels.partition import compile_partition
 from fewround.kernels.sparse_factors import compile_sparse_factors
@@ -35,9 +31,9 @@ from fewround.node import limit_library_threads
 from fewround.passes.binding.quantiles import compile_quantiles
 from fewround.passes.histograms import compile_histograms
 from fewround.passes.inference.sketch_buckets import compile_sketch
-from fewround.passes.layouts.cells import compile_cell_order
 from fewround.passes.review.impact_loops import compile_impact_loops
 from fewround.resources import count_usable_cores
+from fewround.segments.compilation import compile_merging, compile_packing
 from fewround.storage.compilation import compile_metadata_parsers, compile_page_decoders
 
 # In an order that gives two processes, or one for each step, shares of similar duration.
@@ -46,18 +42,15 @@ _STEPS = (
     compile_sums,
     compile_row_loops,
     compile_metadata_parsers,
-    compile_cells,
+    compile_fused_loops,
+    compile_merging,
+    compile_packing,
     compile_histograms,
-    compile_driver,
-    compile_expansion,
-    compile_entry_lists,
     compile_predictor,
     compile_losses,
     compile_splines,
     compile_quantiles,
     compile_partition,
-    compile_duplicates,
-    compile_cell_order,
     compile_sketch,
     compile_impact_loops,
     compile_level_sums,

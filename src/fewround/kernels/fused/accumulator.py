@@ -19,7 +19,7 @@ from fewround.expressions.nodes import create_column, create_product, list_colum
 from fewround.kernels.fused.driver import is_within_addend_limit
 from fewround.kernels.fused.execution import compute_run_sums
 from fewround.kernels.fused.plan import UnsupportedModelError
-from fewround.kernels.fused.runs import Run, excludes_slots, plan_runs, split_operands
+from fewround.kernels.fused.runs import Run, excludes_slots, is_zero, plan_runs, split_operands
 from fewround.kernels.sums import Sums, SumsAccumulator, SumsOptions, add_sums, create_zero_sums
 from fewround.model.design.design import Design, Input
 from fewround.model.design.encoding import Encoder, slice_batch
@@ -75,6 +75,8 @@ class SegmentAccumulator:
             _Total(design, family, estimate, options) for _ in range(3)
         )
 
+        self._differences = _Total(design, family, estimate, options, subtracts_zeros=True)
+
     @functools.cached_property
     def _design_key(self) -> bytes:
         return encode_value(self._design)
@@ -91,8 +93,12 @@ class SegmentAccumulator:
         if has_slots := not excludes_slots(self._design, self._family, segment.fill_columns):
             self._add_parts(segment, is_selected, check_interrupt)
         row_count = sum(len(chunk.row_offsets) for chunk in segment.sparse_chunks)
+        is_difference = has_slots and _zeroes_only_response(self._design, segment)
         for batch in iterate_sparse_batches(segment, is_selected, names, sparse_names):
             check_interrupt()
+            if is_difference:
+                self._differences.add_batch(self._encoder, batch, row_count)
+                continue
             self._added.add_batch(self._encoder, batch, row_count)
             if has_slots:
                 fills = {
@@ -167,8 +173,9 @@ class SegmentAccumulator:
         slots, added, subtracted = (
             total.compute_sums() for total in (self._slots, self._added, self._subtracted)
         )
-        sums = add_sums(slots, add_sums(added, subtracted, -1.0))
-        if self._options.with_hessian and self._subtracted.has_rows:
+        corrections = add_sums(self._differences.compute_sums(), add_sums(added, subtracted, -1.0))
+        sums = add_sums(slots, corrections)
+        if self._options.with_hessian and (self._subtracted.has_rows or self._differences.has_rows):
             for magnitudes, results in zip(*map(_list_positive_sums, (slots, sums)), strict=True):
                 if (magnitudes > _MAXIMUM_CANCELLATION * results).any():
                     raise RefusalError("invalid_value", "The sparse rows dominate the sums.")
@@ -179,9 +186,17 @@ class _Total:
     """Adds the sums of runs pairwise, and has one plain accumulator for batches."""
 
     def __init__(
-        self, design: Design, family: Family, estimate: FloatArray, options: SumsOptions
+        self,
+        design: Design,
+        family: Family,
+        estimate: FloatArray,
+        options: SumsOptions,
+        **settings: bool,
     ) -> None:
-        self._arguments, self._options = (design, family, estimate), options
+        self._options, self._parameter_count = options, len(estimate)
+        self._create_plain: Callable[[int], SumsAccumulator] = functools.partial(
+            SumsAccumulator, design, family, estimate, **options._asdict(), **settings
+        )
         self._plain: SumsAccumulator | None = None
         self._pending: list[Sums] = []  # of 2**k runs each, for descending k
         self._run_count = 0
@@ -199,18 +214,25 @@ class _Total:
     def add_batch(self, encoder: Encoder, batch: Batch, expected_row_count: int) -> None:
         for part in slice_batch(batch, encoder.row_limit):
             if (rows := encoder.encode_valid_batch(part, keeps_zero_rows=True)).row_count:
-                self._plain = self._plain or SumsAccumulator(
-                    *self._arguments, expected_row_count, **self._options._asdict()
-                )
+                self._plain = self._plain or self._create_plain(expected_row_count)
                 self._plain.add_batch(rows)
 
     def compute_sums(self) -> Sums:
-        total = create_zero_sums(len(self._arguments[2]), self._options)
+        total = create_zero_sums(self._parameter_count, self._options)
         if self._plain and self._options.with_hessian:
             total = self._plain.compute_sums()
         elif self._plain:
             total = replace(total, gradient=self._plain.compute_gradient())
         return functools.reduce(add_sums, reversed(self._pending), total)
+
+
+def _zeroes_only_response(design: Design, segment: Segment) -> bool:
+    """Return whether the slots have a zero response, and the true value of every other input."""
+    response, fills = design.roles.response, segment.fill_columns
+    names = ColumnPlan(structs.replace(design.roles, response=None), ()).names
+    return bool(
+        response and fills.keys().isdisjoint(names) and is_zero(design, response.expression, fills)
+    )
 
 
 def _list_positive_sums(sums: Sums) -> list[FloatArray]:
