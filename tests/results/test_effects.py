@@ -100,7 +100,7 @@ def test_missing_standard_error_omits_the_interval(deployment):
         msgspec.structs.replace(entry, standard_error=None) if "bonus" in entry.name else entry
         for entry in result.coefficients
     ]
-    cards = {x.title: x for x in describe_relativities(result, FittedModel(result)).cards}
+    cards = {x.title: x for x in describe_relativities(result, FittedModel(result))[0].cards}
     assert cards["bonus"].table.header == ["bonus", "Relativity"]
     assert cards["density"].table.header == ["density", "Relativity", "Lower", "Upper"]
 
