@@ -149,25 +149,9 @@ def test_incomplete_copy_is_a_problem_until_it_is_complete(data, tmp_path):
         assert (data.scan_problems(), read_live_values(data)) == ({}, [0, 1, 2])
 
 
-DELETION_VECTOR = {
-    "storageType": "u",
-    "pathOrInlineDv": "vBn[lx{q8@P<9BNH/isA",
-    "offset": 1,
-    "sizeInBytes": 36,
-    "cardinality": 2,
-}
-
-
 @pytest.mark.parametrize(
     ("actions", "name"),
     [
-        (
-            [
-                create_protocol_action("deletionVectors"),
-                create_add_action("a", 1, deletionVector=DELETION_VECTOR),
-            ],
-            "deletion vectors",
-        ),
         ([create_protocol_action("futureFeature")], "futureFeature"),
         ([create_protocol_action("catalogManaged")], "catalogManaged"),
         *[
@@ -183,13 +167,6 @@ def test_unsupported_feature_is_refused_by_name(data, actions, name):
     assert name in data.scan_problems()["."]
     assert list_live_files(data) == []
     assert data.read_values(earlier, "x") == [1, 2, 3]
-
-
-@pytest.mark.parametrize("mode", ["name", "id"])
-def test_column_mapping_is_refused_by_name(data, mode):
-    append_rows(data, configuration={"delta.columnMapping.mode": mode})
-    assert "column mapping" in data.scan_problems()["."]
-    assert list_live_files(data) == []
 
 
 @pytest.mark.parametrize("feature", ["deletionVectors", "columnMapping", "typeWidening"])

@@ -16,6 +16,7 @@ from botocore.config import Config
 
 from fewround.cluster.ports import reserve_ports
 from tests.support.cluster import wait_until
+from tests.support.table_writers import LocalStore
 
 REGION = "us-east-1"
 ACCESS_KEY = "fewround-test-key"
@@ -77,15 +78,13 @@ class ObjectStore:
 
     def write_object(self, uri, content):
         if uri.startswith("file://"):
-            path = Path(uri.removeprefix("file://"))
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(content)
+            LocalStore().write_object(uri, content)
         else:
             self.client.put_object(**_split_uri(uri), Body=content)
 
     def read_object(self, uri):
         if uri.startswith("file://"):
-            return Path(uri.removeprefix("file://")).read_bytes()
+            return LocalStore().read_object(uri)
         return self.client.get_object(**_split_uri(uri))["Body"].read()
 
     def delete_object(self, uri):

@@ -4,8 +4,10 @@ import json
 import struct
 import uuid
 import zlib
+from pathlib import Path
 
 import pyarrow as pa
+from deltalake import DeltaTable, QueryBuilder
 from pyiceberg.avro.file import AvroOutputFile
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.manifest import (
@@ -56,6 +58,22 @@ def encode_vector(positions):
 
 def frame_vector(content):
     return struct.pack(">I", len(content)) + content + struct.pack(">I", zlib.crc32(content))
+
+
+class LocalStore:
+    """The object methods of `ObjectStore` for file:// alone."""
+
+    def read_object(self, uri):
+        return Path(uri.removeprefix("file://")).read_bytes()
+
+    def write_object(self, uri, content):
+        path = Path(uri.removeprefix("file://"))
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(content)
+
+
+def edit_local_table(directory):
+    return DeltaEditor(LocalStore(), f"file://{directory}", DeltaTable(directory))
 
 
 class DeltaEditor:
@@ -112,10 +130,11 @@ class DeltaEditor:
 
 def read_delta_rows(table):
     """Return the rows as `deltalake` reads them, with its deletion vectors and column mapping."""
-    from deltalake import QueryBuilder
-
     table.update_incremental()
-    return pa.table(QueryBuilder().register("rows", table).execute("select * from rows").read_all())
+    query = QueryBuilder().register("rows", table).execute("select * from rows")
+    rows = pa.table(query.read_all())
+    fields = (x.with_type(pa.string()) if x.type == pa.string_view() else x for x in rows.schema)
+    return rows.cast(pa.schema(fields))
 
 
 def create_catalog(directory, warehouse, store):

@@ -13,7 +13,13 @@ from fewround.datasets.table_copies import Table
 from fewround.errors import abbreviate_names
 from fewround.protocol.block_table import Block, PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle, ObstacleCode
-from fewround.protocol.datasets import UNCONVERTED_PREFIX, FileEntry, Inventory, TableFiles
+from fewround.protocol.datasets import (
+    UNCONVERTED_PREFIX,
+    VIEW_PREFIX,
+    FileEntry,
+    Inventory,
+    TableFiles,
+)
 from fewround.protocol.deliveries import Addition
 from fewround.protocol.file_table import FileTable, find_file, is_unlogged
 from fewround.protocol.tables import PATHS_DIGEST_MODULUS, TableLog, compute_paths_digest
@@ -79,6 +85,14 @@ class TableBlocks:
         committed = self._by_table[table.recorded_name] if table.recorded_name else {}
         # Delta never changes a file, so a copy with other bytes is only no holder.
         fixed = {} if table.authority else {block.path: block for block in committed.values()}
+        for files in _omit_equal_copies(source.files for source in sources.values()):
+            for file in files:  # the log has given the file other deleted rows or column names
+                if file.path.startswith(VIEW_PREFIX) and file.block_id in committed:
+                    fixed.pop(committed[file.block_id].path, None)
+        logs = (*(item.log for item in sources.values()), *(item.table_log for item in holders))
+        has_views = any(log and log.has_views for log in logs)
+        # With views, a copy at another version may have another block at the same path.
+        others: Sequence[TableFiles | Inventory] = list(sources.values()) if has_views else holders
         live: dict[str, Block] = {}
         disputed = set()
         for files in _omit_equal_copies(source.files for source in sources.values()):
@@ -90,8 +104,10 @@ class TableBlocks:
         missing = {}
         for worker, source in sources.items():
             for problem in source.problems:
-                copies = _find_copies(holders, problem.path)
-                if block := live.get(problem.path) or fixed.get(problem.path):
+                copies = _find_copies(others, problem.path)
+                if block := live.get(problem.path) or (
+                    None if has_views else fixed.get(problem.path)
+                ):
                     live[problem.path] = block
                 elif copies and not table.authority:
                     live[problem.path] = _create_block(copies[0])
@@ -101,7 +117,7 @@ class TableBlocks:
             path
             for path in sorted(disputed)
             if path not in fixed
-            or all(file.block_id != fixed[path].id for file in _find_copies(holders, path))
+            or all(file.block_id != fixed[path].id for file in _find_copies(others, path))
         ]
         for source in sources.values():  # a log that joins two histories omits committed files
             changed += [
@@ -217,7 +233,7 @@ class TableBlocks:
                 path = file.path.removeprefix(UNCONVERTED_PREFIX)
                 identity = get_identity(file.block_id, path, file.row_count)
                 if identity in plain and (file.is_removed or file.is_live):
-                    if path != file.path and identity not in self._adopted:
+                    if path != file.path and path[:2] != "./" and identity not in self._adopted:
                         self._changes.converted_paths.append(path)
                     self._adopted.add(identity)
 
@@ -261,7 +277,7 @@ def _find_live_file(files: Sequence[FileEntry], path: str) -> FileEntry | None:
     return file if file and file.is_live else None
 
 
-def _find_copies(holders: Iterable[Inventory], path: str) -> list[FileEntry]:
+def _find_copies(holders: Iterable[TableFiles | Inventory], path: str) -> list[FileEntry]:
     return [file for holder in holders if (file := _find_live_file(holder.files, path))]
 
 

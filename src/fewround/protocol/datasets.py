@@ -18,6 +18,8 @@ RowRange = tuple[str, int, int]  # block id, start, stop
 FileGroup = tuple[str, int]  # the first path of consecutive files, and their digest
 # It begins the path of a Delta file's second entry, whose block has its directories' values.
 UNCONVERTED_PREFIX = "./"
+# With more "./", it begins that of each block that the file has had with other rows or names.
+VIEW_PREFIX = "././"
 
 
 class Piece(Struct, frozen=True, array_like=True, gc=False):

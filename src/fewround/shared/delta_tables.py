@@ -21,7 +21,7 @@ from fewround.protocol.sources import Deletion, Source, TableVersion
 from fewround.protocol.tables import find_equal_decimals
 from fewround.storage.delta_history import list_sidecars
 from fewround.storage.delta_log import LOG_DIRECTORY, DeltaLog, read_delta_log
-from fewround.storage.delta_schema import create_table_schema
+from fewround.storage.delta_schema import create_table_schema, get_logical_partitions
 
 _LOG_NAME = re.compile(
     r"(?P<version>\d{20})\.(json|crc|(?P<checkpoint>checkpoint)"
@@ -87,7 +87,7 @@ class DeltaTableReader:
         for path in self._copied.keys() - {*names, *sidecars}:
             (self._directory / LOG_DIRECTORY / path).unlink(missing_ok=True)
             del self._copied[path]
-        log = read_delta_log(self._directory, accepts_views=True)
+        log = read_delta_log(self._directory)
         assert log
         if log.problem:
             self._remove_copies()  # one may be damaged
@@ -143,7 +143,7 @@ class DeltaTableReader:
                     path_start,
                     file.size,
                     schema_key=schema_key,
-                    partitions=file.partitions,
+                    partitions=get_logical_partitions(file.partitions, log.metadata),
                     deletions=(self._locate_vector(file.deletion),) if file.deletion else (),
                     stored_row_count=file.stored_row_count,
                 )

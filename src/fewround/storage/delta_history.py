@@ -36,6 +36,7 @@ class FileAction(Struct, rename="camel", gc=False):
     path: str  # a URI
     partition_values: dict[str, str | None] | None = None
     stats: str | None = None
+    deletion_vector: dict[str, Any] | None = None
 
 
 class TableConfiguration(Struct, frozen=True):
@@ -81,6 +82,8 @@ class History:
     partition_values: dict[str, dict[str, str | None]] = field(default_factory=dict)
     # That of the last version in which a removed file was live, if one of the versions states it.
     metadata: dict[str, TableMetadata] = field(default_factory=dict)
+    deletion_vectors: dict[str, list[dict[str, Any]]] = field(default_factory=dict)  # latest first
+    all_metadata: list[TableMetadata] = field(default_factory=list)  # the latest first
     checkpoint_removals: list[str] = field(default_factory=list)  # unless `is_complete`
     checksums: list[int] = field(default_factory=list)  # the latest first
     restore_version: int = -1  # as in `TableLog`
@@ -118,8 +121,11 @@ def read_history(
             raise ValueError(f"{version + 1:020}.json is truncated: it has no commitInfo")
         if metadata := next((x.meta_data for x in actions if x.meta_data), None):
             history.metadata |= dict.fromkeys(removed_uris, metadata)
+            history.all_metadata.append(metadata)
             removed_uris.clear()
         checksum = xxhash.xxh32_intdigest(content)
+        if metadata and metadata.mapping_mode != "none":  # it may rename every block's columns
+            history.changed_versions[version] = checksum
         for file, is_live in [
             *((action.add, True) for action in actions if action.add),
             *((action.remove, False) for action in actions if action.remove),
@@ -128,6 +134,8 @@ def read_history(
                 removed_uris.append(file.path)
             history.is_live.setdefault(file.path, is_live)
             history.changed_versions[version] = checksum
+            if file.deletion_vector:
+                history.deletion_vectors.setdefault(file.path, []).append(file.deletion_vector)
             if file.partition_values:
                 history.partition_values.setdefault(file.path, file.partition_values)
         if len(history.checksums) < _CHECKSUM_COUNT:

@@ -4,12 +4,13 @@ import json
 import os
 import posixpath
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 from decimal import Decimal
 from functools import lru_cache
+from itertools import chain
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, NamedTuple
@@ -17,8 +18,9 @@ from urllib.parse import unquote
 
 import msgspec
 import pyarrow as pa
+import xxhash
 
-from fewround.protocol.sources import Deletion
+from fewround.protocol.sources import Deletion, TableColumn
 from fewround.protocol.tables import TableLog, compute_paths_digest
 from fewround.storage.checksums import Signature, get_signature
 from fewround.storage.deletion_vectors import describe_delta_vector
@@ -34,6 +36,7 @@ from fewround.storage.delta_schema import (
     apply_table_types,
     check_reader_features,
     create_simple_actions,
+    create_table_schema,
     get_physical_names,
     parse_partition_schema,
 )
@@ -51,7 +54,7 @@ _VERSION_NAME = re.compile(r"\d{20}\.json")
 
 
 class LiveFile(NamedTuple):
-    partitions: Partitions
+    partitions: Partitions  # by physical name, so that a renamed column changes no file's identity
     size: int
     deletion: Deletion | None = None  # its `uri` may be relative to the table
     stored_row_count: int | None = None
@@ -71,11 +74,18 @@ class DeltaLog:
     live_files: Mapping[str, LiveFile] = field(default_factory=dict)  # by relative path
     # The files that the log lists as removed, with their values if a version still has them.
     removed_files: Mapping[str, RemovedFile | None] = field(default_factory=dict)
+    deletions: Mapping[str, Sequence[Deletion]] = field(default_factory=dict)  # all, oldest first
+    # Each column mapping of the versions, ending with the latest. None stands for none.
+    mappings: Sequence[TableMetadata | None] = (None,)
     column_names: frozenset[str] = frozenset()  # in lowercase, since Delta ignores their case
     decimal_partitions: tuple[tuple[str, str], ...] = ()  # as in `Inventory`
     problem: str = ""
     is_unsupported: bool = False  # `problem` names a feature, so a later copy does not remove it
     signatures: frozenset[Signature] | None = None  # None if the next scan must read the log again
+
+    @property
+    def mapping(self) -> TableMetadata | None:
+        return self.mappings[-1]
 
     def has_path(self, path: str) -> bool:
         return path in self.live_files or path in self.removed_files
@@ -108,12 +118,22 @@ class DeltaLog:
         return apply_table_types(schema, table_schema, metadata or None, hidden_names)
 
 
+def compute_view_key(deletion: Deletion | None, mapping: TableMetadata | None) -> str:
+    """Return a name for a version of any file's block, or "" if that is the file itself."""
+    parts = deletion, mapping and _compute_mapping_digest(mapping)
+    return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(parts)) if any(parts) else ""
+
+
+@lru_cache(64)
+def _compute_mapping_digest(metadata: TableMetadata) -> str:
+    return create_table_schema("", metadata).compute_key()
+
+
 def read_delta_log(
     directory: Path,
     previous: DeltaLog | None = None,
     on_progress: Callable[[], None] = lambda: None,
     version: int | None = None,
-    accepts_views: bool = False,
 ) -> DeltaLog | None:
     """Return None unless `directory` is a Delta table, and `previous` if its log is unchanged.
 
@@ -132,10 +152,6 @@ def read_delta_log(
         _check_version_sizes(sizes)
         with _open_table(directory, sizes, statuses.keys()) as opened:
             log = _read_version(directory / LOG_DIRECTORY, sizes, opened, on_progress)
-        if not accepts_views and log.metadata.mapping_mode != "none":
-            raise UnsupportedFeatureError("column mapping (delta.columnMapping.mode)")
-        if not accepts_views and any(file.deletion for file in log.live_files.values()):
-            raise UnsupportedFeatureError("deletion vectors", "Commit it as a shared location")
         if log.table and version not in (None, log.table.version):
             raise ValueError(f"it ends at version {log.table.version}")
         return replace(log, signatures=None if is_recent else signatures)
@@ -262,11 +278,11 @@ def _read_version(
 ) -> DeltaLog:
     table, version, metadata, has_physical_names = opened
     actions = pa.table(table.get_add_actions())
-    names = sorted(metadata.partition_columns)
+    physical_names = get_physical_names(metadata)
+    names = sorted(physical_names[name] for name in metadata.partition_columns)
     values = actions["partition"].to_pylist() if names and actions else [{}] * len(actions)
-    if has_physical_names:
-        physical_names = get_physical_names(metadata)
-        values = [{name: row[physical_names[name]] for name in names} for row in values]
+    if metadata.mapping_mode != "none" and not has_physical_names:
+        values = [{physical_names[name]: value for name, value in row.items()} for row in values]
     items = (item for row in values for item in row.items())
     decimals = {(name, f"{value:f}") for name, value in items if isinstance(value, Decimal)}
     columns = (
@@ -288,22 +304,58 @@ def _read_version(
     history = read_history(log_directory, sizes, version, on_progress)
     changes = sorted(history.changed_versions.items())
     fields = json.loads(metadata.schema_string)["fields"]
+    mappings = _list_mappings([metadata, *history.all_metadata])
     log = DeltaLog(
         TableLog(
             table_id=str(table.metadata().id),
             version=version,
             checksums=tuple(reversed(history.checksums)),
-            paths_digest=compute_paths_digest(live_files),
+            paths_digest=compute_paths_digest(
+                chain(live_files, _describe_views(live_files, mappings[-1]))
+            ),
             last_change=changes[-1] if changes else None,
             origin_checksum=changes[0][1] if changes and history.is_complete else 0,
             restore_version=history.restore_version,
+            has_views=bool(any(mappings) or history.deletion_vectors)
+            or any(file.deletion for file in live_files.values()),
         ),
         metadata,
         live_files,
+        deletions={
+            posixpath.normpath(unquote(uri)): list(map(describe_delta_vector, reversed(vectors)))
+            for uri, vectors in history.deletion_vectors.items()
+        },
+        mappings=mappings,
         column_names=frozenset(item["name"].lower() for item in fields),
         decimal_partitions=tuple(sorted(decimals)),
     )
     return _apply_history(log, history)
+
+
+def _describe_views(
+    live_files: Mapping[str, LiveFile], mapping: TableMetadata | None
+) -> Iterator[str]:
+    """Yield what changes the blocks of a version without changing its paths."""
+    if mapping and live_files:
+        yield f"\0{compute_view_key(None, mapping)}"
+    for path, file in live_files.items():
+        if file.deletion:
+            yield f"{path}\0{compute_view_key(file.deletion, None)}"
+
+
+def _list_mappings(history: Iterable[TableMetadata]) -> list[TableMetadata | None]:
+    """Return `DeltaLog.mappings` of `history`, the latest first. Omit one that a later extends."""
+    mappings: list[TableMetadata | None] = []
+    later_columns: list[set[TableColumn]] = []
+    for metadata in history:
+        if metadata.mapping_mode == "none":
+            mappings += [] if None in mappings else [None]
+            continue
+        columns = set(create_table_schema("", metadata).columns)
+        if not any(columns <= later for later in later_columns):
+            mappings.append(metadata)
+            later_columns.append(columns)
+    return mappings[::-1]
 
 
 def _apply_history(log: DeltaLog, history: History) -> DeltaLog:
@@ -317,10 +369,7 @@ def _apply_history(log: DeltaLog, history: History) -> DeltaLog:
             history.partition_values.get(uri, {}),
             history.metadata.get(uri, log.metadata),
         )
-        file_types, physical_names = _get_partition_types(metadata), get_physical_names(metadata)
-        if metadata.mapping_mode != "none":
-            names = {physical_name: name for name, physical_name in physical_names.items()}
-            texts = {names.get(key, key): text for key, text in texts.items()}
+        file_types = _get_partition_types(metadata)
         values = _parse_values(texts.items(), file_types)
         if is_live != (path in log.live_files) or (
             is_live and not set(values) <= set(log.live_files[path].partitions)
@@ -352,7 +401,9 @@ def _apply_history(log: DeltaLog, history: History) -> DeltaLog:
 
 @lru_cache(64)
 def _get_partition_types(metadata: TableMetadata) -> Mapping[str, pa.DataType]:
-    return {item.name: item.type for item in parse_partition_schema(metadata)}
+    """Return the types by physical name."""
+    names = get_physical_names(metadata)
+    return {names[item.name]: item.type for item in parse_partition_schema(metadata)}
 
 
 def _parse_values(

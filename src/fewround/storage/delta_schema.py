@@ -14,6 +14,7 @@ from fewround.columns.spark_types import parse_spark_types
 from fewround.protocol.schema import ColumnDefinition, decode_schema, encode_schema
 from fewround.protocol.sources import TableColumn, TableSchema
 from fewround.storage.delta_history import TableMetadata
+from fewround.storage.partitions import Partitions
 
 # With these reader features, a live file's usable columns still have the values that it stores.
 _SUPPORTED_FEATURES = {
@@ -59,6 +60,15 @@ def get_physical_names(metadata: TableMetadata) -> Mapping[str, str]:
         field["name"]: _get_mapping_value(field, "physicalName") if is_mapped else field["name"]
         for field in json.loads(metadata.schema_string)["fields"]
     }
+
+
+def get_logical_partitions(partitions: Partitions, metadata: TableMetadata) -> Partitions:
+    """Return `partitions`, which have physical names, with those of the table's columns."""
+    if metadata.mapping_mode == "none":
+        return partitions
+    physical_names, values = get_physical_names(metadata), dict(partitions)
+    names = sorted(metadata.partition_columns)
+    return tuple((x, values[physical_names[x]]) for x in names if physical_names[x] in values)
 
 
 @lru_cache(64)

@@ -41,6 +41,12 @@ def read_file_partitions(file: Path, dataset_directory: Path | None = None) -> P
     log, path = read_delta_log(root), decode_path(file.relative_to(root).as_posix())
     if log and log.problem:
         raise ValueError(f"{root}: {log.problem}")
+    if log and (log.mapping or (path in log.live_files and log.live_files[path].deletion)):
+        feature = "column mapping" if log.mapping else "a deletion vector"
+        raise ValueError(
+            f"it is a Delta file with {feature}, so its own rows are not those of its table. "
+            "Export the table's rows"
+        )
     partitions = log.get_partitions(path) if log else parse_partitions(path)
     with suppress(OSError, pa.ArrowException):  # whatever reads the file reports its footer
         if file.is_file() and (label := decode_piece_label(pq.read_metadata(decode_path(file)))):

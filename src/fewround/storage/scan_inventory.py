@@ -1,11 +1,13 @@
 """The inventory that a worker reports, from the records of a scan."""
 
 from collections.abc import Mapping
+from pathlib import Path
 
 from msgspec.structs import replace
 
 from fewround.protocol.datasets import (
     UNCONVERTED_PREFIX,
+    VIEW_PREFIX,
     FileEntry,
     FileProblem,
     Inventory,
@@ -15,6 +17,7 @@ from fewround.protocol.file_table import find_file
 from fewround.protocol.tables import TableLog
 from fewround.storage.checksums import Signature
 from fewround.storage.delta_log import DeltaLog
+from fewround.storage.delta_views import find_version_block
 from fewround.storage.directories import Listing, count_unlisted_files
 from fewround.storage.scan_records import ScanRecord, apply_log
 
@@ -33,13 +36,31 @@ def create_inventory(
     entries, problems = [], list(listing.problems)
     for path, record in records.items():
         is_live, is_removed = _get_liveness(path, record, listing, log)
-        file, problem = record.file, record.problem
+        file, problem = record.get_live_block(), record.view_problem or record.problem
         if file and log and is_live and file.size != (size := log.live_files[path].size):
             problem = f"It has {file.size:,} bytes, but the Delta log lists {size:,}. Restore it."
             file = None
+        if record.views and record.file:
+            others = {
+                x.block_id: x for x in record.list_blocks() if x is not record.unconverted_file
+            }
+            others.pop(file.block_id if file else "", None)
+            entries += [
+                FileEntry(
+                    VIEW_PREFIX + "./" * n + path,
+                    key,
+                    x.stop,
+                    None,
+                    schema_indices[x.schema],
+                    False,
+                    True,
+                )
+                for n, (key, x) in enumerate(others.items())
+            ]
         if file is None:
             if is_live is not False:
-                problems.append(FileProblem(path, problem, record.signature is not None))
+                is_invalid = record.signature is not None and not record.view_problem
+                problems.append(FileProblem(path, problem, is_invalid))
             continue
         row_count, index = file.stop - file.start, schema_indices[file.schema]
         entries.append(
@@ -77,7 +98,7 @@ def create_inventory(
 
 
 def list_version_files(
-    log: DeltaLog, inventory: Inventory, records: Mapping[str, ScanRecord]
+    log: DeltaLog, inventory: Inventory, records: Mapping[str, ScanRecord], directory: Path
 ) -> TableFiles:
     """Return the entries of `inventory` that are live in `log`, which has an earlier version.
 
@@ -86,10 +107,13 @@ def list_version_files(
     if log.table is None:
         return TableFiles(None, problems=(FileProblem(".", log.problem),))
     files, problems = [], []
+    live_paths = {entry.path for entry in inventory.files if not entry.is_removed}
     for path, live_file in sorted(log.live_files.items()):
-        entry, record = find_file(inventory.files, path), records.get(path, ScanRecord(None))
+        record = records.get(path, ScanRecord(None))
         file = record.file
-        if not (entry and file and (file.partitions, file.size) == live_file[:2]):
+        is_same = file and (file.partitions, file.size) == live_file[:2]
+        block = find_version_block(record, directory, log) if is_same else None
+        if not (block and (record.views or find_file(inventory.files, path))):
             message = (
                 f"Version {log.table.version} lists it, but it is absent or differs. Finish the "
                 "table's copy, or state a version whose files VACUUM has not deleted."
@@ -97,7 +121,8 @@ def list_version_files(
         elif inventory.table_log is None and apply_log(record, path, log).file != file:
             message = "It lacks the table's types while the latest version cannot be read."
         else:
-            files.append(replace(entry, is_live=True))
+            index, is_removed = inventory.schemas.index(block.schema), path not in live_paths
+            files.append(FileEntry(path, block.block_id, block.stop, None, index, True, is_removed))
             continue
         problems.append(FileProblem(path, message))
     files += [
@@ -105,13 +130,14 @@ def list_version_files(
         for entry in (inventory.files if inventory.table_log else ())
         if entry.is_live is False and not entry.is_removed and entry.path not in log.live_files
     ]
+    files += [entry for entry in inventory.files if entry.path.startswith(VIEW_PREFIX)]
     files.sort(key=lambda entry: entry.path)
     return TableFiles(_describe_table(log, records), tuple(files), tuple(problems))
 
 
 def _describe_table(log: DeltaLog, records: Mapping[str, ScanRecord]) -> TableLog | None:
     """Return `log.table` with the columns that only its live files have."""
-    files = (record.file for path in log.live_files if (record := records.get(path)))
+    files = (record.get_live_block() for path in log.live_files if (record := records.get(path)))
     name_lists = {file.column_names for file in files if file}
     names = {name for names in name_lists for name in names if name.lower() not in log.column_names}
     return log.table and replace(log.table, dropped_columns=tuple(sorted(names)))

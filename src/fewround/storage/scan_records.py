@@ -17,7 +17,7 @@ from fewround.storage.directories import describe_read_error
 from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
 
-RECORD_FORMAT = "records 18"  # must change with `ScanRecord` and `BlockFile`
+RECORD_FORMAT = "records 19"  # must change with `ScanRecord` and `BlockFile`
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
 
 
@@ -32,9 +32,17 @@ class ScanRecord(Struct, frozen=True, array_like=True, gc=False):
     hidden_names: tuple[str, ...] = ()  # see `DeltaLog.list_hidden_names`
     # Its block before a conversion to Delta, if the log spells a partition value differently.
     unconverted_file: BlockFile | None = None
+    views: tuple[tuple[str, BlockFile], ...] = ()  # by key, oldest first; see `delta_views`
+    live_view: str = ""  # the key of the latest version's block, unless that is `file`
+    view_problem: str = ""  # why `views` lacks that key
+
+    def get_live_block(self) -> BlockFile | None:
+        """Return the block that the path stands for in the latest version."""
+        return dict(self.views).get(self.live_view) if self.file and self.live_view else self.file
 
     def list_blocks(self) -> list[BlockFile]:
-        return list(filter(None, (self.file, self.unconverted_file))) if self.file else []
+        files = self.file, self.unconverted_file, *[view for _, view in self.views]
+        return list(filter(None, files)) if self.file else []
 
 
 def create_records(

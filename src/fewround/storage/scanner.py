@@ -14,6 +14,7 @@ from fewround.protocol.datasets import Inventory, TableFiles
 from fewround.protocol.schema import DatasetName
 from fewround.storage.checksums import Signature
 from fewround.storage.delta_log import DeltaLog, read_delta_log
+from fewround.storage.delta_views import apply_views
 from fewround.storage.directories import Listing, list_files
 from fewround.storage.hidden_files import add_hidden_files
 from fewround.storage.records import BlockFile
@@ -88,6 +89,12 @@ class Scanner:
             records |= create_records(directory, listing.files, log, previous, state.record_step)
             for path in records if is_log_changed else listing.files:
                 records[path] = apply_log(records[path], path, log) if log else records[path]
+            # A deletion vector may arrive after its log.
+            for path in (
+                (records if is_log_changed or state.is_outdated else listing.files) if log else ()
+            ):
+                assert log
+                records[path] = apply_views(records[path], previous.get(path), directory, log)
             if state.decoding_problems:
                 _apply_decoding_problems(records, state.decoding_problems)
             if records and records != previous:
@@ -95,7 +102,7 @@ class Scanner:
             inventory = create_inventory(records, listing, log, state.inventory.schemas)
             state.listing, state.log = others, log
             state.set_records(records)
-            state.is_outdated = False
+            state.is_outdated = bool(log) and any(x.view_problem for x in records.values())
             if inventory != state.inventory:
                 state.inventory = inventory
                 self.generation += 1
@@ -107,7 +114,9 @@ class Scanner:
         log = read_delta_log(self.data_directory / dataset, None, state.record_step, version)
         log = log or DeltaLog(problem="It has no Delta log.")
         with state.lock:
-            return list_version_files(log, state.inventory, state.records)
+            return list_version_files(
+                log, state.inventory, state.records, self.data_directory / dataset
+            )
 
     def get_step_count(self, dataset: str) -> int:
         """Return a number that changes whenever a scan examines a path or hashes more bytes."""
@@ -132,7 +141,7 @@ class Scanner:
             for entry in state.inventory.files
             if entry.is_live is not False
         )
-        return [record.file for record in records if record and record.file]
+        return [file for record in records if record and (file := record.get_live_block())]
 
     def invalidate_file(self, dataset: str, file: BlockFile, problem: str | None = None) -> None:
         """Have the next scan hash `file` again, and report `problem` if its bytes are the same."""
@@ -178,7 +187,9 @@ def scan_directory(directory: Path) -> Inventory:
             path: apply_log(replace(record, unconverted_file=None), path, log)
             for path, record in records.items()
         }
-    return create_inventory(records, listing, log)
+        records = {path: apply_views(x, None, directory, log) for path, x in records.items()}
+    inventory = create_inventory(records, listing, log)
+    return replace(inventory, files=[x for x in inventory.files if x.is_live is not False])
 
 
 def _is_dataset_name(name: str) -> bool:

@@ -47,7 +47,7 @@ def select_columns(
     definitions, values = decode_schema(file.schema), dict(partitions)
     stored_names, constants, selected = dict[str, str](), dict[str, str | None](), {}
     for column in schema.columns:
-        name, stored_name = column.name, _find_stored_name(column, schema, file, field_ids)
+        name, stored_name = column.name, find_stored_name(column, schema, file, field_ids)
         if stored_name is not None and not (schema.format == "delta" and name in values):
             stored_names[name] = stored_name
             definition = definitions.get(stored_name)
@@ -140,7 +140,7 @@ class ViewDecoder:
         return self._kept[1]
 
 
-def _find_stored_name(
+def find_stored_name(
     column: TableColumn, schema: TableSchema, file: BlockFile, field_ids: Mapping[int, str]
 ) -> str | None:
     if field_ids and column.field_id is not None:
