@@ -37,6 +37,18 @@ def test_hints_decide_between_a_predictor_and_a_response():
     assert build_segment(batches, hints).roles == {"claims": "key"}
 
 
+def test_a_rare_flag_is_a_key_and_a_capped_discount_is_no_exposure():
+    draws = np.random.default_rng(0).random(ROW_COUNT)
+    columns = {
+        "is_imported": draws < 0.03,
+        "theft_count": (draws < 0.03).astype(int),
+        "discount": np.minimum(np.round(draws * 2, 1), 0.6),
+        "earned": np.minimum(np.ceil(draws * 200), 31) / 365,
+    }
+    roles = build_segment(create_batches(create_table(0, **columns), "block")).roles
+    assert [roles[name] for name in columns] == ["key", "sparse", "key", "entry"]
+
+
 @pytest.mark.parametrize("first_row_count", [100, ROW_COUNT])
 @pytest.mark.parametrize(
     "change",

@@ -3,7 +3,7 @@
 import numpy as np
 
 from fewround.protocol.rows import Column
-from fewround.segments import entries, histories, merging, packing, reader, records, staging
+from fewround.segments import entries, histories, merging, packing, reader, records, sparse, staging
 from fewround.segments.codes import Codes, DictionaryCoder
 from fewround.segments.scratch import Scratch
 
@@ -37,6 +37,7 @@ def compile_packing() -> None:
             codes.append(Codes(indices, words + 1, 1))
             entries.count_codes(indices, 2)
             packing.has_other_value(words, indices, indices)
+        sparse.list_other_rows(indices, 0, words.copy())
         layout.allocate_bits({"": codes})
         records.TileEncoder(layout, {"": codes}).encode_rows(0, 1, tile)
         layout.extract_codes(dict(enumerate(tile)), "", 0, indices)

@@ -49,6 +49,7 @@ class RecordFlow:
         self._peak_table_size = 0
         self._staging = Staging(scratch)
         self._recallable_count = 0  # the last records of `_staging`, which are the last rows
+        self._recalled_bytes = 0  # the most at once; the planes keep their pages
         self._packed_count = 0
         self._period_start = self._previous_period_start = 0  # rows
 
@@ -110,7 +111,7 @@ class RecordFlow:
         """Return the size at which parts fit in the memory that is left, and are about equal."""
         table_bytes = self._peak_table_size * (4 * self._layout.word_count + _LOOKUP_BYTES)
         plane_count = max(len(self._staging.planes), len(self.tile) - HISTORY_WORD_COUNT) + 2
-        size = (self._memory_bytes - table_bytes) // (4 * plane_count)
+        size = max(self._memory_bytes - table_bytes, self._recalled_bytes) // (4 * plane_count)
         size = min(max(size, TILE_ROW_COUNT), MAXIMUM_PART_SIZE - TILE_ROW_COUNT)
         if (remaining_count := self._expected_row_count - self._packed_count) > size:
             return -(-remaining_count // -(-remaining_count // size))
@@ -129,6 +130,7 @@ class RecordFlow:
             staging.read_records(start, start + size, tile)
             table.append_rows(tile, size, stop - start + logged_count)
         staging.record_count -= count
+        self._recalled_bytes = max(self._recalled_bytes, 4 * len(staging.planes) * count)
 
     def _make_room(self) -> None:
         table, log = self._table, self._table.log

@@ -2,14 +2,17 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 from msgspec import Raw
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from fewround.columns.construction import create_null_column
-from fewround.columns.operations import get_entries, mark_other_rows, select_rows
+from fewround.columns.operations import expand_entries, get_entries, select_rows
 from fewround.columns.row_loops import find_true_indices, view_bits
+from fewround.jit import define_kernel
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.messages import count_rows
 from fewround.protocol.rows import Batch, Column
@@ -23,8 +26,10 @@ from fewround.segments.format import (
     SparseChunk,
     SparseColumn,
 )
+from fewround.segments.records import Words
 
 _CHUNK_ROW_COUNT = 2**20
+_LINE_WORD_COUNT = 8
 
 
 def extract_sparse_rows(
@@ -32,16 +37,17 @@ def extract_sparse_rows(
 ) -> SparseChunk | None:
     """The first row of `batch` is row `first_offset` of `first_source`."""
     nonzero_rows, is_any = {}, np.zeros(batch.row_count, np.bool_)
+    positions = np.empty(batch.row_count + 1, np.uint32)
     for name, role in roles.items():
-        if role in SPARSE_ROLES and len(rows := _find_nonzero_rows(batch.columns[name], role)):
-            nonzero_rows[name], is_any[rows] = rows, True
+        if role in SPARSE_ROLES and (count := _list_nonzero(batch.columns[name], role, positions)):
+            nonzero_rows[name] = rows = positions[:count].copy()
+            is_any[rows] = True
     if not nonzero_rows:
         return None
     rows = find_true_indices(is_any)
     starts = np.cumsum([0, *(stop - start for _, start, stop in batch.list_ranges())])
     sources = np.searchsorted(starts, rows, "right") - 1
     starts[0] = -first_offset
-    positions = np.empty(batch.row_count, np.uint32)
     positions[rows] = np.arange(len(rows))
     return SparseChunk(
         (first_source + sources).astype(np.uint32),
@@ -58,14 +64,51 @@ def extract_sparse_rows(
     )
 
 
-def _find_nonzero_rows(column: Column, role: Role) -> NDArray[np.uint32]:
+def _list_nonzero(column: Column, role: Role, rows: Words) -> int:
+    """Set the first of `rows` to those that the sparse table needs, and return their number."""
     if role == "sparse_null":
-        is_nonzero = np.ones(len(column.values), np.bool_)
-        return find_true_indices(is_nonzero if column.nulls is None else ~column.nulls)
-    # The bits distinguish -0.0.
-    bits = {"values" if column.dictionary is None else "dictionary": view_bits(get_entries(column))}
-    is_nonzero = mark_other_rows(replace(column, **bits), 0)  # type: ignore[arg-type]
-    return find_true_indices(is_nonzero if column.nulls is None else is_nonzero | column.nulls)
+        nulls = np.zeros(len(column.values), np.bool_) if column.nulls is None else column.nulls
+        return list_other_rows(nulls, 1, rows)
+    bits = view_bits(get_entries(column))  # they distinguish -0.0
+    zero_codes = [0] if column.dictionary is None else np.flatnonzero(bits == 0).tolist()
+    if column.nulls is None and len(zero_codes) == 1:
+        return list_other_rows(column.values, zero_codes[0], rows)
+    is_nonzero = expand_entries(column, bits != 0)
+    return list_other_rows(
+        is_nonzero if column.nulls is None else is_nonzero | column.nulls, 0, rows
+    )
+
+
+def list_other_rows(values: NDArray[Any], bits: int, rows: Words) -> int:
+    """Set the first of `rows` to the indices of the `values` without these `bits`."""
+    unsigned = view_bits(values)
+    word_count = len(values) * values.itemsize // 8
+    words = unsigned[: word_count * 8 // values.itemsize].view(np.uint64)
+    pattern = np.uint64(bits * ((2**64 - 1) // (2 ** (8 * values.itemsize) - 1)))
+    return _list_other_rows(unsigned, words, pattern, rows)
+
+
+@define_kernel
+def _list_other_rows(values: NDArray[Any], words: NDArray[Any], pattern: Any, rows: Words) -> int:
+    """`words` are the bytes of `values`. A cache line of `pattern` is skipped at once."""
+    word_size, count = 8 // values.itemsize, np.uintp(0)
+    value = pattern >> np.uint64(64 - 8 * values.itemsize)
+    line_count = len(words) // _LINE_WORD_COUNT
+    for line in range(line_count):
+        mask = np.uint8(0)
+        for word in range(_LINE_WORD_COUNT):
+            is_other = words[np.uintp(line * _LINE_WORD_COUNT + word)] != pattern
+            mask = np.uint8(mask | is_other << word)
+        while mask:
+            first_row = (line * _LINE_WORD_COUNT + trailing_zeros(mask)) * word_size
+            for row in range(first_row, first_row + word_size):
+                rows[count] = row
+                count += np.uintp(values[np.uintp(row)] != value)
+            mask = np.uint8(mask & mask - 1)
+    for row in range(line_count * _LINE_WORD_COUNT * word_size, len(values)):
+        rows[count] = row
+        count += np.uintp(values[row] != value)
+    return int(count)
 
 
 def _select_sources(chunk: SparseChunk, source_indices: NDArray[np.int64]) -> SparseChunk:
