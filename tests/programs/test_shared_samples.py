@@ -8,7 +8,7 @@ from fewround.kernels.selection import select_rows
 from fewround.passes.execution import run_request
 from fewround.passes.inference.clusters import ClusterRegistersRequest
 from fewround.passes.pilot.sample_sums import sum_subsample
-from fewround.passes.pilot.sampling import Sampler, Subsample
+from fewround.passes.pilot.sampling import Subsample
 from fewround.passes.pilot.settings import Settings
 from fewround.passes.row_cache import RowCache
 from fewround.passes.shared_cache import SharedCache
@@ -89,14 +89,6 @@ def test_new_formula_on_sampled_inputs_reads_no_column(frame, fields):
         assert not load_sample(frame, shared, formula, fields)[1]
 
 
-def test_joined_sample_is_found_without_visiting_a_batch(frame, monkeypatch):
-    shared, formula = SharedCache(), "y ~ C(b, Treatment(reference=2)) + C(a)"
-    expected = load_sample(frame, None, formula, {})[0]
-    load_sample(frame, shared, FORMULA, {})
-    monkeypatch.delattr(Sampler, "add_batch")
-    assert load_sample(frame, shared, formula, {})[0] == expected
-
-
 def test_sums_of_trailing_events_equal_those_of_shuffled_rows(frame):
     design = bind_tables(FORMULA, frame, weights="x").design
     source = create_source(frame, "block", batch_row_count=20_000)
@@ -108,15 +100,6 @@ def test_sums_of_trailing_events_equal_those_of_shuffled_rows(frame):
         shuffled = Subsample(select_rows(batch, order), intervals[order], segments[order])
         actual, expected = (pack_result(sum_subsample(design, x, 0)) for x in (subsample, shuffled))
         np.testing.assert_allclose(actual.sums, expected.sums, rtol=1e-10, atol=1e-8)
-
-
-def test_joined_samples_evict_no_entry_of_a_batch(frame):
-    shared = SharedCache()
-    load_sample(frame, shared, FORMULA, {})
-    shared.capacity = shared.used_size + shared.joined.used_size
-    for row_count in (20_000, 40_000, 60_000, ROW_COUNT):
-        assert not load_sample(frame, shared, FORMULA, {}, row_count)[1]
-        assert shared.used_size + shared.joined.used_size <= shared.capacity
 
 
 def load_registers(frame, shared, formula, fields, row_count=ROW_COUNT, is_recomputation=False):

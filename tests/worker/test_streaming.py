@@ -1,4 +1,4 @@
-"""Fits of rows that exceed the column cache: stored statistics, stored samples and shared scans."""
+"""Fits of rows that exceed the column cache: from segments, or from shared scans of the files."""
 
 import asyncio
 import itertools
@@ -14,29 +14,27 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.passes.pilot.settings import Settings
-from fewround.passes.row_hashes import HashRequest
-from fewround.programs.binding.binding import bind_design
 from fewround.programs.execution import resume_program
 from fewround.programs.fit import fit_model
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.exchange import Exchange
-from fewround.protocol.hash_samples import HashSettings
 from fewround.protocol.messages import Task, TaskFailure, Token
 from fewround.protocol.results import convert_to_document
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from fewround.storage.decoder import FileDecoder
-from fewround.storage.disk_cache import DiskCache
 from fewround.storage.reader import BlockReader
 from fewround.worker.priority import CoreQueue, ScanProgress
 from fewround.worker.runner import TaskRunner
-from tests.support.blocks import DATASET, DataDirectory
+from tests.support.blocks import DATASET
 from tests.support.designs import bind_tables
 from tests.support.oracle import fit_dense
 from tests.support.portfolios import check_against_oracle
+from tests.support.segment_workers import SegmentWorker
 from tests.support.stores import run_in_event_loop
 
 FORMULA = "y ~ C(a) + x"
+NO_CACHES = {"cache_bytes": 0, "disk_cache_bytes": 0}
 SPARSE = Settings(sampling_interval=40, minimum_sample_row_count=1)
 ROW_COUNT, FILE_COUNT = 600_000, 6
 
@@ -51,15 +49,14 @@ def create_claims(row_count=ROW_COUNT, seed=0):
 
 
 class Site:
-    """A worker without a column cache."""
+    """A worker whose column cache keeps nothing between two exchanges."""
 
-    def __init__(self, directory, monkeypatch, frame, file_count=FILE_COUNT, quota_bytes=2**28):
-        self.data, self.cache_directory = DataDirectory(directory, 0), directory / "cache"
-        self._quota_bytes, self._job_ids = quota_bytes, map(str, itertools.count())
+    def __init__(self, directory, monkeypatch, frame, file_count=FILE_COUNT, **settings):
+        self.worker = SegmentWorker(directory, monkeypatch, **settings)
+        self.data, self._job_ids = self.worker.data, map(str, itertools.count())
         for index, rows in enumerate(np.array_split(np.arange(len(frame)), file_count)):
             self.data.write_file(f"{index:02}", frame.iloc[rows].to_dict("series"))
         self.commit_files()
-        self.restart_worker()
         self.decoded_row_counts = Counter()  # by column
         decode_column = FileDecoder.decode_column
 
@@ -75,16 +72,8 @@ class Site:
         self.snapshot = Snapshot(DATASET, "1", blocks)
         self.ranges = tuple((x.block_id, 0, x.row_count) for _, x in entries)
 
-    def restart_worker(self):
-        disk_cache = DiskCache(self.cache_directory, self._quota_bytes)
-        self.runner = TaskRunner(BlockReader(self.data.scanner, 0, disk_cache=disk_cache))
-
-    async def hash_rows(self, snapshot_row_count):
-        settings = HashSettings(0, (), {})
-        request = Raw(encode_value(HashRequest(settings, 2**50, (), True, snapshot_row_count)))
-        token = Token(1, "commit", 0, "")
-        task = Task(token, 0, (0, 0), DATASET, self.ranges, request, is_streaming=True)
-        assert not (await self.runner.run_task(task)).aggregate.errors
+    async def pack_rows(self):
+        await self.worker.commit_rows(self.ranges)
 
     async def run_program(self, program):
         """Return the result, and each exchange's name with the rows that it decoded by column."""
@@ -93,13 +82,13 @@ class Site:
         while True:
             step = resume_program(program, aggregates, self.snapshot)
             if not isinstance(step, Exchange):
+                self.worker.engine.retain_jobs(set())
                 return step, decodes
             token, request = Token(1, job_id, next(indices), ""), Raw(encode_value(step.request))
-            task = Task(
-                token, 0, (0, int(job_id)), DATASET, self.ranges, request, is_streaming=True
-            )
+            task = Task(token, 0, (0, int(job_id)), DATASET, self.ranges, request)
+            self.worker.reader.cache.retain_blocks(set())
             before = self.decoded_row_counts.copy()
-            reply = await self.runner.run_task(task)
+            reply = await self.worker.service.run_task(task)
             if isinstance(reply, TaskFailure):
                 return reply, decodes
             aggregates = [reply.aggregate]
@@ -121,51 +110,48 @@ def count_columns(names, row_count=ROW_COUNT):
 
 @pytest.mark.parametrize("order", ["shuffled", "sorted", "policy_months"])
 @run_in_event_loop
-async def test_only_the_first_fit_decodes_outside_its_one_round(tmp_path, monkeypatch, order):
+async def test_no_fit_decodes_after_a_commit_or_a_restart(tmp_path, monkeypatch, order):
     frame = create_claims()
     if order == "sorted":
         frame = frame.sort_values(["a", "x"])
     elif order == "policy_months":
         frame["x"] = frame.x.to_numpy()[::12].repeat(12)
-    site, once = Site(tmp_path, monkeypatch, frame), count_columns("axy")
+    site = Site(tmp_path, monkeypatch, frame)
+    await site.pack_rows()
     first, decodes = await site.fit_model()
     check_against_oracle(first, fit_dense(frame, FORMULA))
-    assert decodes == {"levels": once, "round": once}
-    site.restart_worker()
+    assert not decodes
+    await site.worker.restart_process()
     second, decodes = await site.fit_model()
-    assert decodes == {"round": once}
+    assert not decodes
     assert second["coefficients"] == first["coefficients"]
 
 
 @pytest.mark.parametrize(
-    ("formula", "fields", "decoded_names"),
+    ("formula", "fields"),
     [
-        (FORMULA, {}, ""),
-        ("y ~ C(a) + log(x + 1) + C(flag)", {"exposure": "z"}, ""),
-        ("y ~ C(a) + I(x * z)", {}, "xyz"),
-        ("x ~ C(a) + z", {"family": "gamma"}, ""),
-        ("x ~ C(a) + z", {"family": "gaussian"}, ""),
-        (FORMULA, {"weights": "z"}, "yz"),
-        (FORMULA, {"where": "z > 0.2"}, "axyzyz"),
-        (FORMULA, {"exposure": "1 - flag * (y == 0)"}, None),
-        ("I(y > 0) ~ C(a) + x", {"family": "binomial"}, "axy"),
-        ("flag ~ C(a) + x", {"family": "binomial"}, ""),
+        ("y ~ C(a) + log(x + 1) + C(kind)", {"exposure": "z"}),
+        ("y ~ C(a) + I(x * z)", {}),
+        ("x ~ C(a) + z", {"family": "gamma"}),
+        ("x ~ C(a) + z", {"family": "gaussian"}),
+        (FORMULA, {"weights": "z"}),
+        (FORMULA, {"where": "z > 0.2"}),
+        (FORMULA, {"exposure": "1 - kind * (y == 0)"}),
+        ("I(y > 0) ~ C(a) + x", {"family": "binomial"}),
+        ("flag ~ C(a) + x", {"family": "binomial"}),
     ],
 )
 @run_in_event_loop
-async def test_a_commit_spares_the_first_fit_a_decode(
-    tmp_path, monkeypatch, formula, fields, decoded_names
-):
-    frame = create_claims()
-    frame["flag"] = (np.random.default_rng(1).random(ROW_COUNT) < 0.03).astype(int)
-    site = Site(tmp_path / "stored", monkeypatch, frame)
-    await site.hash_rows(ROW_COUNT)
+async def test_fit_from_segments_equals_that_from_files(tmp_path, monkeypatch, formula, fields):
+    frame, generator = create_claims(), np.random.default_rng(1)
+    for name, share in (("flag", 0.03), ("kind", 0.4)):
+        frame[name] = (generator.random(ROW_COUNT) < share).astype(int)
+    site = Site(tmp_path / "packed", monkeypatch, frame)
+    await site.pack_rows()
     result, decodes = await site.fit_model(formula, **fields)
-    assert decodes.keys() <= {"levels", "round", "likelihood"}
-    if decoded_names is not None:
-        expected_counts = {name: ROW_COUNT * decoded_names.count(name) for name in decoded_names}
-        assert decodes.get("levels", {}) == expected_counts
-    plain_site = Site(tmp_path / "plain", monkeypatch, frame, quota_bytes=0)
+    # An exposure that reads the claims needs a segment in which they are keys.
+    assert decodes.keys() <= {"likelihood"} or "y" in fields["exposure"]
+    plain_site = Site(tmp_path / "plain", monkeypatch, frame, **NO_CACHES)
     expected, _ = await plain_site.fit_model(formula, **fields)
     assert result["design"]["factors"] == expected["design"]["factors"]
     for name in ("row_count", "observation_count", "log_likelihood", "deviance"):
@@ -176,7 +162,7 @@ async def test_a_commit_spares_the_first_fit_a_decode(
 
 @pytest.mark.parametrize("seed", range(4))
 @run_in_event_loop
-async def test_a_commit_stores_columns_of_any_type(tmp_path, monkeypatch, seed):
+async def test_a_commit_packs_columns_of_any_type(tmp_path, monkeypatch, seed):
     frame, generator = create_claims(40_000), np.random.default_rng(seed)
     site = Site(tmp_path, monkeypatch, frame, file_count=1)
     is_set = generator.random(len(frame)) < [0.01, 1][seed % 2]
@@ -190,17 +176,9 @@ async def test_a_commit_stores_columns_of_any_type(tmp_path, monkeypatch, seed):
     (site.data.directory / "00").unlink()
     site.data.write_file("region=A/00", {**frame[[*"axy"]].to_dict("series"), **columns})
     site.commit_files()
-    await site.hash_rows(len(frame))
-    assert len(list(site.cache_directory.iterdir())) == 3
+    await site.pack_rows()
     result, _ = await site.fit_model()
     check_against_oracle(result, fit_dense(frame, FORMULA))
-
-
-@run_in_event_loop
-async def test_the_commit_of_a_night_stores_nothing(tmp_path, monkeypatch):
-    site = Site(tmp_path, monkeypatch, create_claims(100_000), file_count=2)
-    await site.hash_rows(0)
-    assert not site.cache_directory.exists()
 
 
 @pytest.mark.parametrize(("name", "value"), [("x", None), ("x", np.inf), ("y", -1), ("a", None)])
@@ -209,29 +187,34 @@ async def test_the_statistics_of_a_commit_hide_no_error(tmp_path, monkeypatch, n
     frame = create_claims(100_000)
     frame.loc[60_007, name] = value
     site = Site(tmp_path, monkeypatch, frame, file_count=2)
-    await site.hash_rows(len(frame))
+    await site.pack_rows()
     with pytest.raises(RefusalError, match=rf"'{name}'.* 01 \(1 row\)"):
         await site.fit_model()
 
 
 @run_in_event_loop
-async def test_a_new_formula_or_file_reads_only_what_is_not_stored(tmp_path, monkeypatch):
+async def test_a_new_formula_or_file_reads_only_what_is_not_packed(tmp_path, monkeypatch):
     frame = create_claims()
     site = Site(tmp_path, monkeypatch, frame)
-    await site.fit_model()
-    assert list((await site.fit_model("y ~ x"))[1]) == ["round"]
-    _, decodes = await site.fit_model("y ~ C(a) + sqrt(x)")
-    assert decodes["levels"] == count_columns("xy")
-    assert list(decodes) == ["levels", "round"]
-    result, decodes = await site.fit_model("y ~ z")
-    check_against_oracle(result, fit_dense(frame, "y ~ z"))
-    assert list(decodes) == ["levels", "round"]
+    await site.pack_rows()
+    for formula in ("y ~ C(a) + sqrt(x)", "y ~ z"):
+        assert not (await site.fit_model(formula))[1]
     added = create_claims(50_000, seed=1).replace("other", "new")
     site.data.write_file("added", added.to_dict("series"))
     site.commit_files()
     result, decodes = await site.fit_model()
     check_against_oracle(result, fit_dense(pd.concat([frame, added]), FORMULA))
     assert decodes["levels"] == count_columns("axy", len(added))
+
+
+@run_in_event_loop
+async def test_rows_without_a_segment_keep_their_sample_in_memory(tmp_path, monkeypatch):
+    frame = create_claims()
+    site = Site(tmp_path, monkeypatch, frame, **NO_CACHES)
+    assert "summary" in (await site.fit_model())[1]
+    result, decodes = await site.fit_model()
+    check_against_oracle(result, fit_dense(frame, FORMULA))
+    assert "summary" not in decodes
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -244,25 +227,29 @@ async def test_damaged_entries_and_a_full_disk_cost_only_time(tmp_path, monkeypa
         ({"family": "gaussian"}, frame),
     ][seed % 3]
     file_count, quota_bytes = [(2, 2**28), (30, 2**28), (2, 2**16)][seed // 2]
-    site = Site(tmp_path, monkeypatch, frame, file_count, quota_bytes)
+    site = Site(tmp_path, monkeypatch, frame, file_count, disk_cache_bytes=quota_bytes)
     expected = fit_dense(rows, FORMULA, fields.get("family", "poisson"))
-    for index in range(4):
-        if index == 2:
-            await site.hash_rows(len(frame))
+    for _ in range(4):
+        await site.pack_rows()
         result, _ = await site.fit_model(**fields)
         check_against_oracle(result, expected)
-        paths = sorted(site.cache_directory.iterdir())
-        assert 0 < sum(path.stat().st_size for path in paths) <= quota_bytes
+        await site.worker.wait_for_idle_work()
+        paths = sorted(path for x in site.worker.list_segment_directories() for path in x.iterdir())
+        assert paths or quota_bytes < 2**20
+        assert sum(path.stat().st_size for path in paths) <= quota_bytes
         for path in generator.choice(paths, len(paths) // 2, replace=False):
             content = bytearray(path.read_bytes())
             content[generator.integers(len(content))] ^= 1
             path.write_bytes(content[: generator.choice([len(content), len(content) // 2])])
+        await site.worker.restart_process()
+        check_against_oracle((await site.fit_model(**fields))[0], expected)
 
 
 @run_in_event_loop
-async def test_stored_statistics_hide_no_invalid_or_changed_file(tmp_path, monkeypatch):
+async def test_segments_hide_no_invalid_or_changed_file(tmp_path, monkeypatch):
     frame = create_claims(100_000)
     site = Site(tmp_path, monkeypatch, frame, file_count=2)
+    await site.pack_rows()
     await site.fit_model()
     frame.loc[7, "x"] = None
     site.data.write_file("00", frame[:50_000].to_dict("series"))
@@ -277,29 +264,21 @@ async def test_stored_statistics_hide_no_invalid_or_changed_file(tmp_path, monke
 
 
 @run_in_event_loop
-async def test_a_binding_outside_a_fit_reads_the_rows(tmp_path, monkeypatch):
-    site = Site(tmp_path, monkeypatch, create_claims(100_000), file_count=2)
-    await site.fit_model()
-    _, decodes = await site.run_program(bind_design(ModelSpecification(formula=FORMULA)))
-    assert decodes["levels"] == count_columns("axy", 100_000)
-
-
-@run_in_event_loop
 async def test_concurrent_fits_share_their_decodes(tmp_path, monkeypatch):
     frame = create_claims()
     site = Site(tmp_path, monkeypatch, frame, file_count=15)
-    tasks = []
+    runner, tasks = TaskRunner(BlockReader(site.data.scanner, 0)), []
     for index, formula in enumerate([FORMULA, "y ~ x", "y ~ x + z"]):
         design = bind_tables(formula, frame).design
         request = SumsRequest(design, None, (Query(np.zeros(len(design.parameter_names))),))
         token, encoded = Token(1, str(index), 0, ""), Raw(encode_value(request))
         tasks.append(Task(token, 0, (0, index), DATASET, site.ranges, encoded, is_streaming=True))
-    together = await asyncio.gather(*map(site.runner.run_task, tasks))
+    together = await asyncio.gather(*map(runner.run_task, tasks))
     assert site.decoded_row_counts.keys() == set("axyz")
     # The first task may have decoded a file before the others arrived.
     assert max(site.decoded_row_counts.values()) <= ROW_COUNT * 17 // 15
     for task, reply in zip(tasks, together, strict=True):
-        alone = await site.runner.run_task(replace(task, is_streaming=False))
+        alone = await runner.run_task(replace(task, is_streaming=False))
         assert reply.aggregate.sums.tolist() == alone.aggregate.sums.tolist()
 
 

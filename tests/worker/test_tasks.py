@@ -5,9 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 from msgspec import Raw
-from msgspec.structs import asdict, replace
 
-from fewround.passes.binding.stored_levels import StoredLevelsRequest
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import ReleaseRequest, Task, Token
@@ -104,25 +102,3 @@ async def test_task_behind_another_job_reports_no_time(site):
     assert [reply.row_count for reply in await asyncio.gather(*calls)] == [
         FILE_COUNT * ROW_COUNT
     ] * 2
-
-
-@run_in_event_loop
-async def test_repeated_validation_reads_only_the_rows_and_inputs_that_are_new(site):
-    service, task = site.start_worker(), site.create_task()
-    expected = (await service.run_task(task)).aggregate
-
-    async def validate_rows(request, ranges):
-        site.reader.cache.retain_blocks(set())
-        content = Raw(encode_value(StoredLevelsRequest(**asdict(request))))
-        reply = await service.run_task(replace(task, request=content, ranges=ranges))
-        return reply.aggregate, len(site.reader.list_cached_blocks())
-
-    assert (await validate_rows(REQUEST, site.ranges[2:]))[1] == FILE_COUNT - 2
-    aggregate, read_count = await validate_rows(REQUEST, site.ranges)
-    assert read_count == 2
-    assert (aggregate.maxima, aggregate.labels) == (expected.maxima, expected.labels)
-    np.testing.assert_allclose(aggregate.sums, expected.sums, 1e-12)
-    assert (await validate_rows(create_levels_request("y ~ C(x)"), site.ranges))[1] == FILE_COUNT
-    assert (await validate_rows(REQUEST, site.ranges))[1] == 0
-    for _ in range(2):
-        assert (await validate_rows(create_levels_request("y ~ log(x)"), site.ranges))[0].errors

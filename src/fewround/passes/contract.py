@@ -27,7 +27,6 @@ from fewround.protocol.exchange import Request
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.rows import Batch, RowSource
 from fewround.segments.format import Segment, SegmentHints
-from fewround.storage.disk_cache import DiskCache
 
 Rows = TypeVar("Rows")
 
@@ -156,16 +155,9 @@ class ColumnRequest(BatchRequest[Result, Batch], frozen=True):
         """Return the request that a worker runs. `get_key` reads the key that workers share."""
         return self
 
-    def read_stored_result(self, source: RowSource, disk_cache: DiskCache) -> Aggregate | None:
-        """Return the result of rows that exceed the column cache, or None to read all batches."""
-        return None
-
     def read_cached_result(self, source: RowSource, cache: SharedCache) -> Aggregate | None:
-        """Like `read_stored_result`, for rows that fit in the column cache."""
+        """Return the result from what earlier jobs have left, or None to read all batches."""
         return None
-
-    def store_batch(self, batch: Batch, disk_cache: DiskCache) -> None:
-        """Save what later passes need of a batch of rows that exceed the column cache."""
 
 
 class DesignRequest(BatchRequest[Result, EncodedBatch], frozen=True):

@@ -106,10 +106,7 @@ def _read_segments(
 def _read_columns(
     request: ColumnRequest[Any], source: RowSource, cache: RowCache, merges_blocks: bool
 ) -> Aggregate:
-    disk_cache = cache.disk_cache if merges_blocks else None
-    if disk_cache and (stored := request.read_stored_result(source, disk_cache)):
-        return stored
-    shared = cache.shared if merges_blocks and not disk_cache else None
+    shared = cache.shared if merges_blocks else None
     if shared and (cached := request.read_cached_result(source, shared)):
         return cached
     result, names = request.create_result(), request.list_columns()
@@ -119,8 +116,6 @@ def _read_columns(
     with request.accumulate(result, source.row_count) as add_batch:
         for batch in cache.iterate_batches(source, names, merges_blocks):
             add_batch(batch)
-            if disk_cache:
-                request.store_batch(batch, disk_cache)
     aggregate = pack_result(result)
     if any(error.block_id.startswith(MERGED_ID_PREFIX) for error in aggregate.errors):
         return _read_columns(request, source, cache, False)  # so that each error names its file

@@ -15,7 +15,6 @@ from fewround.passes.binding.column_types import (
 from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.binding.quantiles import DistinctValuesRequest, WindowCountsRequest
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
-from fewround.passes.binding.stored_levels import StoredLevelsRequest
 from fewround.passes.binding.totals import LevelTotalsRequest, MomentsRequest
 from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.passes.inference.cluster_sketch import SketchRequest, TaskCountRequest
@@ -92,7 +91,6 @@ AnyRequest = (
     | SketchRequest
     | TaskCountRequest
     | StoredBindingRequest
-    | StoredLevelsRequest
     | StoredRoundRequest
     | SummaryRequest
     | SumsRequest

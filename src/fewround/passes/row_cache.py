@@ -16,21 +16,12 @@ from fewround.model.design.selection import restrict_column_types
 from fewround.passes.contract import split_rows
 from fewround.passes.pilot.drawn_rows import compute_seed
 from fewround.passes.pilot.sampling import Sample, Sampler, Sampling, WeightedBatch, join_samples
-from fewround.passes.pilot.stored_rows import HEAD_INTERVAL
-from fewround.passes.pilot.stored_sample import (
-    StoredPart,
-    add_stored_rows,
-    iterate_parts,
-    iterate_stored_rows,
-)
-from fewround.passes.pilot.tails import list_heavy_variables
 from fewround.passes.pilot.thinning import iterate_runs
 from fewround.passes.segment_sample import can_sample_segment, draw_segment_sample
 from fewround.passes.shared_cache import SharedCache, compute_key
 from fewround.passes.sparse_rows import RequiredRows
 from fewround.passes.stored_results import BlockSource
 from fewround.protocol.rows import Batch, ConditionMasks, RowSource
-from fewround.storage.disk_cache import DiskCache
 
 _MAXIMUM_ENCODED_BYTES = 128 * 2**20  # for the process
 _SMALL_BATCH_ROW_COUNT = 2**14  # fixed costs exceed the kernel's time for fewer rows
@@ -45,16 +36,10 @@ def get_encoding_key(design: Design) -> Hashable:
 
 
 class RowCache:
-    """`shared` requires that a batch's `block_id` identifies its content in every source.
+    """`shared` requires that a batch's `block_id` identifies its content in every source."""
 
-    `disk_cache` is for a `BlockSource` whose rows exceed the column cache.
-    """
-
-    def __init__(
-        self, shared: SharedCache | None = None, disk_cache: DiskCache | None = None
-    ) -> None:
+    def __init__(self, shared: SharedCache | None = None) -> None:
         self.shared = shared
-        self.disk_cache = disk_cache if disk_cache and disk_cache.is_enabled else None
         self.sample_key: Hashable = None
         self.sample: Sample | None = None
         self._segment_sample: tuple[Hashable, Sample] | None = None
@@ -65,7 +50,7 @@ class RowCache:
     def get_part_cache(self, part: RowSource) -> "RowCache":
         """Return the cache of `part`, which has the rows that `split_rows` found in no segment."""
         ranges = tuple(cast(BlockSource, part).ranges)
-        return self._part_caches.setdefault(ranges, RowCache(self.shared, self.disk_cache))
+        return self._part_caches.setdefault(ranges, RowCache(self.shared))
 
     def get_required_cache(self, rows: RequiredRows) -> "RowCache":
         return self._part_caches.setdefault(("required", rows.key), RowCache())
@@ -138,16 +123,8 @@ class RowCache:
         """`add_batch` receives every batch. A missing sample is drawn meanwhile."""
         key = get_encoding_key(design), sampling
         if self.sample is None or key != self.sample_key:
-            self.sample = None
-            if parts := self._find_stored_parts(source, design, sampling):
-                sampler = Sampler(design, sampling, source.row_count)
-                add_stored_rows(sampler, parts, design, sampling.pooled_row_count)
-                self.sample = sampler.create_sample()
-            else:
-                self.sample, add_batch = (
-                    self._draw_sample(source, design, sampling, add_batch),
-                    None,
-                )
+            self.sample = None  # two would not fit in memory
+            self.sample, add_batch = self._draw_sample(source, design, sampling, add_batch), None
             self.sample_key = key
         if add_batch:
             for _, batch in self.iterate_encoded_batches(source, design):
@@ -157,11 +134,9 @@ class RowCache:
     def iterate_thinned_rows(
         self, source: RowSource, design: Design, sampling: Sampling, share: float
     ) -> Iterator[WeightedBatch]:
-        if parts := self._find_stored_parts(source, design, sampling):
-            return iterate_stored_rows(parts, design, share)
         sample = self.load_sample(source, design, sampling)
         batches = self.iterate_encoded_batches(source, design)
-        return iterate_runs(design, batches, sample, share, self.shared or SharedCache(0))
+        return iterate_runs(batches, sample, share)
 
     def discard_sample(self) -> None:
         self.sample_key = self.sample = self._segment_sample = None
@@ -176,18 +151,6 @@ class RowCache:
                 encoded = encoder.encode_valid_batch(part, keeps_zero_rows)
                 if encoded.row_count:
                     yield part, encoded
-
-    def _find_stored_parts(
-        self, source: RowSource, design: Design, sampling: Sampling
-    ) -> Iterator[StoredPart] | None:
-        """Stored rows lack the extremes of heavy tails, and are too few for a dense sample.
-
-        They are also encoded whole, which a design with a row limit does not allow.
-        """
-        if self.disk_cache is None or list_heavy_variables(design) or compute_row_limit(design):
-            return None
-        is_sparse = Sampler(design, sampling, source.row_count).interval >= HEAD_INTERVAL
-        return iterate_parts(source, self.disk_cache) if is_sparse else None
 
     def _draw_sample(
         self,
@@ -206,10 +169,7 @@ class RowCache:
                 sampler.add_batch(encoded, seed)
             return sampler.create_sample()
         roles_key = compute_key(restrict_column_types(design.roles), compute_row_limit(design))
-        task_key = compute_key(roles_key, cast(BlockSource, source).ranges)
-        sampler = Sampler(design, sampling, source.row_count, shared, task_key)
-        if sample := sampler.find_sample():
-            return sample
+        sampler = Sampler(design, sampling, source.row_count, shared)
         encoder = Encoder(design, checks_values=False)
         parts = (batch.list_ranges() for batch in source.iterate_batches([], True))
         for ranges, next_ranges in pairwise(chain(parts, [[]])):

@@ -10,13 +10,12 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fewround.columns.definitions import PANDAS_INDEX_PREFIX
-from fewround.columns.hashing import examine_rows, is_model_input, mix_row_sums, sum_column_hashes
+from fewround.columns.hashing import examine_rows, mix_row_sums, sum_column_hashes
 from fewround.columns.logical_types import is_honoured
 from fewround.columns.operations import get_values
 from fewround.errors import RefusalError, suggest_match
 from fewround.model.design.column_types import convert_to_type
 from fewround.model.design.stored_types import ConversionError
-from fewround.passes.binding.stored_levels import save_committed_batch
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import DataError, RangeHashSamples
 from fewround.protocol.hash_samples import (
@@ -32,7 +31,6 @@ from fewround.protocol.hash_samples import (
 )
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.schema import ColumnTypes
-from fewround.storage.disk_cache import DiskCache
 
 _FILTER_MASK = 2**20 - 1
 _DAY_MICROSECONDS = 86_400 * 10**6
@@ -91,12 +89,6 @@ class HashRequest(ColumnRequest[HashResult], frozen=True):
             )
         else:
             result.samples += zip(batch.list_ranges(), samples, strict=True)
-
-    def store_batch(self, batch: Batch, disk_cache: DiskCache) -> None:
-        if self.snapshot_row_count and not self.settings.key_columns:
-            columns = {name: x for name, x in batch.columns.items() if is_model_input(x)}
-            batch = dataclasses.replace(batch, columns=columns)
-            save_committed_batch(batch, disk_cache, self.snapshot_row_count)
 
 
 def sample_row_hashes(

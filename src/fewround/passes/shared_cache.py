@@ -35,19 +35,6 @@ class SharedCache(LruCache[Hashable, Any]):
 
     def __init__(self, capacity_bytes: int = DEFAULT_CAPACITY_BYTES) -> None:
         super().__init__(capacity_bytes, _count_entry_bytes)
-        self.joined = LruCache[Hashable, Any](0, _count_entry_bytes)
-
-    def put_joined_values(self, *items: tuple[Hashable, Any]) -> None:
-        """Store copies of several entries, if all fit in free space or replace other such copies.
-
-        A copy is made again in milliseconds, whereas an evicted entry needs its rows.
-        """
-        self.joined.capacity = self.capacity - self.used_size
-        if sum(_count_entry_bytes(value) for _, value in items) > self.joined.capacity:
-            self.joined.clear_values()
-            return
-        for key, value in items:
-            self.joined.put_value(key, value)
 
 
 @dataclass(frozen=True, slots=True)

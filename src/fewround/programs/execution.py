@@ -1,6 +1,5 @@
 """What every runner of a program does, on a cluster or on a frame."""
 
-import dataclasses
 import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -11,7 +10,6 @@ from msgspec.structs import replace
 from fewround import __version__
 from fewround.errors import ReasonCode, RefusalError, abbreviate_names, describe_missing_column
 from fewround.passes.binding.column_types import ColumnTypesRequest
-from fewround.passes.binding.stored_levels import StoredLevelsRequest
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates, pack_result
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange, Program
@@ -39,9 +37,6 @@ def resume_program(
             and snapshot.schema is not None
         ):
             step = program.send(pack_result(step.request.create_stored_result(snapshot.schema)))
-        if isinstance(step.request, StoredLevelsRequest):
-            request = replace(step.request, snapshot_row_count=snapshot.row_count)
-            return dataclasses.replace(step, request=request)
         return step
     except StopIteration as stop:
         result: Result = stop.value

@@ -1,7 +1,7 @@
 """The program of a fit: levels, summary, pilot and rounds."""
 
 import math
-from typing import Any, cast
+from typing import Any
 
 import msgspec
 from msgspec import structs
@@ -13,7 +13,6 @@ from fewround.model.design.upgrade.rewriter import inherit_operators
 from fewround.model.design.wide_terms import has_wide_terms, split_design
 from fewround.model.families.families import get_family
 from fewround.model.formula.term_algebra import expand_formula
-from fewround.passes.binding.stored_levels import StoredLevelsRequest
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.binding.binding import BoundDesign, bind_design
 from fewround.programs.inference.coefficients import (
@@ -90,9 +89,7 @@ def fit_model(
     requests: list[Request[Any]] = []
 
     def run_binding_exchange(name: str, request: Request[Result]) -> Steps[Result]:
-        if name == "levels":  # workers may use stored statistics, which a recomputation must not
-            request = cast(Request[Result], StoredLevelsRequest(**structs.asdict(request)))
-        else:
+        if name != "levels":
             requests.append(request)
         return run_exchange(name, request)
 

@@ -210,7 +210,7 @@ class TaskRunner:
             task.borrowed_block_ids,
             task.new_block_ids,
         )
-        cache = RowCache(self._shared_cache, reader.disk_cache if task.is_streaming else None)
+        cache = RowCache(self._shared_cache)
         cache = self._row_caches[task.token.job_id].setdefault(ranges, cache)
         return asyncio.wrap_future(
             self._executor.submit(self._compute_aggregate, request, rows, cache)

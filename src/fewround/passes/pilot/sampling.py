@@ -6,7 +6,7 @@ The sample only selects the starting point of the rounds, so it never affects th
 import math
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from typing import Any, AnyStr, NamedTuple
+from typing import Any, AnyStr
 
 import numpy as np
 from msgspec import Struct
@@ -30,11 +30,10 @@ from fewround.passes.pilot.drawn_rows import (
 from fewround.passes.pilot.sampled_inputs import ROLE_NAMES, SampledInputs
 from fewround.passes.pilot.tails import find_tail_rows, list_tails
 from fewround.passes.segment_hints import create_design_hints
-from fewround.passes.shared_cache import BatchValues, CacheMissError, SharedCache, compute_key
+from fewround.passes.shared_cache import BatchValues, CacheMissError, SharedCache
 from fewround.protocol.aggregate import FloatArray, Result
 from fewround.protocol.rows import Column
 from fewround.segments.format import SegmentHints
-from fewround.segments.sampling import draw_indices
 
 MAXIMUM_SAMPLE_BYTES = 160 * 2**20
 # Events and the tails of many products can each add as many rows as are drawn, and the slices
@@ -130,7 +129,6 @@ def compute_whole_event_share(sampling: Sampling) -> float:
 class _Part:
     """Drawn rows of one batch."""
 
-    key: tuple[str, Hashable]  # the batch's seed, and the draw's key
     rows: DrawnRows
     segments: RowIndices
     arrays: dict[bytes, NDArray[Any]]  # by input
@@ -139,20 +137,10 @@ class _Part:
 _JoinedArrays = tuple[NDArray[Any], ...]  # the values in each subsample
 
 
-class _JoinedRows(NamedTuple):
-    """The drawn rows of all batches."""
-
-    key: bytes  # of the joined values of each input
-    row_count: int  # of `Sample`
-    intervals: _JoinedArrays
-    segments: _JoinedArrays
-
-
 class Sampler:
     """Draws the sample of a task that has `row_count` rows before `where` selects any.
 
     Each batch's drawn rows, and each input's values in them, are separate entries of `cache`.
-    So are the joined rows and values, unless the sample is large. `task_key` identifies the rows.
     """
 
     def __init__(
@@ -161,7 +149,6 @@ class Sampler:
         sampling: Sampling,
         row_count: int,
         cache: SharedCache | None = None,
-        task_key: bytes = b"",
     ) -> None:
         self.minimum_interval = compute_minimum_interval(design, sampling, row_count)
         interval = min(sampling.interval, row_count // sampling.minimum_row_count)
@@ -180,30 +167,6 @@ class Sampler:
         self._subsample_count = sampling.subsample_count
         self._row_count = 0
         self._parts: list[_Part] = []
-        self._rare_keys: set[bytes] = set()  # of the factors that have rare rows in any batch
-        self._draw_key = task_key and compute_key(
-            task_key,
-            sampling,
-            self.minimum_interval,
-            self._inputs.response_key,
-            self._family.name,
-            [(self._inputs.variable_keys[tail.variable_index], tail[1:]) for tail in self._tails],
-        )
-
-    def find_sample(self) -> Sample | None:
-        """Return what `create_sample` would after all batches, if the cache has it joined.
-
-        The drawn rows depend only on those factors that have rare rows.
-        """
-        cache = self._cache.joined
-        has_rare_rows = {x: cache.get_value((self._draw_key, x)) for x in self._inputs.factor_keys}
-        if None in has_rare_rows.values():
-            return None
-        rare_keys = frozenset(filter(has_rare_rows.get, has_rare_rows))
-        if (rows := cache.get_value((self._draw_key, rare_keys))) is None:
-            return None
-        columns = [cache.get_value((rows.key, key)) for key, _ in self._inputs.gathers]
-        return None if any(x is None for x in columns) else self._assemble_sample(rows, columns)
 
     def add_cached_batches(self, seeds: Iterable[int]) -> bool:
         """Return False, and add nothing, unless the cache has all that these batches need."""
@@ -239,34 +202,6 @@ class Sampler:
         self._row_count += row_count
         self.seeds.append(seed)
 
-    def add_thinned_batch(
-        self,
-        batch: EncodedBatch,
-        seed: int,
-        row_count: int,
-        whole: RowIndices,
-        others: RowIndices,
-        thinned_interval: int,
-    ) -> None:
-        """`batch` stands for `row_count` rows, and each of its `others` for `thinned_interval`."""
-        self._row_count += row_count
-        step = max(
-            round(self.interval / thinned_interval), -(-self.minimum_interval // thinned_interval)
-        )
-        whole_step = self._choose_event_interval(len(whole), max(row_count, len(whole)))
-        generator = np.random.default_rng([seed, 1])
-        whole = whole[draw_indices(len(whole), whole_step, generator)]
-        others = others[draw_indices(len(others), step, generator)]
-        intervals = np.array([whole_step, step * thinned_interval], np.uint32)
-        drawn = assign_subsamples(
-            np.concatenate([whole, others]),
-            intervals.repeat([len(whole), len(others)]),
-            self._subsample_count,
-            batch.row_count,
-            seed,
-        )
-        self._add_part(BatchValues(self._cache, seed, batch), None, drawn)
-
     def add_drawn_batch(
         self, batch: EncodedBatch, seed: int, intervals: FloatArray, are_events: bool
     ) -> None:
@@ -281,27 +216,15 @@ class Sampler:
         parts = self._parts
         if not parts:
             return Sample([None] * self._subsample_count, self._row_count)
-        rows_key = compute_key([part.key for part in parts])
-        cache = self._cache.joined
-        joined = {key: cache.get_value((rows_key, key)) for key, _ in self._inputs.gathers}
-        missing = [key for key, arrays in joined.items() if arrays is None]
-        for key in missing:  # popped, so that only one input is in memory twice
-            joined[key] = self._join_parts(part.arrays.pop(key) for part in parts)
-        columns: list[Any] = [joined[key] for key, _ in self._inputs.gathers]
+        keys = [key for key, _ in self._inputs.gathers]
+        joined = {  # popped, so that only one input is in memory twice
+            key: self._join_parts(part.arrays.pop(key) for part in parts)
+            for key in dict.fromkeys(keys)
+        }
         intervals = self._join_parts(part.rows.intervals for part in parts)
         segments = self._join_parts(part.segments for part in parts)
-        rows = _JoinedRows(rows_key, self._row_count, intervals, segments)
-        if draw_key := self._draw_key:
-            self._cache.put_joined_values(
-                *(((rows_key, key), arrays) for key, arrays in joined.items()),
-                *(((draw_key, key), key in self._rare_keys) for key in self._inputs.factor_keys),
-                ((draw_key, frozenset(self._rare_keys)), rows),
-            )
-        return self._assemble_sample(rows, columns)
-
-    def _assemble_sample(self, rows: _JoinedRows, columns: Sequence[Any]) -> Sample:
-        arrays = zip(*columns, rows.intervals, rows.segments, strict=True)
-        return Sample(list(map(self._create_subsample, arrays)), rows.row_count)
+        arrays = zip(*map(joined.__getitem__, keys), intervals, segments, strict=True)
+        return Sample(list(map(self._create_subsample, arrays)), self._row_count)
 
     def _join_parts(self, arrays: Iterable[NDArray[Any]]) -> _JoinedArrays:
         """`arrays` has the values of each part. The events are last, so they need no gather."""
@@ -333,7 +256,6 @@ class Sampler:
             rows_by_factor[factor_key] = values.load_value(
                 (factor_key, interval), _find_rare_factor_rows, index, level_count, interval
             )
-        self._rare_keys.update(key for key, rows in rows_by_factor.items() if len(rows))
         factor_keys = choose_rare_factors(rows_by_factor, row_count, interval)
         return {key: rows_by_factor[key] for key in factor_keys}
 
@@ -354,7 +276,7 @@ class Sampler:
             for input_key, gather in self._inputs.gathers
         }
         segments = rows.segments + np.uint32(SEGMENT_COUNT * len(self.seeds))
-        self._parts.append(_Part((hex(values.seed), key), rows, segments, arrays))
+        self._parts.append(_Part(rows, segments, arrays))
 
     def _create_subsample(self, arrays: Sequence[NDArray[Any]]) -> Subsample | None:
         if not len(arrays[0]):

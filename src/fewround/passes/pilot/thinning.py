@@ -14,11 +14,9 @@ from numpy.typing import NDArray
 from fewround.columns.row_loops import find_true_indices, gather_entries
 from fewround.kernels.selection import select_rows, slice_rows
 from fewround.model.design.deferred_columns import DeferredColumns
-from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.design.design import EncodedBatch
 from fewround.passes.pilot.drawn_rows import SEGMENT_COUNT
-from fewround.passes.pilot.sampled_inputs import SampledInputs
 from fewround.passes.pilot.sampling import Sample, WeightedBatch
-from fewround.passes.shared_cache import BatchValues, SharedCache
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
 
@@ -48,21 +46,16 @@ def draw_runs(row_count: int, share: float, seed: int) -> Runs:
 
 
 def iterate_runs(
-    design: Design,
-    batches: Iterable[tuple[int, EncodedBatch]],
-    sample: Sample,
-    share: float,
-    cache: SharedCache,
+    batches: Iterable[tuple[int, EncodedBatch]], sample: Sample, share: float
 ) -> Iterator[WeightedBatch]:
     """Yield `share` of each batch, or all of it if its adjacent rows are similar.
 
     The last parts come from `sample`, and give each row that it keeps whole a total weight of 1.
     """
-    run_weight, keys = 0.0, [key for key, _ in SampledInputs(design).gathers]
+    run_weight = 0.0
     segment_weights: list[FloatArray] = []
     for seed, batch in batches:
-        values = BatchValues(cache, seed, batch)
-        if any(values.load_value((key, "neighbors"), _test_input, i) for i, key in enumerate(keys)):
+        if _has_similar_rows(batch):
             segment_weights.append(np.ones(SEGMENT_COUNT))
             yield batch, 1.0
             continue
@@ -78,13 +71,13 @@ def iterate_runs(
                 yield select_rows(subsample.batch, indices), 1 - weight
 
 
-def _test_input(batch: EncodedBatch, index: int) -> bool:
-    """`index` counts the factors, then the variables, then the roles."""
+def _has_similar_rows(batch: EncodedBatch) -> bool:
     variables = batch.variables
     stored = variables.stored if isinstance(variables, DeferredColumns) else variables
-    predictors = [*batch.factors, *stored]
     roles = filter(None, (batch.response, batch.exposure, batch.offset, batch.weights))
-    return has_similar_neighbors([*predictors, *roles][index], index >= len(predictors))
+    return any(has_similar_neighbors(x, False) for x in (*batch.factors, *stored)) or any(
+        has_similar_neighbors(column, True) for column in roles
+    )
 
 
 def has_similar_neighbors(column: Column, is_role: bool) -> bool:

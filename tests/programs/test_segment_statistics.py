@@ -1,21 +1,27 @@
-"""The statistics that a commit stores give the result of the rows, or no result."""
+"""A segment of random columns gives the summaries of its rows, or leaves an error to the files."""
+
+from dataclasses import astuple
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
+from fewround import RefusalError
 from fewround.columns.construction import convert_column, create_dictionary_column
 from fewround.model.design.column_types import add_column_types
 from fewround.model.design.design import Input
 from fewround.model.formula.parser import parse_model
-from fewround.passes.binding.batch_statistics import compute_batch_statistics
-from fewround.passes.binding.levels import InputQuery, LevelsRequest
-from fewround.passes.pilot.stored_rows import thin_committed_batch
+from fewround.passes.binding.levels import InputQuery
+from fewround.passes.binding.segment_levels import SegmentLevelsRequest
+from fewround.passes.contract import SegmentSelection
+from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.rows import Batch
 from fewround.protocol.schema import ColumnType
 from fewround.protocol.specification import ModelSpecification
+from fewround.segments.format import SegmentHints
+from tests.support.segments import build_segment
 
-ROW_COUNT = 20_000
+ROW_COUNT = 8000
 TERMS = [
     *("x", "log(x)", "sqrt(x + 3)", "I(2 - x / 7)", "minimum(x, 0.5)", "I(1 / x)", "I(x * x)"),
     *("abs(x)", "fillna(x, 99)", "I(x + wide)", "I(x > 0.5)", "C(x > 9)", "x_text", "absent"),
@@ -31,7 +37,7 @@ def ignore_float_errors():
         yield
 
 
-def create_batch(generator):
+def create_batch(generator, block_id):
     def convert_values(values):
         is_null = generator.random(ROW_COUNT) < generator.choice([0, 0, 0, 0, 1e-4, 1])
         return convert_column(pa.array(values, mask=is_null))
@@ -56,7 +62,7 @@ def create_batch(generator):
     columns["indexed"] = create_dictionary_column("float", indices, generator.random(6000), None)
     columns["x_text"] = convert_column(pa.array(generator.integers(2, size=ROW_COUNT) / 4))
     columns["y"], columns["e"] = (convert_column(pa.array(x)) for x in (response, exposure))
-    return Batch("block", 0, ROW_COUNT, columns, list(columns))
+    return Batch(block_id, 0, ROW_COUNT, columns, list(columns))
 
 
 def create_request(term, **fields):
@@ -68,54 +74,34 @@ def create_request(term, **fields):
         for item in model.terms
         for x in item.components
     )
-    return LevelsRequest(specification, roles, queries)
+    return SegmentLevelsRequest(specification, roles, queries)
 
 
-@pytest.mark.parametrize("seed", range(25))
-def test_a_summary_equals_that_of_the_rows(seed):
-    batch, answered = create_batch(np.random.default_rng(seed)), []
-    statistics = compute_batch_statistics(batch, thin_committed_batch(batch, ROW_COUNT)[0])
-    for term in TERMS:
-        request = create_request(term, family="gaussian")
-        if not statistics.has_query(*request.queries):
+@pytest.mark.parametrize("seed", range(12))
+def test_summaries_and_totals_equal_those_of_the_selected_rows(seed):
+    batches = [create_batch(np.random.default_rng([seed, index]), str(index)) for index in range(2)]
+    hints = SegmentHints(
+        frozenset(batches[0].columns) - {"y", "e"}, frozenset({"e"}), frozenset({"y"})
+    )
+    count, answered_count = 1 + seed % 2, 0
+    selection = SegmentSelection(build_segment(batches, hints), np.arange(2) < count)
+    requests = [create_request(term, family="gaussian") for term in TERMS]
+    for fields in ({"exposure": "e"}, {"offset": "log(e)"}, {"weights": "e"}, {"where": "x > 0"}):
+        requests.append(create_request("code", **fields))
+    for request in filter(lambda item: item.can_use_segment(selection), requests):
+        expected = request.summarize_batches(batches[:count])
+        try:
+            result = unpack_result(request.read_segments([selection], lambda: None), expected)
+        except RefusalError:
+            assert expected.errors
             continue
-        result, expected = (
-            statistics.summarize_queries(request),
-            request.summarize_batches([batch]),
-        )
-        if result is None:
-            assert expected.errors or term == "x_text"
-            continue
-        answered.append(term)
-        (summary,), (expected_summary,) = result.summaries, expected.summaries
-        assert not expected.errors, term
-        assert (summary.levels, summary.kinds) == (expected_summary.levels, expected_summary.kinds)
-        assert summary.extremes == expected_summary.extremes, term
-        assert summary.total == pytest.approx(expected_summary.total, rel=1e-12)
-        assert summary.square_total == pytest.approx(expected_summary.square_total, rel=1e-12)
-        assert result.absent_columns <= expected.absent_columns
-    assert "log(indexed)" in answered
-
-
-@pytest.mark.parametrize("seed", range(25))
-def test_the_roles_are_summarized_only_if_every_row_is_valid_and_selected(seed):
-    batch = create_batch(np.random.default_rng(seed))
-    statistics = compute_batch_statistics(batch, thin_committed_batch(batch, ROW_COUNT)[0])
-    for fields in ({"exposure": "e"}, {"offset": "log(e)"}, {"weights": "e"}, {"where": "y < 9"}):
-        request = create_request("1", **fields)
-        result = statistics.summarize_roles(request)
-        expected = request.summarize_batches([batch])
-        is_whole = not expected.errors and expected.observation_count == ROW_COUNT
-        assert result == (
-            expected if is_whole and fields.keys() <= {"exposure", "offset"} else None
-        )
-
-
-@pytest.mark.parametrize("rate", [0, 0.05, 3])
-def test_the_saturated_likelihood_needs_every_nonzero_response(rate):
-    values = pa.array(np.random.default_rng(0).poisson(rate, ROW_COUNT))
-    batch = Batch("block", 0, ROW_COUNT, {"y": convert_column(values)}, ["y"])
-    statistics = compute_batch_statistics(batch, thin_committed_batch(batch, ROW_COUNT)[0])
-    request = create_request("1")
-    expected = request.summarize_batches([batch]) if rate < 1 else None
-    assert statistics.summarize_roles(request) == expected
+        answered_count += 1
+        assert not expected.errors
+        for name in ("selected_row_count", "observation_count", "present_columns"):
+            assert getattr(result, name) == getattr(expected, name)
+        assert astuple(result.totals) == pytest.approx(astuple(expected.totals))
+        for summary, other in zip(result.summaries, expected.summaries, strict=True):
+            assert summary.levels == other.levels
+            assert summary.kinds | {"integer"} == other.kinds | {"integer"}  # of a file of nulls
+            assert summary.extremes == other.extremes
+    assert answered_count > 5
