@@ -31,9 +31,11 @@ from fewround.node import limit_library_threads
 from fewround.passes.binding.quantiles import compile_quantiles
 from fewround.passes.histograms import compile_histograms
 from fewround.passes.inference.sketch_buckets import compile_sketch
+from fewround.passes.refit.entry_sums import compile_entry_sums
 from fewround.passes.review.impact_loops import compile_impact_loops
 from fewround.resources import count_usable_cores
 from fewround.segments.compilation import compile_merging, compile_packing
+from fewround.segments.sampling import compile_sampling
 from fewround.storage.compilation import compile_metadata_parsers, compile_page_decoders
 
 # In an order that gives two processes, or one for each step, shares of similar duration.
@@ -50,6 +52,8 @@ _STEPS = (
     compile_losses,
     compile_splines,
     compile_quantiles,
+    compile_sampling,
+    compile_entry_sums,
     compile_partition,
     compile_sketch,
     compile_impact_loops,
