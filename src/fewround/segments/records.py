@@ -140,8 +140,8 @@ def _combine_lookups(lookups: list[_Lookup]) -> list[_Lookup]:
     """Join small tables, since arithmetic on bytes costs a tenth of a look-up."""
     combined: list[_Lookup] = []
     for indices, table in sorted(lookups, key=lambda lookup: -len(lookup[1])):
-        sizes = (len(table) * len(other) for _, other in combined)
-        position = next((index for index, size in enumerate(sizes) if size <= 256), None)
+        positions = (i for i, item in enumerate(combined) if len(table) * len(item[1]) <= 256)
+        position = next(positions, None)
         if position is None or len(lookups) <= _LOOKUP_COUNT:
             combined.append((indices, table))
             continue

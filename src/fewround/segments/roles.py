@@ -17,12 +17,10 @@ _MAXIMUM_SPARSE_SHARE = 0.06
 _MAXIMUM_SPARSE_RESPONSE_SHARE = 0.2
 _MINIMUM_IDENTIFIER_COUNT = 2048
 _MAXIMUM_KEY_BYTES = 40  # of a table that is packed whole; a wider one packs its hinted columns
-_MINIMUM_LEVEL_SHARE = 0.01
 _MINIMUM_EXPOSURE_COUNT = 8  # of distinct values
 _MAXIMUM_PERIOD_YEARS = 0.26
-_CLAIM_NAME = re.compile(
-    r"claim|clm|loss|paid|incurred|amount|cost|(^|_)(count|nb?)($|_)", re.IGNORECASE
-)
+_FLAG_NAME = re.compile("^(is|has)_|flag|_ind$", re.IGNORECASE)
+_CLAIM_NAME = re.compile("claim|clm|loss", re.IGNORECASE)
 _EXPOSURE_NAME = re.compile("expo", re.IGNORECASE)
 _PERIOD_NAME = re.compile("month|period|year|quarter|date|week|day|time|snapshot", re.IGNORECASE)
 _PERIOD_VALUE = re.compile(r"(19|20)\d\d($|[-_/. ]?[QqMmWw]?\d)")
@@ -47,12 +45,10 @@ class _Sample:
         is_sparse = zero_count >= (1 - maximum_share) * len(self.values)
         return "sparse" if is_sparse and self.column.kind in NUMERIC_KINDS else None
 
-    def is_rare_level(self, name: str) -> bool:
-        """Return whether a mostly zero column seems to be a predictor, such as a flag."""
-        nonzero_count = self.counts[self.distinct != 0].sum()
-        is_common = nonzero_count >= _MINIMUM_LEVEL_SHARE * len(self.values)
-        is_level = is_common and len(self.distinct) <= _MAXIMUM_FACTOR_SIZE
-        return bool(is_level and not _CLAIM_NAME.search(name))
+    def is_flag(self, name: str) -> bool:
+        """Return whether the column seems to be a predictor, even if it is mostly zero."""
+        is_flag = self.column.kind == "boolean" or _FLAG_NAME.search(name)
+        return bool(is_flag and not _CLAIM_NAME.search(name))
 
     def is_exposure(self, name: str) -> bool:
         """Return whether most rows have a whole period, as a fraction of a year or as 1."""
@@ -90,7 +86,7 @@ def choose_roles(
         share = _MAXIMUM_SPARSE_RESPONSE_SHARE if is_response else _MAXIMUM_SPARSE_SHARE
         is_measure = name in hints.measure_names
         is_predictor = name in hints.key_names or sample.column.is_partition
-        is_predictor |= not is_response and (is_measure or sample.is_rare_level(name))
+        is_predictor |= not is_response and (is_measure or sample.is_flag(name))
         if not is_predictor and (role := sample.find_sparse_role(share)):
             plan.roles[name] = role
         elif is_response and not is_measure:
