@@ -1,14 +1,25 @@
 """The sums of segments equal the dense expression on their sources' rows."""
 
+import os
+import subprocess
+import sys
+from dataclasses import replace
+from unittest.mock import Mock
+
 import numpy as np
 import pandas as pd
 import pytest
 
-from fewround.kernels.fused import accumulator, execution
+from fewround import jit
+from fewround.errors import RefusalError
+from fewround.kernels.fused import accumulator, compiler, execution
 from fewround.kernels.fused.accumulator import SegmentAccumulator, can_sum_segment
+from fewround.kernels.fused.compiler import get_kernel
 from fewround.kernels.sums import SumsOptions, compute_sums
+from fewround.kernels.vector_ir import has_cpu_feature
 from fewround.model.families.families import get_family
 from fewround.passes.encoded_rows import create_null_design
+from fewround.segments.format import MAXIMUM_HEIGHT, SegmentHints
 from tests.support.batches import compute_dense_sums, draw_estimate
 from tests.support.designs import bind_tables, encode_tables
 from tests.support.policy_months import HINTS, create_monthly_frames, pack_frames
@@ -204,3 +215,132 @@ def test_random_models_of_random_sources_match_the_oracle(frames, segment, seed)
     where = generator.choice([None, *CONDITIONS[::2]])
     formula = f"{response} ~ {terms}"
     assert_matches_rows(frames, segment, formula, is_selected, seed, where=where, **settings)
+
+
+def test_long_partitions_of_tall_cells_match_the_oracle(expansions):
+    """The driver divides such a partition into calls, and flushes the pairs between them."""
+    generator, row_count = np.random.default_rng(0), 150_000
+    frame = pd.DataFrame(
+        {
+            "left": generator.integers(20, size=row_count).astype(str),
+            "right": generator.integers(30, size=row_count).astype(str),
+            "age": generator.integers(18, 80, row_count),
+            "value": generator.normal(size=row_count),
+            "claims": generator.poisson(0.05, row_count),
+        }
+    )
+    numbers = frozenset({"age", "value"})
+    hints = SegmentHints(numbers | {"left", "right"}, frozenset(), frozenset({"claims"}), numbers)
+    segment = pack_frames([frame], hints)
+    assert segment.parts[0].heights.max() == MAXIMUM_HEIGHT
+    for terms in ("left + right + value", "left + right + C(age) + value"):
+        assert_matches_rows([frame], segment, f"claims ~ {terms}")
+    assert not expansions
+
+
+@pytest.mark.parametrize(
+    ("terms", "settings"),
+    [
+        ("C(month) * exposure + fuel", POISSON),  # too many classes
+        ("bs(value, df=40) + fuel", POISSON),  # too many variables
+        (
+            "cut(value, [0, 5, 20]) + fuel",
+            {"where": "value < 20", **POISSON},
+        ),  # invalid if excluded
+    ],
+)
+def test_the_plain_kernel_sums_what_the_fused_one_cannot(
+    frames, segment, expansions, terms, settings
+):
+    assert_matches_rows(frames, segment, f"claims ~ {terms}", **settings)
+    assert expansions
+
+
+def test_a_severity_model_reads_only_the_sparse_table(frames, segment):
+    settings = {"family": "gamma", "weights": "claims", "where": "claims > 0"}
+    without_slots = replace(segment, parts=None)
+    assert_matches_rows(frames, without_slots, f"I(amount / claims) ~ {MAIN}", **settings)
+
+
+@pytest.mark.parametrize("name", ["region", "brand", "fuel", "territory", "month"])
+def test_a_label_without_a_level_is_refused(frames, segment, name):
+    table = pd.concat(frames)
+    known = table[table[name] != table[name].iloc[-1]]
+    design = bind_tables(f"claims ~ C({name}) + value", known, **POISSON).design
+    zeros = replace(segment, sparse_chunks=())
+    with pytest.raises(RefusalError, match="has no level"):
+        sum_segment(design, draw_plausible_estimate(design), zeros)
+
+
+def test_an_overflow_is_not_finite(frames, segment):
+    design = bind_tables("claims ~ region + value", pd.concat(frames), **POISSON).design
+    estimate = np.full(len(design.parameter_names), 400.0)
+    assert not np.isfinite(
+        sum_segment(design, estimate, segment, with_hessian=False).gradient
+    ).all()
+
+
+def test_a_subtraction_that_cancels_the_result_is_refused():
+    """As zeros, the well predicted events would have huge Pearson terms."""
+    risk = np.random.default_rng(0).normal(size=5000)
+    frame = pd.DataFrame({"risk": risk, "claims": (risk > 2).astype(int)})
+    segment = pack_frames(
+        [frame], SegmentHints(frozenset({"risk"}), response_names=frozenset({"claims"}))
+    )
+    design = bind_tables("claims ~ risk", frame, family="binomial").design
+    assert sum_segment(design, np.array([-4.0, 1.0]), segment).pearson > 0
+    with pytest.raises(RefusalError, match="sparse rows"):
+        sum_segment(design, np.array([-60.0, 30.0]), segment)
+
+
+def test_only_sums_without_a_subtraction_are_precise(frames, segment, expansions):
+    table = pd.concat(frames)
+    assert not can_sum_segment(bind_tables("claims ~ value", table).design, segment, True)
+    design = bind_tables("premium ~ value + fuel", table, family="gamma").design
+    assert can_sum_segment(design, segment, True)
+    estimate = draw_plausible_estimate(design)
+    precise = sum_segment(design, estimate, segment, is_precise=True)
+    assert expansions
+    assert_close(precise.hessian, sum_segment(design, estimate, segment).hessian)
+
+
+def test_reordered_terms_and_other_numbers_share_a_kernel(frames, segment):
+    table = pd.concat(frames)
+
+    def count_new_kernels(terms):
+        design, before = (
+            bind_tables(f"claims ~ {terms}", table, **POISSON).design,
+            get_kernel.cache_info(),
+        )
+        sum_segment(design, draw_plausible_estimate(design), segment)
+        return get_kernel.cache_info().misses - before.misses
+
+    count_new_kernels(f"{MAIN} + bs(discount, knots=[0.0])")
+    terms = "bs(discount, knots=[0.1]) + mileage + cover + fuel + C(power) + value + brand"
+    assert count_new_kernels(f"{terms} + C(region, Treatment(reference='r5'))") == 0
+
+
+def test_a_kernel_is_loaded_from_the_disk_unless_it_is_damaged(
+    frames, segment, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(
+        compiler, "compile_shape", compile_shape := Mock(wraps=compiler.compile_shape)
+    )
+    assert_matches_rows(frames, segment, "claims ~ fuel + value")  # compiles the other loops
+    monkeypatch.setattr(jit, "get_cache_directory", lambda: tmp_path)
+    for is_damaged, expected_count in ((False, 2), (False, 0), (True, 2)):
+        for path in tmp_path.glob("fused-*") if is_damaged else ():
+            path.write_bytes(path.read_bytes()[:-50] + bytes(50))
+        get_kernel.cache_clear()
+        compile_shape.reset_mock()
+        assert_matches_rows(frames, segment, "claims ~ fuel + value")
+        assert compile_shape.call_count == expected_count
+
+
+@pytest.mark.skipif(not has_cpu_feature("avx512f"), reason="the other tests use this width")
+def test_sums_match_with_avx2():
+    environment = {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx,+avx2,+fma"}
+    selection = "random_models or long_partitions or (each_kind_of_term and (bs or month or cut))"
+    command = [sys.executable, "-m", "pytest", "-q", __file__, "-k", f"{selection} or each_family"]
+    result = subprocess.run(command, env=os.environ | environment, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout

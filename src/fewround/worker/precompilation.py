@@ -58,6 +58,8 @@ _STEPS = (
     compile_sketch,
     compile_impact_loops,
     compile_level_sums,
+    compile_sampling,
+    compile_entry_sums,
     compile_sparse_factors,
 )
 _MAXIMUM_PROCESS_COUNT = 6
