@@ -30,6 +30,7 @@ def parse_arguments():
     hooks.add_argument("--small-limits", action="store_true", help="use relays and divided tasks")
     run.add_argument("--nightly", action="store_true", help="add a partitioned, typed dataset")
     run.add_argument("--zones", action="store_true", help="add lost zones and slow nodes")
+    run.add_argument("--shared", action="store_true", help="fit a Delta table in MinIO instead")
     run.add_argument("--upgrade-from", metavar="PYTHON", help="interpreter of an earlier release")
     run.add_argument("--pause-factor", type=float, default=1, help="scales pauses of the producer")
     deliver.add_argument("data_directory", type=Path, help="of the worker; receives history/")
@@ -93,7 +94,12 @@ def main():
         return 0
     schedule = {"seed": arguments.seed, "seconds": arguments.seconds}
     schedule["job_client_count"] = arguments.job_clients
-    if arguments.command == "run":
+    if arguments.command == "run" and arguments.shared:
+        from tests.history.shared.runs import run_shared
+
+        size = arguments.coordinators, arguments.workers, arguments.block_rows
+        events = run_shared(arguments.output, arguments.seed, arguments.seconds, *size)
+    elif arguments.command == "run":
         events = runs.run_local(
             arguments.output,
             coordinator_count=arguments.coordinators,

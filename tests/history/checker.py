@@ -13,6 +13,7 @@ from tests.history import (
 from tests.history.history import History
 from tests.history.nightly import checks as nightly_checks
 from tests.history.nightly.tables import DATASET as NIGHTLY_DATASET
+from tests.history.shared import checks as shared_checks
 
 CHECKS = (
     answer_checks.CHECKS
@@ -26,7 +27,8 @@ CHECKS = (
 
 def find_violations(history):
     """Return the messages of each check that fails, by the check's name."""
-    messages = {check.__name__: list(check(history)) for check in CHECKS}
+    checks = shared_checks.adapt_checks(CHECKS) if history.events["location"] else CHECKS
+    messages = {check.__name__: list(check(history)) for check in checks}
     nightly = History(history.all_events, NIGHTLY_DATASET)
     for check in nightly_checks.SHARED_CHECKS + nightly_checks.CHECKS:
         messages[f"{NIGHTLY_DATASET}/{check.__name__}"] = list(check(nightly))

@@ -1,6 +1,5 @@
 """The listing of a Delta table. `deltalake` reads a local copy of the log, and never the store."""
 
-import os
 import re
 import shutil
 from collections import defaultdict
@@ -17,8 +16,9 @@ from msgspec.structs import replace
 from fewround.locations.objects import ObjectInfo, StorageError
 from fewround.locations.storage import Storage
 from fewround.protocol.shares import Listing, ListingQuery, pack_sources
-from fewround.protocol.sources import Deletion, Source, TableVersion
+from fewround.protocol.sources import Deletion, FailureCause, Source, TableVersion
 from fewround.protocol.tables import find_equal_decimals
+from fewround.storage.checksums import FileChangedError, check_digest
 from fewround.storage.delta_history import list_sidecars
 from fewround.storage.delta_log import LOG_DIRECTORY, DeltaLog, read_delta_log
 from fewround.storage.delta_schema import create_table_schema, get_logical_partitions
@@ -29,6 +29,7 @@ _LOG_NAME = re.compile(
 )
 _SIDECAR_NAME = re.compile(r"\w[\w.-]*", re.ASCII)
 _DOWNLOAD_THREAD_COUNT = 8
+_ATTEMPT_COUNT = 2
 
 
 class DeltaTableReader:
@@ -37,14 +38,14 @@ class DeltaTableReader:
     def __init__(self, storage: Storage, uri: str, directory: Path) -> None:
         self._storage, self._uri = storage, uri
         self._log_uri, self._directory = f"{uri}/{LOG_DIRECTORY}", directory
-        self._copied: dict[str, ObjectInfo] = {}  # by path relative to the log
-        self._latest: tuple[ObjectInfo, DeltaLog, Listing] | None = None  # with its log file
+        self._copies: dict[str, tuple[ObjectInfo, bytes]] = {}  # with digests, by path in the log
+        self._latest: tuple[ObjectInfo, Listing] | None = None  # with its log file
         self._remove_copies()
 
     def list_files(self, query: ListingQuery) -> Listing | None:
         """Return None if the location has no log."""
         if self._latest and query.version in (None, self._get_version(self._latest[0])):
-            info, log, listing = self._latest
+            info, listing = self._latest
             is_committed = query.committed == listing.table
             if is_committed and list(islice(self._list_versions(info), 2)) == [info]:
                 return listing
@@ -59,11 +60,11 @@ class DeltaTableReader:
         listing = self._create_listing(log)
         assert listing.table
         name = f"{listing.table.version:020}.json"
-        self._latest = (objects[name], log, listing) if name in objects else None
+        self._latest = (objects[name], listing) if name in objects else None
         return replace(listing, rollback_cause=self._find_rollback(query, log, objects))
 
     def _remove_copies(self) -> None:
-        self._copied = {}
+        self._copies = {}
         with suppress(FileNotFoundError):
             shutil.rmtree(self._directory)
 
@@ -77,32 +78,42 @@ class DeltaTableReader:
         return (info for info in numbered if re.search(r"/\d{20}\.json$", info.uri))
 
     def _read_log(self, objects: Mapping[str, ObjectInfo], names: list[str]) -> DeltaLog:
+        """Read the log's files `names`. A copy that was damaged is read from the store again."""
+        for _ in range(_ATTEMPT_COUNT):
+            with suppress(FileChangedError, FileNotFoundError):
+                return self._read_copies(objects, names)
+            self._remove_copies()
+        raise FileChangedError
+
+    def _read_copies(self, objects: Mapping[str, ObjectInfo], names: list[str]) -> DeltaLog:
         self._copy_files({name: objects[name] for name in names})
-        sidecars = [
-            path for name in names if ".checkpoint." in name for path in self._list_sidecars(name)
-        ]
+        checkpoints = [name for name in names if ".checkpoint." in name]
+        sidecars = [path for name in checkpoints for path in self._list_sidecars(name)]
         if missing := [path for path in sidecars if path not in objects]:
             raise StorageError("missing", f"The Delta log of {self._uri} lacks {missing[0]}.")
         self._copy_files({path: objects[path] for path in sidecars})
-        for path in self._copied.keys() - {*names, *sidecars}:
+        for path in self._copies.keys() - {*names, *sidecars}:
             (self._directory / LOG_DIRECTORY / path).unlink(missing_ok=True)
-            del self._copied[path]
+            del self._copies[path]
         log = read_delta_log(self._directory)
+        self._check_copies(self._copies)
         assert log
         if log.problem:
-            self._remove_copies()  # one may be damaged
             problem = log.problem.replace(str(self._directory), self._uri)
-            raise StorageError(
-                "unsupported" if log.is_unsupported else "invalid", f"{self._uri}: {problem}"
-            )
+            cause: FailureCause = "unsupported" if log.is_unsupported else "invalid"
+            raise StorageError(cause, f"{self._uri}: {problem}")
         return log
+
+    def _check_copies(self, names: Iterable[str]) -> None:
+        for name in names:
+            check_digest(self._directory / LOG_DIRECTORY / name, self._copies[name][1])
 
     def _list_sidecars(self, checkpoint: str) -> list[str]:
         """Return their paths in the log. `deltalake` would follow any other URI."""
         try:
             names = list_sidecars(self._directory / LOG_DIRECTORY / checkpoint)
         except (ValueError, OSError, pa.ArrowException):
-            self._remove_copies()
+            self._check_copies([checkpoint])
             raise StorageError(
                 "invalid", f"{self._log_uri}/{checkpoint} is not a valid checkpoint."
             ) from None
@@ -117,18 +128,15 @@ class DeltaTableReader:
     def _copy_files(self, objects: Mapping[str, ObjectInfo]) -> None:
         def copy_file(name: str) -> None:
             path, info = self._directory / LOG_DIRECTORY / name, objects[name]
+            with self._storage.open_object(info.uri, info.etag) as stream:
+                content = b"".join(stream.chunks)
+            self._copies[name] = info, xxhash.xxh3_128_digest(content)
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            self._copied[name] = info._replace(etag="")  # so that a partial copy is removed
-            with self._storage.open_object(info.uri, info.etag) as stream, path.open("wb") as file:
-                file.writelines(stream.chunks)
-            self._copied[name] = info
+            path.write_bytes(content)
 
-        def is_copied(name: str) -> bool:
-            path = f"{self._directory}/{LOG_DIRECTORY}/{name}"
-            return self._copied.get(name) == objects[name] and os.path.lexists(path)
-
+        copied = {name: info for name, (info, _) in self._copies.items()}
         with ThreadPoolExecutor(_DOWNLOAD_THREAD_COUNT) as executor:
-            list(executor.map(copy_file, [name for name in objects if not is_copied(name)]))
+            list(executor.map(copy_file, [x for x in objects if copied.get(x) != objects[x]]))
 
     def _create_listing(self, log: DeltaLog) -> Listing:
         assert log.table

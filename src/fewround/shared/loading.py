@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+import xxhash
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -21,7 +22,12 @@ from fewround.locations.storage import Storage
 from fewround.protocol.deliveries import RETAINED_DIRECTORY
 from fewround.protocol.shares import ShareItem
 from fewround.protocol.sources import Deletion, Source, TableSchema
-from fewround.storage.checksums import FileChangedError, VerifiedFile, open_regular_file
+from fewround.storage.checksums import (
+    FileChangedError,
+    VerifiedFile,
+    check_digest,
+    open_regular_file,
+)
 from fewround.storage.deletion_vectors import read_vector
 from fewround.storage.partitions import parse_partitions
 from fewround.storage.records import BlockFile, RemoteObject, inspect_file
@@ -129,8 +135,12 @@ class SourceLoader:
     ) -> BlockFile:
         path = self._directory / f"{secrets.token_hex(16)}.parquet"
         try:
-            remote = self._download_object(source, item, uri, version_id, path)
-            return self._inspect_copy(source, item, schema, remote)
+            remote, digest = self._download_object(source, item, uri, version_id, path)
+            try:
+                return self._inspect_copy(source, item, schema, remote)
+            finally:  # a damaged copy must become neither a block nor the object's fault
+                with _convert_disk_errors(self._directory):
+                    check_digest(path, digest)
         except BaseException:
             with suppress(OSError):
                 path.unlink()
@@ -138,9 +148,9 @@ class SourceLoader:
 
     def _download_object(
         self, source: Source, item: ShareItem, uri: str, version_id: str, path: Path
-    ) -> RemoteObject:
-        """One request reads all bytes, so they are of one version."""
-        etag = "" if item.block_id else source.etag
+    ) -> tuple[RemoteObject, bytes]:
+        """Return the object and its hash. One request reads it, so it has one version."""
+        etag, digest = "" if item.block_id else source.etag, xxhash.xxh3_128()
         with self._storage.open_object(uri, etag, version_id) as (info, chunks):
             if info.size != source.size:
                 if item.block_id or source.etag:
@@ -152,13 +162,15 @@ class SourceLoader:
                 file = path.open("xb", buffering=0)
             with file:
                 for chunk in chunks:
+                    digest.update(chunk)
                     with _convert_disk_errors(self._directory):
                         unwritten = memoryview(chunk)
                         while unwritten:
                             unwritten = unwritten[file.write(unwritten) :]
                     self._on_progress()
         allowed_locations = self._storage.allowed_locations
-        return RemoteObject(uri, info.etag, info.version_id, str(path), allowed_locations)
+        remote = RemoteObject(uri, info.etag, info.version_id, str(path), allowed_locations)
+        return remote, digest.digest()
 
     def _inspect_copy(
         self, source: Source, item: ShareItem, schema: TableSchema | None, remote: RemoteObject

@@ -76,6 +76,16 @@ def hash_file(
     return identity.hexdigest(), bytes(checksums)
 
 
+def check_digest(path: Path, expected: bytes) -> None:
+    """Raise `FileChangedError` or `OSError` unless the file's XXH3-128 digest is `expected`."""
+    digest = xxhash.xxh3_128()
+    with path.open("rb", buffering=0) as file:
+        while content := file.read(READ_BYTES):
+            digest.update(content)
+    if digest.digest() != expected:
+        raise FileChangedError
+
+
 def _read_fully(descriptor: int, buffer: memoryview, offset: int) -> None:
     """Fill `buffer` from the file at `offset`."""
     position = 0

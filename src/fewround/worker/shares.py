@@ -13,6 +13,7 @@ from fewround.locations.objects import StorageError
 from fewround.protocol.messages import ListingReply, ListingRequest, ShareReport, ShareUpdate
 from fewround.protocol.shares import Failure
 from fewround.shared.scanner import SharedScanner
+from fewround.storage.checksums import FileChangedError
 from fewround.worker.read_timeout import start_daemon_thread
 
 _REPORT_SECONDS = 0.5  # between the reports of a series of loads, whose end is reported at once
@@ -51,6 +52,10 @@ class ShareService:
             listing = await asyncio.wrap_future(start_daemon_thread(list_location))
         except StorageError as error:
             return ListingReply(request.request_id, None, Failure(error.cause, error.message))
+        except (OSError, FileChangedError) as error:
+            cause = getattr(error, "strerror", None) or "a copy has changed"
+            message = f"A worker cannot keep the table's log in its state directory ({cause})."
+            return ListingReply(request.request_id, None, Failure("unavailable", message))
         except Exception as error:
             logger.exception("listing_failed", dataset=request.dataset)
             message = f"The listing failed with {type(error).__name__}; see the worker's log."
