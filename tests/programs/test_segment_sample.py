@@ -1,13 +1,17 @@
 """The sample of a task's segments estimates the sums of its rows, and starts the fit."""
 
 import functools
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
+from fewround.model.formula.parser import parse_model
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.passes.pilot.sampling import Sampling
+from fewround.passes.sparse_rows import find_required_rows
 from fewround.programs.binding.binding import bind_design
 from fewround.programs.fit import fit_model
 from fewround.protocol.exchange import run_exchange
@@ -132,3 +136,21 @@ def test_severity_model_reads_only_the_sparse_table():
     for name in ("estimate", "standard_error"):
         values = ([item[name] for item in fit["coefficients"]] for fit in (actual, expected))
         np.testing.assert_allclose(*values, rtol=1e-3, atol=1e-5)
+
+
+def test_paused_task_does_not_block_the_sparse_rows_of_another():
+    sources, segment = create_book()
+    roles = parse_model(ModelSpecification(formula="amount ~ age", where="claims > 0")).roles
+    paused, other = (SegmentedSource(sources, [segment]) for _ in range(2))
+    is_paused, may_resume = threading.Event(), threading.Event()
+    rows = find_required_rows(paused, roles, ["age"])
+    rows.other_rows.check_interrupt = lambda: is_paused.set() or may_resume.wait()
+    with ThreadPoolExecutor(2) as executor:
+        try:
+            executor.submit(lambda: rows.row_count)
+            assert is_paused.wait(60)
+            assert executor.submit(lambda: find_required_rows(other, roles, []).row_count).result(
+                60
+            )
+        finally:
+            may_resume.set()

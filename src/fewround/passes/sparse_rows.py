@@ -5,7 +5,7 @@ A severity model has `where claim_count > 0`, so each of its passes needs only t
 
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property, partial
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -124,7 +124,7 @@ class RequiredRows:
     other_rows: RowSource
     key: Hashable  # equal only for equal batches
 
-    @cached_property
+    @property  # a `cached_property` would hold a lock of its class while the task is paused
     def row_count(self) -> int:
         return sum(x.row_count for x in self._iterate_rows([], True)) + self.other_rows.row_count
 
