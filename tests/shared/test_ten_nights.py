@@ -132,7 +132,7 @@ def test_each_night_matches_statsmodels(cluster, store, catalog, name, tmp_path,
             getattr(producer, change)()
         options = "--name", f"night-{night}", "--table-version", producer.get_version()
         if change == "rename":  # the published model cannot be compared on the new columns
-            output = cluster.run_command("run", name, *options, exit_code=3).stdout
+            output = cluster.run_command("run", name, *options, exit_code=3).stderr
             cluster.run_command("model", "accept", re.search(r"\(job (\w+)\)", output)[1])
         cluster.run_command("run", name, *options, "--output-dir", tmp_path)
         fit = Fit.load(tmp_path / name / f"night-{night}.json")
