@@ -69,6 +69,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [The dispersion in the log-likelihood](likelihood-dispersion.md) | Current |
 | [Rows with zero weight or exposure in the degrees of freedom](degrees-of-freedom.md) | Current |
 | [Penalties, credibility and monotonic terms](penalties.md) | Current |
+| [Fused terms](fused-terms.md) | Current |
 | [Clustered errors without moving clusters](sandwich.md) | Current |
 
 ## Selection and review

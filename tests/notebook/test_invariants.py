@@ -82,7 +82,7 @@ def test_terms_are_tested_only_if_the_table_supports_it(model):
 
 @pytest.mark.parametrize("term", ["increasing(C(power))", "C(code, credibility=auto)", "s(age)"])
 def test_added_term_with_a_penalty_is_refused(term):
-    with pytest.raises(RefusalError, match="not valid with alpha, credibility, smooth or"):
+    with pytest.raises(RefusalError, match="not valid with alpha, credibility, smooth, fused or"):
         fewround.terms(fewround.fit(ROWS, "claims ~ area"), ROWS, [term])
 
 

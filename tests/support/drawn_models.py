@@ -27,6 +27,8 @@ FEATURE_OPTIONS = {
     Feature.CREDIBILITY: {"term": "C(code, credibility=40)"},
     Feature.ESTIMATED_CREDIBILITY: {"term": "C(household % 30, credibility=auto)"},
     Feature.MONOTONIC: {"term": "increasing(C(power))"},
+    Feature.FUSED: {"term": "fused(C(policy % 13), strength=3)"},
+    Feature.FUSED_GROUPS: {"term": "fused(C(household % 7), groups=3, pairs='all')"},
     Feature.SMOOTH: {"term": "s(discount, k=5, strength=0.05)"},
     Feature.ESTIMATED_SMOOTH: {"term": "te(policy % 7, policy % 11, k=[3, 4])"},
     Feature.MODEL_COVARIANCE: {"covariance": "model"},

@@ -20,6 +20,7 @@ from fewround.results.summary_tables import (
     describe_graph,
     tabulate_coefficients,
     tabulate_credibility,
+    tabulate_fused_levels,
     tabulate_path,
     tabulate_smooths,
 )
@@ -123,9 +124,11 @@ def format_penalty(fit: FitResult, penalty: PenaltySummary) -> str:
         f" {count:,} of {len(fit.coefficients):,} coefficients are not zero"
     ]
     if fit.covariance is None:
-        lines.append("With alpha or a monotonic term, no standard error or test is valid")
+        lines.append("With alpha, or a monotonic or fused term, no standard error or test is valid")
     if penalty.credibility:
         lines += ["", format_columns(tabulate_credibility(penalty.credibility))]
+    if penalty.fused:
+        lines += ["", format_columns(tabulate_fused_levels(penalty.fused))]
     if penalty.smooths:
         lines += ["", format_columns(tabulate_smooths(penalty.smooths))]
     return "\n".join(lines)

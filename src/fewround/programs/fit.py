@@ -48,6 +48,7 @@ from fewround.programs.pilot.start import check_start
 from fewround.programs.pilot.summary import bind_objective
 from fewround.programs.review.metrics import evaluate_holdout
 from fewround.programs.selection.cross_validation import cross_validate
+from fewround.programs.selection.level_groups import choose_groups
 from fewround.programs.selection.penalty_path import select_alpha
 from fewround.programs.stored_basis import create_first_basis
 from fewround.programs.wide.fit import fit_wide_terms
@@ -128,6 +129,7 @@ def fit_design(
     settings = adapt_settings(settings or Settings(), design, options.order)
     sampling = limit_segment_rows(choose_sampling(settings, bound.totals.row_count), design)
     design = yield from check_cluster_column(design)
+    design = yield from choose_groups(design, bound.totals, sampling, settings)
     has_fits = start is None and fits_in_summary(design, sampling, settings)
     objective, summary, doubts = yield from bind_objective(
         design,

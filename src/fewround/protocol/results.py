@@ -401,11 +401,18 @@ class SmoothEntry(Record, kw_only=True):
     effective_degrees_of_freedom: float
 
 
+class FusedEntry(Record, kw_only=True):
+    term: str
+    is_ordered: bool  # only adjacent levels can form a group
+    groups: list[list[Label]]  # the levels that have one coefficient
+
+
 class PenaltySummary(Record, kw_only=True):
     effective_degrees_of_freedom: float
     weight_total: Annotated[float, Meta(gt=0)]  # the penalty of `alpha` is per unit of it
     credibility: list[CredibilityEntry]
     smooths: list[SmoothEntry] | None = None
+    fused: list[FusedEntry] | None = None
     # True if standard errors are estimates: they treat estimated strengths as known.
     has_approximate_errors: bool | None = None
 

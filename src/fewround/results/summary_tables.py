@@ -10,10 +10,12 @@ from typing import TYPE_CHECKING, Any
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fewround.errors import abbreviate_names
 from fewround.protocol.results import (
     Coefficient,
     CredibilityEntry,
     FitResult,
+    FusedEntry,
     Group,
     PathPoint,
     Shift,
@@ -80,6 +82,20 @@ def tabulate_credibility(entries: Sequence[CredibilityEntry]) -> Columns:
         "strength": Column("Credibility", [entry.strength for entry in entries], ".5g"),
         "deviation": Column("Std. deviation", [x.standard_deviation for x in entries], ".4g"),
         "counts": Column("Degrees of freedom", counts, "s"),
+    }
+
+
+def tabulate_fused_levels(entries: Sequence[FusedEntry]) -> Columns:
+    rows = [(entry, labels) for entry in entries for labels in entry.groups]
+    texts = [
+        f"{labels[0]} to {labels[-1]}"
+        if entry.is_ordered and len(labels) > 2
+        else abbreviate_names(map(str, labels), 20)
+        for entry, labels in rows
+    ]
+    return {
+        "term": Column("Fused term", [entry.term for entry, _ in rows]),
+        "levels": Column("Levels with one coefficient", texts),
     }
 
 

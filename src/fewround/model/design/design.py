@@ -57,7 +57,7 @@ class Factor(Struct, frozen=True, kw_only=True):
     period_formats: tuple[str | int, ...] = ()  # those that all periods match; a number is a cycle
     placeholders: tuple[Label, ...] = ()  # the labels of a time factor that are no periods
     period_horizon: int | None = None  # how far a running number may exceed the latest period
-    # The levels that a monotonic term constrains, in their order. Formats 1 and 2 have None.
+    # The levels of a monotonic or fused term, in their order. Formats 1 and 2 have None.
     monotonic_levels: tuple[Label, ...] | None = None
     float32_labels: tuple[Label, ...] = ()  # levels that `may_be_rounded`, up to format 4
 
@@ -101,6 +101,15 @@ class WideTerm(Struct, frozen=True):
     graph: str | None = None  # with it, the term's credibility shrinks neighbours' differences
 
 
+class Fusion(Struct, frozen=True, kw_only=True):
+    """The options of `fused()`. Without `strength` and `group_count`, `alpha` is its strength."""
+
+    strength: float | None = None  # of the absolute differences between adjacent levels
+    group_count: int | None = None
+    is_unordered: bool = False  # any levels can form a group
+    groups: tuple[tuple[Label, ...], ...] | None = None  # once a fit has chosen them
+
+
 class Term(Struct, frozen=True, kw_only=True):
     """Indicators of the cells of zero or more factors, times at most one variable.
 
@@ -115,6 +124,7 @@ class Term(Struct, frozen=True, kw_only=True):
     credibility: float | Literal["auto"] | None = None
     direction: Literal[-1, 0, 1] = 0  # 1 if the effects must increase, -1 if they must decrease
     smoothing: Smoothing | None = None
+    fusion: Fusion | None = None
     # True for a centred power in all rows, which is the working column of the only cell of the
     # previous term that has no parameter. See `restore_cells`.
     replaces_cell: bool = False

@@ -1,9 +1,10 @@
-"""A model's elastic net and its credibility, smooth and monotonic terms, as one convex function.
+"""A model's elastic net and its credibility, smooth, fused and monotonic terms, as one function.
 
-It is added to half the deviance. Its coordinates make every kink and constraint that of a single
-coordinate at zero: a penalized coefficient is a coordinate, a monotonic term has the differences of
-its adjacent coefficients, and the other coordinates are working parameters. The differences of a
-spline of degree 3 or more, a *curve*, may have the wrong sign if they meet `curve_constraints`.
+It is convex, and is added to half the deviance. Its coordinates make every kink and constraint that
+of a single coordinate at zero: a penalized coefficient is a coordinate, a monotonic or fused term
+has the differences of its adjacent coefficients, and the other coordinates are working parameters.
+The differences of a spline of degree 3 or more, a *curve*, may have the wrong sign if they meet
+`curve_constraints`.
 """
 
 from collections.abc import Sequence
@@ -22,11 +23,15 @@ from fewround.model.design.curve_constraints import (
     create_slope_polynomials,
 )
 from fewround.model.design.design import Design, Term
+from fewround.model.design.fusion import index_fused_levels, list_tied_parameters, needs_groups
 from fewround.model.design.predictor_bounds import IndexArray
 from fewround.model.matrices import invert_nearly_diagonal, multiply_nearly_diagonal
 from fewround.protocol.aggregate import FloatArray
 
 Mask = NDArray[np.bool_]
+
+# Of the initial credibility: the ridge that gives a level without claims a finite free estimate.
+_FREE_LEVEL_SHARE = 1e-4
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,6 +68,9 @@ class Penalty:
     curve_constraints: CurveConstraints  # of u[is_curve]
     is_restricted: Mask  # penalized, or part of a monotonic term
     net_weights: FloatArray  # of each coefficient in the elastic net: 0 or 1
+    fusion_weights: FloatArray  # 1 for a fused difference whose strength is `alpha`, otherwise 0
+    fusion_strengths: FloatArray  # of each fused difference that has its own, otherwise 0
+    is_tied: Mask  # a difference within a chosen group, which must be zero
     groups: tuple[PenaltyGroup, ...]
     coefficient_aliases: FloatArray  # see `find_aliases`
     aliases: FloatArray  # the same in working parameters
@@ -79,8 +87,16 @@ class Penalty:
         return weights
 
     @cached_property
+    def is_fused(self) -> Mask:
+        return self.is_tied | (self.fusion_weights + self.fusion_strengths > 0)
+
+    @property
+    def has_differences(self) -> bool:
+        return bool(self.directions.any() or self.is_fused.any())
+
+    @cached_property
     def matrix(self) -> FloatArray:
-        if not self.directions.any():
+        if not self.has_differences:
             return np.diag(self.ridge_weights)
         return (self.accumulation.T * self.ridge_weights) @ self.accumulation
 
@@ -88,15 +104,16 @@ class Penalty:
     def lasso_weights(self) -> FloatArray:
         """Of each coordinate. A monotonic term's signs are known, so its L1 norm is linear."""
         counts: FloatArray = self.net_weights @ self.accumulation
-        return counts * (self.weight_total * self.alpha * self.l1_ratio)
+        counts = counts * self.l1_ratio + self.fusion_weights
+        return counts * (self.weight_total * self.alpha) + self.fusion_strengths
 
     @cached_property
     def positive_slopes(self) -> FloatArray:
-        return np.where(self.directions < 0, np.inf, self.lasso_weights)
+        return np.where((self.directions < 0) | self.is_tied, np.inf, self.lasso_weights)
 
     @cached_property
     def negative_slopes(self) -> FloatArray:
-        return np.where(self.directions > 0, np.inf, self.lasso_weights)
+        return np.where((self.directions > 0) | self.is_tied, np.inf, self.lasso_weights)
 
     @cached_property
     def curve_slopes(self) -> FloatArray:
@@ -110,12 +127,12 @@ class Penalty:
     @cached_property
     def is_shrunk(self) -> Mask:
         """Whether the penalty grows without limit in both directions of each coordinate."""
-        return np.asarray((self.matrix.diagonal() > 0) | (self.lasso_weights != 0))
+        return np.asarray((self.matrix.diagonal() > 0) | (self.lasso_weights != 0) | self.is_tied)
 
     @property
     def has_valid_errors(self) -> bool:
         """Only credibility and smooth terms are a prior, which gives them a covariance."""
-        return not (self.alpha or self.directions.any())
+        return not (self.alpha or self.has_differences)
 
     @property
     def has_estimated_strength(self) -> bool:
@@ -150,9 +167,10 @@ class Penalty:
         return np.where(self.is_curve, self.curve_slopes, self.lasso_weights * np.sign(point))
 
     def _find_violations(self, point: FloatArray) -> Mask:
-        """Return the coordinates of the wrong sign, except those of curves that are monotonic."""
+        """Return the tied coordinates and those of the wrong sign, except in monotonic curves."""
         is_monotonic = self.curve_constraints.is_feasible(point[self.is_curve])
-        return np.asarray((point * self.directions < 0) & ~(self.is_curve & is_monotonic))
+        has_wrong_sign = (point * self.directions < 0) & ~(self.is_curve & is_monotonic)
+        return np.asarray(has_wrong_sign | self.is_tied)
 
     def violates_curves(self, estimate: FloatArray) -> bool:
         return bool(self._find_violations(self.to_coordinates @ estimate)[self.is_curve].any())
@@ -201,6 +219,8 @@ def create_penalty(
         terms_by_name.setdefault(term.name, []).append(term)
     differences, directions = np.eye(size), np.zeros(size)
     net_weights, is_restricted = np.zeros(size), np.zeros(size, np.bool_)
+    fusion_weights, fusion_strengths = np.zeros((2, size))
+    is_tied = np.zeros(size, np.bool_)
     groups, curves = [], []
     for name, terms in terms_by_name.items():
         first = terms[0]
@@ -215,6 +235,18 @@ def create_penalty(
             groups.append(
                 PenaltyGroup(name, indices, np.ones(len(indices)), strength, is_estimated)
             )
+        elif needs_groups(first):
+            strength = _FREE_LEVEL_SHARE * initial_strength
+            groups.append(PenaltyGroup(name, indices, np.ones(len(indices)), strength, False))
+        elif first.fusion and first.fusion.group_count:
+            for anchor, *members in list_tied_parameters(design, first):
+                is_tied[members] = True
+                if anchor >= 0:
+                    differences[members, anchor] = -1.0
+        elif first.fusion:
+            sides = _add_differences(differences, list(index_fused_levels(design, first).values()))
+            fusion_weights += np.abs(sides) * (first.fusion.strength is None)
+            fusion_strengths += np.abs(sides) * (first.fusion.strength or 0.0)
         elif specification.alpha and not _is_intercept(first):
             net_weights[indices] = 1.0
         if first.direction:
@@ -225,10 +257,11 @@ def create_penalty(
                     " which l1_ratio > 0 needs. Keep the intercept, and an ordered reference."
                 )
                 raise RefusalError("invalid_model", message, [name])
-            _add_differences(differences, directions, sequence, first.direction)
+            directions += first.direction * _add_differences(differences, sequence)
             if (spline := design.splines.get(name)) and spline.options.degree > 2:
                 curves.append(terms)
-    accumulation = np.asarray(np.linalg.inv(differences)) if directions.any() else differences
+    has_differences = np.count_nonzero(differences) > size
+    accumulation = np.asarray(np.linalg.inv(differences)) if has_differences else differences
     is_curve, curve_constraints = _constrain_curves(design, curves, accumulation, directions)
     aliases = find_aliases(design, shared_counts)
     return Penalty(
@@ -240,6 +273,9 @@ def create_penalty(
         directions=directions,
         is_restricted=is_restricted,
         net_weights=net_weights,
+        fusion_weights=fusion_weights,
+        fusion_strengths=fusion_strengths,
+        is_tied=is_tied,
         groups=tuple(groups),
         coefficient_aliases=aliases,
         aliases=_convert_aliases(aliases, transform),
@@ -326,7 +362,7 @@ def _is_restricted(design: Design, term: Term) -> bool:
     if term.smoothing is not None:
         return any(term.smoothing.roughness)
     has_net = bool(design.specification.alpha) and not _is_intercept(term)
-    return has_net or term.credibility is not None or term.direction != 0
+    return has_net or term.credibility is not None or bool(term.direction or term.fusion)
 
 
 def _list_monotonic_sequence(design: Design, terms: Sequence[Term]) -> list[int]:
@@ -349,14 +385,17 @@ def _list_monotonic_sequence(design: Design, terms: Sequence[Term]) -> list[int]
     return [indices_by_label[label] for label in labels if label in indices_by_label]
 
 
-def _add_differences(
-    differences: FloatArray, directions: FloatArray, sequence: Sequence[int], direction: int
-) -> None:
-    """Make each coordinate the difference from its neighbour on the side of the reference."""
+def _add_differences(differences: FloatArray, sequence: Sequence[int]) -> FloatArray:
+    """Make each coordinate the difference from its neighbour on the side of the reference.
+
+    Return 1 for each coordinate after the reference, -1 for each before it, and 0 for the others.
+    """
+    sides = np.zeros(len(differences))
     origin = sequence.index(-1) if -1 in sequence else 0
     for position, index in enumerate(sequence):
         if position != origin:
             side = 1 if position > origin else -1
-            directions[index] = side * direction
+            sides[index] = side
             if (neighbor := sequence[position - side]) >= 0:
                 differences[index, neighbor] = -1.0
+    return sides

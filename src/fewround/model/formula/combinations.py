@@ -4,11 +4,12 @@ Every combination that `CONFLICTS` does not list is supported. tests/notebook/te
 draws from `Feature`, so each member needs an entry there.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from enum import Flag, auto
 
 from fewround.errors import RefusalError
+from fewround.model.design.design import Fusion
 from fewround.model.families.families import get_family
 from fewround.model.formula.penalty_syntax import Credibility
 from fewround.model.formula.smooth_syntax import Smooth
@@ -33,6 +34,8 @@ class Feature(Flag):
     CREDIBILITY = auto()
     ESTIMATED_CREDIBILITY = auto()
     MONOTONIC = auto()
+    FUSED = auto()  # by a penalty
+    FUSED_GROUPS = auto()
     SMOOTH = auto()  # with a given strength
     ESTIMATED_SMOOTH = auto()
     MODEL_COVARIANCE = auto()  # stated, not the default
@@ -49,6 +52,8 @@ PENALTIES = (
     | Feature.CREDIBILITY
     | Feature.ESTIMATED_CREDIBILITY
     | Feature.MONOTONIC
+    | Feature.FUSED
+    | Feature.FUSED_GROUPS
     | Feature.SMOOTH
     | Feature.ESTIMATED_SMOOTH
 )
@@ -83,8 +88,8 @@ CONFLICTS = (
         SANDWICHES,
         PENALTIES,
         ("covariance",),
-        "Robust and clustered standard errors ignore the bias of alpha, credibility, smooth and"
-        " monotonic terms, so they are not valid for this model. Omit covariance and cluster.",
+        "Robust and clustered standard errors ignore the bias of alpha, credibility, smooth, fused"
+        " and monotonic terms, so they are not valid for this model. Omit covariance and cluster.",
     ),
     Conflict(
         Feature.ALPHA_PATH,
@@ -101,11 +106,19 @@ CONFLICTS = (
         " one `alpha`, and write those values as in s(x, strength=0.5).",
     ),
     Conflict(
+        Feature.FOLDS | Feature.ALPHA_PATH,
+        Feature.FUSED_GROUPS,
+        ("folds",),
+        "fused() chooses its groups from all fitted rows, so the folds would flatter it. Use"
+        " `holdout` instead of `folds`.",
+    ),
+    Conflict(
         Feature.TERMS_COMMAND | Feature.DEVIANCE_TEST,
         PENALTIES,
         ("terms",),
-        "Deviance and score tests are not valid with alpha, credibility, smooth or monotonic"
-        " terms. Test the model without them, or compare fits by their `folds` or `holdout`.",
+        "Deviance and score tests are not valid with alpha, credibility, smooth, fused or"
+        " monotonic terms. Test the model without them, or compare fits by their `folds` or"
+        " `holdout`.",
     ),
     Conflict(
         Feature.DEVIANCE_TEST,
@@ -120,6 +133,7 @@ CONFLICTS = (
 WIDE_CONFLICTS = (
     (Feature.ALPHA | Feature.ALPHA_PATH, "`alpha`", "Shrink factors with credibility=auto."),
     (Feature.MONOTONIC, "a monotonic term", "Use a smooth term or credibility=auto instead."),
+    (Feature.FUSED | Feature.FUSED_GROUPS, "a fused term", "Use credibility=auto instead."),
     (Feature.FOLDS, "`folds`", "Evaluate the model on a `holdout`."),
     (Feature.CLUSTER, "`cluster`", "Omit it."),
     (Feature.ROBUST_COVARIANCE, "a robust `covariance`", "Omit it."),
@@ -160,6 +174,19 @@ def collect_features(
         Feature.CLUSTER: specification.cluster is not None,
     }
     return Feature(sum(feature.value for feature, is_present in conditions.items() if is_present))
+
+
+def collect_fusion_features(
+    specification: ModelSpecification, fusions: Mapping[str, Fusion]
+) -> Feature:
+    """Return the features of the fused terms, by name, or refuse one that has no strength."""
+    features = Feature(0)
+    for name, fusion in fusions.items():
+        features |= Feature.FUSED_GROUPS if fusion.group_count else Feature.FUSED
+        if not (fusion.group_count or fusion.strength or specification.alpha):
+            message = f"{name} needs groups=N, strength=S or a positive `alpha`. State one of them."
+            raise RefusalError("invalid_model", message, [name])
+    return features
 
 
 def find_conflict(features: Feature) -> Conflict | None:

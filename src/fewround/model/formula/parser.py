@@ -25,19 +25,21 @@ from fewround.expressions.syntax import (
     translate_node,
 )
 from fewround.limits import MAXIMUM_FORMULA_LENGTH, MAXIMUM_PARAMETER_COUNT
-from fewround.model.design.design import Input, Roles, SplineOptions
+from fewround.model.design.design import Fusion, Input, Roles, SplineOptions
 from fewround.model.families.families import get_family
 from fewround.model.formula.combinations import (
     Feature,
     check_combination,
     check_folds,
     collect_features,
+    collect_fusion_features,
 )
 from fewround.model.formula.consistency import (
     check_exposure_is_not_offset,
     check_response_is_not_predictor,
     check_smooth_terms,
 )
+from fewround.model.formula.fusion_syntax import FUSION_OPTIONS, read_fusion
 from fewround.model.formula.penalty_syntax import (
     DIRECTIONS,
     Credibility,
@@ -79,6 +81,7 @@ class Component:
     direction: Literal[-1, 0, 1] = 0
     period: Expression | None = None  # the call of `period` around `expression`
     smooth: Smooth | None = None
+    fusion: Fusion | None = None
     within: tuple["Component", ...] = ()  # the factors that group its levels
     graph: str | None = None  # the name of the graph of `mrf`
 
@@ -165,6 +168,8 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     smooths = {item.name: item.smooth for term in terms for item in term.components if item.smooth}
     credibilities = (term.credibility for term in terms)
     features = collect_features(specification, credibilities, is_monotonic, smooths.values())
+    fusions = {item.name: item.fusion for term in terms for item in term.components if item.fusion}
+    features |= collect_fusion_features(specification, fusions)
     model = ParsedModel(roles, tuple(terms), tuple(removed_columns), features)
     check_smooth_terms(smooths, has_intercept=not terms[0].components)
     check_graphs(specification, (item.graph for item in model.list_components()))
@@ -252,6 +257,8 @@ def _parse_terms(
         components = tuple(map(parse_operand, operands))
         if len(components) > 1 and any(component.direction for component in components):
             raise refuse_text(name, "a monotonic term cannot be part of an interaction")
+        if len(components) > 1 and any(component.fusion for component in components):
+            raise refuse_text(name, "a fused term cannot be part of an interaction")
         if len(components) > 1 and any(component.smooth for component in components):
             problem = "a smooth term cannot be part of an interaction; use ti(), cr() or bs()"
             raise refuse_text(name, problem)
@@ -334,6 +341,8 @@ def _parse_node(name: str, node: ast.expr) -> Component:
             return Component(name=name, expression=expression, kind="smooth", smooth=smooth)
         case function if function in DIRECTIONS:
             return _parse_monotonic(name, node, DIRECTIONS[function])
+        case "fused":
+            return _parse_fused(name, node)
         case "offset":
             argument = bind_arguments(node, ["x"])["x"]
             return Component(name=name, expression=translate_node(argument), kind="offset")
@@ -346,6 +355,7 @@ def _parse_monotonic(name: str, call: ast.Call, direction: Literal[-1, 1]) -> Co
     spline = component.spline
     if (
         component.direction
+        or component.fusion
         or component.within
         or component.graph
         or component.kind not in ("inferred", "factor", "spline")
@@ -355,6 +365,15 @@ def _parse_monotonic(name: str, call: ast.Call, direction: Literal[-1, 1]) -> Co
     if spline and spline.is_centered:
         raise UnsupportedSyntaxError("a monotonic spline cannot be centred")
     return replace(component, name=name, direction=direction)
+
+
+def _parse_fused(name: str, call: ast.Call) -> Component:
+    arguments = bind_arguments(call, ["term"], FUSION_OPTIONS)
+    component = _parse_node(name, arguments["term"])
+    is_penalized = component.direction or component.fusion or component.credibility
+    if is_penalized or component.kind not in ("inferred", "factor"):
+        raise UnsupportedSyntaxError("a fused term is one factor or cut(), without another penalty")
+    return replace(component, name=name, kind="factor", fusion=read_fusion(arguments))
 
 
 def _parse_categorical(name: str, call: ast.Call) -> Component:

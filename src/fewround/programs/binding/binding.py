@@ -11,6 +11,7 @@ from fewround.expressions.nodes import Expression, create_column, find_innermost
 from fewround.model.average_levels import add_average_level
 from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles, Smoothing, Term, Variable
+from fewround.model.design.fusion import keep_groups
 from fewround.model.design.periods import (
     add_later_periods,
     check_unseen_periods,
@@ -119,6 +120,7 @@ def bind_design(
     design, statistics = operands.design, operands.statistics
     design = replace(design, parameter_names=tuple(parameter_names))
     design = yield from _add_terms(design, coded_terms, plans, operands, run)
+    design = keep_groups(design, frozen)
     if wide:
         terms = (replace(term, wide=wide.get(term.name)) for term in design.terms)
         design = replace(design, terms=tuple(terms))
@@ -466,6 +468,7 @@ def _add_terms(
             parameter_indices=(-1 if common else first, *others),
             credibility=coded.source.credibility,
             smoothing=_find_smoothing(coded, operands.bases),
+            fusion=next((component.fusion for component in coded.source.components), None),
             direction=next((component.direction for component in coded.source.components), 0),
         )
         terms.append(term)

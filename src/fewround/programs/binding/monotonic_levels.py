@@ -1,4 +1,4 @@
-"""The order in which a monotonic term constrains the levels of its factor."""
+"""The order in which a monotonic or fused term takes the levels of its factor."""
 
 import re
 from collections.abc import Iterable, Sequence
@@ -31,7 +31,7 @@ def order_monotonic_levels(
     A `missing` label that only null rows have is not constrained, nor is a label of `period()`
     that is no period.
     """
-    if not component.direction:
+    if not (component.direction or (component.fusion and not component.fusion.is_unordered)):
         return factor
     labels = [x for x in factor.levels if x != factor.missing_label or x in summary.labels]
     bands = factor.expression.constants[3::2] if factor.expression.operator == "cut" else None

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.design.design import Design, has_basis_column
+from fewround.model.design.fusion import list_fitted_groups
 from fewround.model.design.penalty import Mask, PenaltyGroup
 from fewround.model.matrices import EPSILON
 from fewround.programs.newton.accuracy import Solution
@@ -19,6 +20,7 @@ from fewround.protocol.results import (
     Coefficient,
     CredibilityEntry,
     FitResult,
+    FusedEntry,
     PenaltySummary,
     SmoothEntry,
 )
@@ -131,6 +133,16 @@ def apply_penalty_to_result(result: FitResult, design: Design, solution: Solutio
         penalty.weight_total,
         penalty.has_valid_errors,
     )
+    fused = [
+        FusedEntry(
+            term=term.name,
+            is_ordered=not term.fusion.is_unordered,
+            groups=list_fitted_groups(design, term, solution.coefficients),
+        )
+        for term in design.terms
+        if term.fusion
+    ]
+    summary = structs.replace(summary, fused=fused or None)
     coefficients = [
         structs.replace(entry, statistic=None, p_value=None) if lacks_test else entry
         for entry, lacks_test in zip(result.coefficients, penalty.is_restricted, strict=True)

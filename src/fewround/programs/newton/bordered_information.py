@@ -49,7 +49,7 @@ class BorderedInformation:
         scales = model.basis.diagonal()[levels]
         self._diagonal = np.maximum(diagonal, 0.0) * scales**2
         self._means = (means @ basis + model.basis[np.ix_(levels, others)]) / scales[:, None]
-        self._accumulation = penalty.accumulation if penalty.directions.any() else None
+        self._accumulation = penalty.accumulation if penalty.has_differences else None
 
     def convert_to_coefficients(self, coordinates: FloatArray) -> FloatArray:
         """Return the shrunk coefficients of a vector, or of each column of a matrix."""
@@ -106,6 +106,7 @@ def _find_diagonal_block(penalty: Penalty, model: QuadraticModel) -> IndexArray:
         indices = indices[(is_single & ~penalty.has_kink)[indices]]
         block = model.hessian[np.ix_(indices, indices)]
         is_diagonal = np.count_nonzero(block) == np.count_nonzero(block.diagonal())
-        if is_diagonal and not penalty.directions[indices].any() and len(indices) > len(best):
+        has_differences = ((penalty.directions != 0) | penalty.is_fused)[indices].any()
+        if is_diagonal and not has_differences and len(indices) > len(best):
             best = indices
     return best

@@ -43,7 +43,7 @@ def select_alpha(
 ) -> Steps[tuple[Objective, CrossValidation]]:
     """Return the objective of the alpha with the least held-out deviance, and the whole path."""
     specification, penalty = objective.design.specification, objective.penalty
-    if penalty is None or not penalty.net_weights.any():
+    if penalty is None or not (penalty.net_weights + penalty.fusion_weights).any():
         message = "`alpha` penalizes no term of the model, so it has no best value. Omit it."
         raise RefusalError("invalid_model", message, ["alpha"])
     design = yield from add_fold_factor(objective.design)
@@ -85,9 +85,9 @@ def _list_alphas(requested: object, penalty: Penalty, null: NewtonStep) -> list[
         return sorted(map(float, set(requested)), reverse=True)
     sums = null.sums
     score = (sums.gradient - sums.hessian @ (null.estimate - sums.estimate)) @ penalty.to_parameters
-    slopes = replace(penalty, alpha=1.0, l1_ratio=1.0).lasso_weights
+    unit = replace(penalty, alpha=1.0, l1_ratio=penalty.l1_ratio or _RIDGE_L1_RATIO)
+    slopes = unit.lasso_weights - penalty.fusion_strengths
     largest = float((np.abs(score[slopes > 0]) / slopes[slopes > 0]).max()) or 1.0
-    largest /= penalty.l1_ratio or _RIDGE_L1_RATIO
     return list(np.geomspace(largest, largest * _SMALLEST_ALPHA_SHARE, POINT_COUNT).tolist())
 
 

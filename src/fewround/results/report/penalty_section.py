@@ -4,7 +4,11 @@ from fewround.protocol.results import FitResult, PenaltySummary
 from fewround.results.inference_text import describe_posterior
 from fewround.results.report.charts import format_number
 from fewround.results.report.layout import Card, Section, create_table
-from fewround.results.summary_tables import tabulate_credibility, tabulate_smooths
+from fewround.results.summary_tables import (
+    tabulate_credibility,
+    tabulate_fused_levels,
+    tabulate_smooths,
+)
 
 
 def describe_penalty(fit: FitResult, penalty: PenaltySummary) -> Section:
@@ -15,11 +19,15 @@ def describe_penalty(fit: FitResult, penalty: PenaltySummary) -> Section:
     note = describe_posterior(penalty)
     if fit.covariance is None:
         note = (
-            "With alpha or a monotonic term, no standard error or test is valid. The bound on the"
-            " distance from the pooled fit is in units of the inverse penalized information."
+            "With alpha, or a monotonic or fused term, no standard error or test is valid. The"
+            " bound on the distance from the pooled fit is in units of the inverse penalized"
+            " information."
         )
     table = create_table(tabulate_credibility(penalty.credibility))
     cards = [Card("Terms with credibility", table, is_wide=True)] if table.rows else []
+    if penalty.fused:
+        table = create_table(tabulate_fused_levels(penalty.fused))
+        cards.append(Card("Fused levels", table, is_wide=True))
     if penalty.smooths:
         table = create_table(tabulate_smooths(penalty.smooths))
         cards.append(Card("Smooth terms", table, is_wide=True))
