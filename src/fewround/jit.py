@@ -35,6 +35,7 @@ _OPTIONS: dict[str, Any] = {"error_model": "numpy", "_nrt": False}
 _COMPILER_IMPORT = re.compile(rb"^(from|import) (fewround\.jit|numba|llvmlite)\b", re.MULTILINE)
 # These import no compiler, but compiled code contains their constants or traces their functions.
 _INLINED_SOURCES = (
+    "kernels/fused/lanes.py",
     "kernels/fused/shape.py",
     "kernels/layout.py",
     "model/families/binomial_links.py",

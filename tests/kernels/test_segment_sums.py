@@ -67,6 +67,7 @@ TERM_CASES = [
     "poly(value, 3) + poly(age, 4) + I(mileage ** 2) + exp(discount) + floor(mileage) + region",
     "bs(value, df=6) + cr(mileage, df=4) + discount + region + brand + fuel",
     "bs(log(value), df=11) + bs(age, df=5) + cover",
+    "bs(mileage, df=19) + brand",
     "bs(age, df=4) * fuel + bs(mileage, degree=1, df=3) * cover",
     "bs(value, df=3):bs(mileage, df=3) + brand",
     "I(value > 10) + I(power * age) + fillna(income, 3) + C(channel, missing='none') + fuel",

@@ -32,6 +32,7 @@ from fewround.kernels.fused.function import (
     KernelFunction,
     Step,
 )
+from fewround.kernels.fused.lanes import convert_to_rows
 from fewround.kernels.fused.row_terms import TermEmitter
 from fewround.kernels.fused.shape import (
     Moment,
@@ -41,7 +42,7 @@ from fewround.kernels.fused.shape import (
     list_tables,
     pad_width,
 )
-from fewround.kernels.fused.values import ValueEmitter, convert_to_rows
+from fewround.kernels.fused.values import ValueEmitter
 from fewround.kernels.tracing import Traced
 from fewround.kernels.vector_ir import (
     REGISTER_WIDTH,
@@ -182,9 +183,7 @@ class _KernelEmitter:
             slopes = {key: step.get_value(("slope", key)) for key in self._cell_slopes}
             for index, group in enumerate(self._shape.groups):
                 if group.varies_in_cell:
-                    self._add_effects(
-                        slopes, values, index, self._load_slot_codes(values, step, index)
-                    )
+                    self._add_effects(slopes, index, self._load_slot_codes(values, step, index))
             TermEmitter(self._shape, self._function, step, values).emit_terms(slopes, stored_terms)
             self._add_moments(sums, step)
 
@@ -213,7 +212,7 @@ class _KernelEmitter:
         for codes, operand in addends:
             lanes = values.load_codes(codes)
             if operand is not None:
-                table = values.load_pointer(operand, ir.IntType(16))
+                table = self._function.load_pointer(operand, ir.IntType(16))
                 lanes = [builder.zext(builder.load(builder.gep(table, [i])), INDEX) for i in lanes]
             rows.append(lanes)
         return [functools.reduce(builder.add, lane) for lane in zip(*rows, strict=True)]
@@ -228,26 +227,26 @@ class _KernelEmitter:
         known = [load_scalar(builder, channel, lane) for lane in range(REGISTER_WIDTH)]
         return self._load_group_codes(values, others, known)
 
-    def _add_effects(
-        self, slopes: dict[int, Any], values: ValueEmitter, index: int, codes: list[Any]
-    ) -> None:
+    def _add_effects(self, slopes: dict[int, Any], index: int, codes: list[Any]) -> None:
         """Add the effects of the group `index` to `slopes`, by variable."""
         group, effects = (
             self._shape.groups[index],
             self._function.load_buffer(FIRST_EFFECTS + index),
         )
         for variable in group.variables:
-            slopes[variable] = slopes.get(variable, 0.0) + values.gather_floats(effects, codes)
-            effects = self._function.advance_pointer(effects, values.load_integer(group.code_count))
+            slopes[variable] = slopes.get(variable, 0.0) + self._function.gather_floats(
+                effects, codes
+            )
+            effects = self._function.advance_pointer(
+                effects, self._function.load_integer(group.code_count)
+            )
 
     def _load_cell_channels(self, values: ValueEmitter) -> dict[Any, Any]:
         builder, slopes = self._builder, dict[int, Any]()
         channels: dict[Any, Any] = {value: values.get_value(value) for value in self._cell_values}
         for index, group in enumerate(self._shape.groups):
             if not group.varies_in_cell:
-                self._add_effects(
-                    slopes, values, index, self._load_group_codes(values, group.addends)
-                )
+                self._add_effects(slopes, index, self._load_group_codes(values, group.addends))
             elif addends := [item for item in group.addends if item[0].level == "inner"]:
                 codes = build_vector(builder, self._load_group_codes(values, addends))
                 channels["codes", index] = Traced(builder, codes)
@@ -268,7 +267,7 @@ class _KernelEmitter:
         for table in tables:
             rows, *others = map(load_codes, table.group_indices)
             if others:
-                count = values.load_integer(groups[table.group_indices[1]].code_count)
+                count = self._function.load_integer(groups[table.group_indices[1]].code_count)
                 pairs = zip(rows, others[0], strict=True)
                 rows = [builder.add(builder.mul(row, count), column) for row, column in pairs]
             output = function.load_buffer(FIRST_EFFECTS + len(groups) + self._tables.index(table))

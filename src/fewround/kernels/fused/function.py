@@ -5,15 +5,24 @@ slices of one partition. `buffers` has the addresses that are numbered below. Af
 effects of each group, by variable and code, and then each of `list_tables`.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
 from llvmlite import ir
+from numba.core import cgutils
 
 from fewround.kernels.fused.shape import Moment, Shape
 from fewround.kernels.tracing import Traced
-from fewround.kernels.vector_ir import FLOAT, REGISTER_WIDTH, load_scalar, load_vector, store_vector
+from fewround.kernels.vector_ir import (
+    FLOAT,
+    REGISTER_WIDTH,
+    broadcast_scalar,
+    build_vector,
+    load_scalar,
+    load_vector,
+    store_vector,
+)
 from fewround.segments.format import LANE_COUNT, MAXIMUM_HEIGHT
 
 FUNCTION_NAME = "add_slices"
@@ -54,6 +63,34 @@ class KernelFunction:
     def load_buffer(self, index: int, element: Any = FLOAT) -> Any:
         address = load_scalar(self.builder, self._buffers, index)
         return self.builder.inttoptr(address, element.as_pointer())
+
+    def load_integer(self, operand: int) -> Any:
+        return load_scalar(self.builder, self.operands, operand)
+
+    def load_pointer(self, operand: int, element: Any = FLOAT) -> Any:
+        return self.builder.inttoptr(self.load_integer(operand), element.as_pointer())
+
+    def load_constant(self, operand: int) -> Traced:
+        return self.broadcast(self.builder.bitcast(self.load_integer(operand), FLOAT))
+
+    def broadcast(self, scalar: Any) -> Traced:
+        return Traced(self.builder, broadcast_scalar(self.builder, scalar, REGISTER_WIDTH))
+
+    def gather_floats(self, table: Any, indices: Sequence[Any]) -> Traced:
+        """Scalar loads beat most gather instructions."""
+        builder = self.builder
+        scalars = [builder.load(builder.gep(table, [index])) for index in indices]
+        return Traced(builder, build_vector(builder, scalars))
+
+    def spill_vector(self, vector: Any) -> list[Any]:
+        """Return its lanes through memory. Unlike extractions, loads need no vector unit."""
+        builder = self.builder
+        memory = cgutils.alloca_once(builder, vector.type)
+        first = builder.bitcast(memory, vector.type.element.as_pointer())
+        store_vector(builder, first, vector)
+        # LLVM would forward the store to each load at a constant offset.
+        first = builder.gep(first, [builder.lshr(self.partition, INDEX(63))])
+        return [load_scalar(builder, first, lane) for lane in range(REGISTER_WIDTH)]
 
     def advance_pointer(self, pointer: Any, index: Any, stride: int = 1) -> Any:
         index = INDEX(index) if isinstance(index, int) else index

@@ -18,11 +18,10 @@ from fewround.columns.construction import slice_column
 from fewround.columns.operations import select_rows
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
-from fewround.expressions.splines import get_pieces
 from fewround.kernels.fused.domains import Domain
-from fewround.kernels.fused.shape import Argument, Codes, Value, pad_width
+from fewround.kernels.fused.shape import Argument, Codes, Value
+from fewround.kernels.fused.splines import SplineTable, create_spline_table
 from fewround.kernels.fused.values import FUNCTIONS
-from fewround.kernels.lowering import expand_spline
 from fewround.model.design.design import Design, Variable
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
@@ -31,8 +30,6 @@ from fewround.segments.format import Part
 OUTER = Codes("outer")
 _SMALL_EXPONENTS = [Expression("constant", constants=(exponent,)) for exponent in range(2, 9)]
 _MAXIMUM_RANGE = 2**12  # of the integers that serve as their own codes
-_MAXIMUM_ORIGIN_COUNT = 64
-_MAXIMUM_MAGNITUDE = 1e20  # of a spline's knots, so that powers stay finite
 
 
 class ComputedColumn(NamedTuple):
@@ -205,16 +202,14 @@ class PartInputs:
 
     def _trace_spline(self, variable: Variable) -> Value | None:
         (argument,) = variable.expression.arguments
-        columns, origins, coefficients = self._get_spline_table(argument)
+        columns, table = self._get_spline_table(argument)
         key = variable.expression, variable.center, variable.scale
-        if key not in columns or not self._is_number(argument):
+        if table is None or key not in columns or not self._is_number(argument):
             return None
-        sizes = *coefficients.content.shape[:2], len(columns)
-        settings = origins, coefficients, *sizes, columns.index(key)
-        return Value("spline", (self.create_number(argument),), settings)
+        return Value("spline", (self.create_number(argument),), (table, columns.index(key)))
 
-    def _create_spline_table(self, argument: Expression) -> tuple[list[Any], Argument, Argument]:
-        """Return the splines of `argument`, with coefficients by origin, power and spline."""
+    def _create_spline_table(self, argument: Expression) -> tuple[list[Any], SplineTable | None]:
+        """Return the splines of `argument` in the variables, and their table."""
         variables: dict[Any, Variable] = {}
         for variable in self._design.variables:
             for node in iterate_nodes([variable.expression]):
@@ -222,16 +217,7 @@ class PartInputs:
                     is_whole = node is variable.expression
                     item = variable if is_whole else _create_unscaled_variable(node)
                     variables[node, item.center, item.scale] = item
-        pieces = [get_pieces(item.expression) for item in variables.values()]
-        starts = np.unique(np.concatenate([item[:, 0] for item in pieces])) if pieces else None
-        if starts is None or len(starts) >= _MAXIMUM_ORIGIN_COUNT:
-            return [], Argument(None), Argument(None)
-        origins, degree = np.append(starts[0], starts), max(item.shape[1] for item in pieces) - 2
-        table = np.zeros((len(origins), degree + 1, pad_width(len(variables))))
-        for index, item in enumerate(variables.values()):
-            table[:, :, index] = expand_spline(item, origins, degree).T
-        is_usable = np.abs(starts).max() < _MAXIMUM_MAGNITUDE
-        return list(variables) * bool(is_usable), Argument(origins), Argument(table)
+        return list(variables), create_spline_table(list(variables.values())) if variables else None
 
 
 def _create_unscaled_variable(expression: Expression) -> Variable:

@@ -17,6 +17,7 @@ from fewround.kernels.fused.function import (
     KernelFunction,
     Step,
 )
+from fewround.kernels.fused.lanes import convert_to_columns, list_blocks
 from fewround.kernels.fused.shape import (
     EXPECTED,
     NULL_TERMS,
@@ -25,7 +26,7 @@ from fewround.kernels.fused.shape import (
     Shape,
     pad_width,
 )
-from fewround.kernels.fused.values import ValueEmitter, convert_to_columns, list_blocks
+from fewround.kernels.fused.values import ValueEmitter
 from fewround.kernels.tracing import Traced
 from fewround.kernels.vector_ir import (
     FLOAT,
@@ -111,7 +112,7 @@ class TermEmitter:
     def _evaluate_rows(self, predictor: Any, exposure: Any) -> Any:
         shape = self._shape
         family = next(f for f in FAMILIES if (f.name, f.link) == (shape.family, shape.link))
-        parameter: Any = self._values.load_constant(shape.parameter)
+        parameter: Any = self._function.load_constant(shape.parameter)
         return family.row_function(self._response, predictor, exposure, parameter)
 
     def _apply_weight(self, weight: Any, terms: _Terms) -> _Terms:
@@ -138,9 +139,9 @@ class TermEmitter:
 
     def _scale_classes(self, class_weights: list[Any], exposure: Any, offset: Any) -> _Terms:
         mean = self._evaluate_model(1.0, exposure, offset)[EXPECTED]
-        factors, values = self._function.load_buffer(CLASS_EFFECTS), self._values
+        factors = self._function.load_buffer(CLASS_EFFECTS)
         shares = [
-            weight * values.broadcast(load_scalar(self._builder, factors, index)) * mean
+            weight * self._function.broadcast(load_scalar(self._builder, factors, index)) * mean
             for index, weight in enumerate(class_weights)
         ]
         names = self._shape.list_class_terms(EXPECTED)
@@ -172,7 +173,7 @@ class TermEmitter:
             function.emit_loop(INDEX(0), INDEX(shape.class_count)) as index,
         ):
             effect = builder.load(builder.gep(function.load_buffer(CLASS_EFFECTS), [index]))
-            offset = offset + self._values.broadcast(effect)
+            offset = offset + self._function.broadcast(effect)
             add_terms(
                 terms := self._evaluate_model(
                     step.load_value(("weight", 0), index), exposure, offset
@@ -199,15 +200,19 @@ class TermEmitter:
                 is_done = builder.icmp_unsigned("==", pending[0], _NODES(None))
                 pairs = zip([*pending[1:], _NODES(None)], pending, strict=True)
                 pending = [builder.select(is_done, following, item) for following, item in pairs]
-            nodes = [builder.zext(node, INDEX) for node in values.spill_vector(pending[0])]
-            weight = values.gather_floats(function.load_buffer(NODE_WEIGHTS), nodes)
+            nodes = [builder.zext(node, INDEX) for node in self._function.spill_vector(pending[0])]
+            weight = self._function.gather_floats(function.load_buffer(NODE_WEIGHTS), nodes)
             if exposures is not None:
-                exposure = exposure * values.gather_floats(values.load_pointer(exposures), nodes)
+                exposure = exposure * self._function.gather_floats(
+                    self._function.load_pointer(exposures), nodes
+                )
             if offsets is not None:
-                offset = offset + values.gather_floats(values.load_pointer(offsets), nodes)
+                offset = offset + self._function.gather_floats(
+                    self._function.load_pointer(offsets), nodes
+                )
             add_terms(self._evaluate_model(weight, exposure, offset))
             add_terms(self._evaluate_null_model(weight, exposure, offset))
-            table = values.load_pointer(successors, _NODES.element)
+            table = self._function.load_pointer(successors, _NODES.element)
             pending[0] = build_vector(
                 builder, [builder.load(builder.gep(table, [n])) for n in nodes]
             )

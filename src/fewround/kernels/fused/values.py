@@ -9,7 +9,7 @@ spline       the operands of the origins and of the coefficients; the numbers of
 any other    none; it is a key of `FUNCTIONS`
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -17,20 +17,15 @@ from llvmlite import ir
 from numba.core import cgutils
 
 from fewround.kernels.fused.function import FLOATS, INDEX, SLOPES, KernelFunction
-from fewround.kernels.fused.shape import Codes, Shape, Value, pad_width
+from fewround.kernels.fused.shape import Codes, Shape, Value
+from fewround.kernels.fused.splines import emit_splines
 from fewround.kernels.tracing import Traced
 from fewround.kernels.vector_ir import (
     FLOAT,
     REGISTER_WIDTH,
-    broadcast_scalar,
-    build_vector,
     load_index,
     load_scalar,
     load_vector,
-    multiply_add,
-    shuffle_vectors,
-    store_vector,
-    transpose_vectors,
 )
 from fewround.segments.format import LANE_COUNT
 
@@ -74,36 +69,6 @@ FUNCTIONS: dict[str, Callable[..., Any]] = {
 }
 
 
-def list_blocks(width: int) -> list[tuple[int, int]]:
-    """Return the start and the length of each vector in a row of `pad_width` floats."""
-    starts = range(0, width, REGISTER_WIDTH)
-    return [(start, min(width - start, REGISTER_WIDTH)) for start in starts]
-
-
-def convert_to_rows(builder: Any, columns: Sequence[Any]) -> list[Any]:
-    """Return for each lane its element of each of `columns`, whose number is a power of two."""
-    size, squares = len(columns), transpose_vectors(builder, columns)
-    if size == REGISTER_WIDTH:
-        return list(squares)
-    return [
-        shuffle_vectors(builder, square, square, range(lane - lane % size, REGISTER_WIDTH)[:size])
-        for lane, square in zip(LANES, list(squares) * REGISTER_WIDTH, strict=False)
-    ]
-
-
-def convert_to_columns(builder: Any, rows: Sequence[Any]) -> Sequence[Any]:
-    """The inverse of `convert_to_rows`."""
-    size, squares = rows[0].type.count, []
-    for first in range(size):
-        parts = list(rows[first::size])
-        while len(parts) > 1:
-            lanes = range(2 * parts[0].type.count)
-            pairs = zip(parts[::2], parts[1::2], strict=True)
-            parts = [shuffle_vectors(builder, left, right, lanes) for left, right in pairs]
-        squares += parts
-    return transpose_vectors(builder, squares)
-
-
 class ValueEmitter:
     """Emits each value once, for a vector of cells or of slots."""
 
@@ -119,7 +84,7 @@ class ValueEmitter:
         self._shape, self._function, self._builder = shape, function, function.builder
         self._lane_codes, self._slot = lane_codes, slot
         self._values: dict[Value, Traced] = dict(known or {})
-        self._splines: dict[Value, list[Any]] = {}
+        self._splines: dict[Any, list[Any]] = {}
 
     def enter_step(self, slot: Any) -> "ValueEmitter":
         return ValueEmitter(self._shape, self._function, self._lane_codes, slot)
@@ -128,19 +93,7 @@ class ValueEmitter:
         """Return that of the partition."""
         function, stride = self._function, len(self._shape.variables) + 2
         slopes = function.advance_pointer(function.load_buffer(SLOPES), function.partition, stride)
-        return self.broadcast(load_scalar(self._builder, slopes, variable))
-
-    def load_integer(self, operand: int) -> Any:
-        return load_scalar(self._builder, self._function.operands, operand)
-
-    def load_pointer(self, operand: int, element: Any = FLOAT) -> Any:
-        return self._builder.inttoptr(self.load_integer(operand), element.as_pointer())
-
-    def load_constant(self, operand: int) -> Traced:
-        return self.broadcast(self._builder.bitcast(self.load_integer(operand), FLOAT))
-
-    def broadcast(self, scalar: Any) -> Traced:
-        return Traced(self._builder, broadcast_scalar(self._builder, scalar, REGISTER_WIDTH))
+        return self._function.broadcast(load_scalar(self._builder, slopes, variable))
 
     def load_codes(self, codes: Codes) -> list[Any]:
         """Return a scalar for each lane."""
@@ -150,15 +103,9 @@ class ValueEmitter:
         if codes.level == "inner":
             first = builder.gep(self._lane_codes, [INDEX(LANE_COUNT * codes.index_or_size)])
         else:
-            array = self.load_pointer(codes.array, ir.IntType(8 * codes.index_or_size))
+            array = self._function.load_pointer(codes.array, ir.IntType(8 * codes.index_or_size))
             first = builder.gep(array, [self._slot])
         return [load_index(builder, first, lane) for lane in LANES]
-
-    def gather_floats(self, table: Any, indices: Sequence[Any]) -> Traced:
-        """Scalar loads beat most gather instructions."""
-        builder = self._builder
-        scalars = [builder.load(builder.gep(table, [index])) for index in indices]
-        return Traced(builder, build_vector(builder, scalars))
 
     def get_value(self, value: Value) -> Any:
         if value not in self._values:
@@ -169,72 +116,24 @@ class ValueEmitter:
         settings = value.settings
         match value.operator:
             case "constant":
-                return self.load_constant(*settings)
+                return self._function.load_constant(*settings)
             case "load":
                 return self._load_numbers(*settings)
             case "lookup":
-                table = self.load_pointer(settings[0])
-                return self.gather_floats(table, self.load_codes(settings[1]))
+                table = self._function.load_pointer(settings[0])
+                return self._function.gather_floats(table, self.load_codes(settings[1]))
             case "spline":
-                key = value._replace(settings=settings[:-1])
-                if key not in self._splines:
-                    argument = self.get_value(value.arguments[0])
-                    self._splines[key] = self._emit_splines(argument, *key.settings)
-                return Traced(self._builder, self._splines[key][settings[-1]])
+                if (key := (*value.arguments, settings[0])) not in self._splines:
+                    argument = self.get_value(*value.arguments)
+                    self._splines[key] = emit_splines(self._function, settings[0], argument)
+                return self._splines[key][settings[1]]
         return FUNCTIONS[value.operator](*map(self.get_value, value.arguments))
 
     def _load_numbers(self, operand: int, dtype_name: str) -> Traced:
         builder, dtype = self._builder, np.dtype(dtype_name)
         floats = {4: ir.FloatType(), 8: FLOAT}
         element = floats[dtype.itemsize] if dtype.kind == "f" else ir.IntType(8 * dtype.itemsize)
-        pointer = builder.gep(self.load_pointer(operand, element), [self._slot])
+        pointer = builder.gep(self._function.load_pointer(operand, element), [self._slot])
         vector = load_vector(builder, pointer, element, REGISTER_WIDTH)
         convert = {"f": builder.fpext, "i": builder.sitofp, "u": builder.uitofp}[dtype.kind]
         return Traced(builder, convert(vector, FLOATS))
-
-    def _emit_splines(
-        self,
-        argument: Any,
-        origins: int,
-        coefficients: int,
-        origin_count: int,
-        power_count: int,
-        column_count: int,
-    ) -> list[Any]:
-        """Evaluate all columns of one slot in a vector, from the coefficients of its interval."""
-        builder, width, starts = self._builder, pad_width(column_count), self.load_pointer(origins)
-        origin, offset = self.broadcast(builder.load(starts)), 0.0
-        for index in range(1, origin_count):
-            knot = self.broadcast(load_scalar(builder, starts, index))
-            is_below = argument < knot
-            origin = is_below.select(origin, knot)
-            offset = is_below.select(offset, index * power_count * width)
-        integers = ir.VectorType(ir.IntType(32), REGISTER_WIDTH)
-        offsets = self.spill_vector(builder.fptosi(argument.convert(offset), integers))
-        distances = self.spill_vector((argument - origin).value)
-        table = self.load_pointer(coefficients)
-        intervals = [builder.gep(table, [builder.zext(offset, INDEX)]) for offset in offsets]
-        columns: list[Any] = []
-        for start, size in list_blocks(width):
-            rows = []
-            for interval, distance in zip(intervals, distances, strict=True):
-                *others, row = (
-                    load_vector(builder, builder.gep(interval, [INDEX(position)]), FLOAT, size)
-                    for position in range(start, power_count * width, width)
-                )
-                distances_vector = broadcast_scalar(builder, distance, size)
-                for coefficient in reversed(others):
-                    row = multiply_add(builder, row, distances_vector, coefficient)
-                rows.append(row)
-            columns += convert_to_columns(builder, rows)
-        return columns
-
-    def spill_vector(self, vector: Any) -> list[Any]:
-        """Return its lanes through memory. Unlike extractions, loads need no vector unit."""
-        builder = self._builder
-        memory = cgutils.alloca_once(builder, vector.type)
-        first = builder.bitcast(memory, vector.type.element.as_pointer())
-        store_vector(builder, first, vector)
-        # LLVM would forward the store to each load at a constant offset.
-        first = builder.gep(first, [builder.lshr(self._function.partition, INDEX(63))])
-        return [load_scalar(builder, first, lane) for lane in LANES]
