@@ -20,7 +20,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from threadpoolctl import threadpool_limits
 
-from fewround.kernels.fused import accumulator
+from fewround.kernels.fused import accumulator, plan
 from fewround.kernels.sums import SumsOptions
 from fewround.model.families.families import get_family
 from fewround.segments.buffers import open_segment
@@ -124,7 +124,7 @@ def main():
     for name, (formula, settings) in list_models(table).items():
         if name in arguments.cases or not arguments.cases:
             design = bind_tables(formula, table, **settings).design
-            with mock.patch.object(accumulator, "MINIMUM_FUSED_SLOT_COUNT", np.inf):
+            with mock.patch.object(plan, "MINIMUM_FUSED_SLOT_COUNT", np.inf):
                 expected, plain_seconds = run_pass(
                     design, load_segment(paths, arguments.segment), True
                 )

@@ -12,7 +12,7 @@ import pytest
 
 from fewround import jit
 from fewround.errors import RefusalError
-from fewround.kernels.fused import accumulator, compiler, execution
+from fewround.kernels.fused import accumulator, chunks, compiler, plain_runs, plan
 from fewround.kernels.fused.accumulator import SegmentAccumulator, can_sum_segment
 from fewround.kernels.fused.compiler import get_kernel
 from fewround.kernels.sums import SumsOptions, compute_sums
@@ -100,13 +100,13 @@ def segment(frames):
 @pytest.fixture(autouse=True)
 def expansions(monkeypatch):
     """Lets small parts use the fused kernel, and lists those that used the plain one."""
-    parts, expand = [], SegmentAccumulator._expand_part
-    monkeypatch.setattr(accumulator, "MINIMUM_FUSED_SLOT_COUNT", 0)
-    monkeypatch.setattr(execution, "_CHUNK_STEP_COUNT", 1000)
-    monkeypatch.setattr(
-        SegmentAccumulator, "_expand_part", lambda *items: (parts.append(items), expand(*items))
-    )
-    return parts
+    calls = Mock()
+    monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", 0)
+    monkeypatch.setattr(chunks, "_CHUNK_STEP_COUNT", 1000)
+    for module, name in ((accumulator, "expand_part"), (plain_runs, "iterate_chunks")):
+        calls.attach_mock(Mock(wraps=getattr(module, name)), name)
+        monkeypatch.setattr(module, name, getattr(calls, name))
+    return calls.mock_calls
 
 
 def sum_segment(design, estimate, segment, is_selected=None, **options):
@@ -206,8 +206,12 @@ def test_each_kind_of_condition_matches_the_oracle(frames, segment, expansions, 
     assert not expansions
 
 
+@pytest.mark.parametrize("is_fused", [True, False])
 @pytest.mark.parametrize("seed", range(12))
-def test_random_models_of_random_sources_match_the_oracle(frames, segment, seed):
+def test_random_models_of_random_sources_match_the_oracle(
+    frames, segment, monkeypatch, seed, is_fused
+):
+    monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", 0 if is_fused else np.inf)
     generator = np.random.default_rng(seed)
     response, settings = list(FAMILY_CASES.values())[generator.integers(len(FAMILY_CASES))]
     is_selected = generator.random(len(frames)) < 0.7
@@ -341,7 +345,7 @@ def test_a_kernel_is_loaded_from_the_disk_unless_it_is_damaged(
 @pytest.mark.skipif(not has_cpu_feature("avx512f"), reason="the other tests use this width")
 def test_sums_match_with_avx2():
     environment = {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx,+avx2,+fma"}
-    selection = "random_models or long_partitions or (each_kind_of_term and (bs or month or cut))"
+    selection = "(random and True) or long_partitions or (kind_of_term and (bs or month or cut))"
     command = [sys.executable, "-m", "pytest", "-q", __file__, "-k", f"{selection} or each_family"]
     result = subprocess.run(command, env=os.environ | environment, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout

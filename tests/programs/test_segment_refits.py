@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from fewround.kernels.fused import accumulator
+from fewround.kernels.fused import plan
 from fewround.passes.refit import deliveries
 from fewround.passes.refit.rate_changes import FittedModel
 from fewround.programs.binding.binding import bind_design
@@ -47,7 +47,7 @@ SEVERITY = {
 
 @pytest.fixture(autouse=True)
 def use_fused_kernel(monkeypatch):
-    monkeypatch.setattr(accumulator, "MINIMUM_FUSED_SLOT_COUNT", 0)
+    monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", 0)
 
 
 @functools.cache

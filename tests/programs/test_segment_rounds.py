@@ -4,7 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround.kernels.fused import accumulator
+from fewround.kernels.fused import plan
 from fewround.model.matrices import EPSILON
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.programs.newton.round_sums import convert_sums
@@ -24,7 +24,7 @@ def frames():
 
 @pytest.fixture(autouse=True)
 def use_fused_kernel(monkeypatch):
-    monkeypatch.setattr(accumulator, "MINIMUM_FUSED_SLOT_COUNT", 0)
+    monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", 0)
 
 
 def create_segmented_source(frames):

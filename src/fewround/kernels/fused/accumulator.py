@@ -5,7 +5,7 @@ the sparse table are then added with their true values, and subtracted with thos
 """
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import replace
 from weakref import WeakKeyDictionary
@@ -15,29 +15,31 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import create_column, create_product, list_columns
-from fewround.kernels.fused.driver import is_within_addend_limit
-from fewround.kernels.fused.execution import compute_run_sums
+from fewround.expressions.nodes import list_columns
+from fewround.kernels.fused.execution import Execution
+from fewround.kernels.fused.plain_runs import PlainRun, encode_rows, expand_part
 from fewround.kernels.fused.plan import UnsupportedModelError
-from fewround.kernels.fused.runs import Run, excludes_slots, is_zero, plan_runs, split_operands
+from fewround.kernels.fused.runs import (
+    FusedRun,
+    Run,
+    excludes_slots,
+    is_zero,
+    plan_runs,
+)
 from fewround.kernels.sums import Sums, SumsAccumulator, SumsOptions, add_sums, create_zero_sums
-from fewround.model.design.design import Design, Input
-from fewround.model.design.encoding import Encoder, slice_batch
+from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.design.encoding import Encoder
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.families.families import Family, get_family
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.codec import encode_value
-from fewround.protocol.rows import Batch, Column
 from fewround.segments.codes import repeat_row
 from fewround.segments.format import Part, Segment
-from fewround.segments.reader import iterate_merged_batches, iterate_sparse_batches
+from fewround.segments.reader import iterate_sparse_batches
 
-# A smaller part takes less time in the plain kernel than a compilation or a plan would.
-MINIMUM_FUSED_SLOT_COUNT = 2**16
-_MULTIPLICITY = "\0multiplicity"  # the name of a column
 # The most that the sums of the slots may exceed the result by. `MERGING_FACTOR` covers it.
 _MAXIMUM_CANCELLATION = 2.0
-# The runs of each part, for the latest design and selection of a segment. None is the plain kernel.
+# The runs of each part, for the latest design and selection of a segment. None is `expand_part`.
 _PLANS: WeakKeyDictionary[Segment, tuple[bytes, dict[int, list[Run] | None]]] = WeakKeyDictionary()
 
 
@@ -64,18 +66,12 @@ class SegmentAccumulator:
     def __init__(
         self, design: Design, family: Family, estimate: FloatArray, options: SumsOptions
     ) -> None:
-        self._design, self._family, self._estimate, self._options = (
-            design,
-            family,
-            estimate,
-            options,
-        )
+        self._design, self._family = design, family
+        self._estimate, self._options = estimate, options
         self._encoder = Encoder(design, checks_values=False)
-        self._slots, self._added, self._subtracted = (
-            _Total(design, family, estimate, options) for _ in range(3)
-        )
-
-        self._differences = _Total(design, family, estimate, options, subtracts_zeros=True)
+        create_total = functools.partial(_Total, design, family, estimate, options)
+        self._slots, self._added, self._subtracted = (create_total() for _ in range(3))
+        self._differences = create_total(subtracts_zeros=True)
 
     @functools.cached_property
     def _design_key(self) -> bytes:
@@ -88,24 +84,21 @@ class SegmentAccumulator:
         check_interrupt: Callable[[], None] = lambda: None,
     ) -> None:
         """Add the rows of each source that `is_selected`."""
-        names = self._encoder.column_names
-        sparse_names = [name for name in names if name in segment.fill_columns]
-        if has_slots := not excludes_slots(self._design, self._family, segment.fill_columns):
+        names, fills = self._encoder.column_names, segment.fill_columns
+        sparse_names = [name for name in names if name in fills]
+        if has_slots := not excludes_slots(self._design, self._family, fills):
             self._add_parts(segment, is_selected, check_interrupt)
         row_count = sum(len(chunk.row_offsets) for chunk in segment.sparse_chunks)
         is_difference = has_slots and _zeroes_only_response(self._design, segment)
+        total = self._differences if is_difference else self._added
         for batch in iterate_sparse_batches(segment, is_selected, names, sparse_names):
-            check_interrupt()
-            if is_difference:
-                self._differences.add_batch(self._encoder, batch, row_count)
-                continue
-            self._added.add_batch(self._encoder, batch, row_count)
-            if has_slots:
-                fills = {
-                    n: repeat_row(segment.fill_columns[n], batch.row_count) for n in sparse_names
-                }
-                zeros = replace(batch, columns={**batch.columns, **fills}, masks={})
-                self._subtracted.add_batch(self._encoder, zeros, row_count)
+            total.add_batches(encode_rows(self._encoder, batch), row_count, check_interrupt)
+            if has_slots and not is_difference:
+                zeros = {name: repeat_row(fills[name], batch.row_count) for name in sparse_names}
+                rows = replace(batch, columns={**batch.columns, **zeros}, masks={})
+                self._subtracted.add_batches(
+                    encode_rows(self._encoder, rows), row_count, check_interrupt
+                )
 
     def _add_parts(
         self, segment: Segment, is_selected: NDArray[np.bool_], check_interrupt: Callable[[], None]
@@ -115,55 +108,41 @@ class SegmentAccumulator:
             item = _PLANS[segment] = key, {}
         plans = item[1]
         for index, part in enumerate(segment.parts):
-            if index not in plans:
+            if index not in plans and not self._options.is_precise:
                 plans[index] = self._plan_part(segment, part, is_selected)
-            if not self._add_runs(part, plans[index], check_interrupt):
-                self._expand_part(replace(segment, parts=(part,)), is_selected, check_interrupt)
+            runs = None if self._options.is_precise else plans[index]
+            if runs is None or not self._add_runs(part, runs, check_interrupt):
+                batches = expand_part(self._design, segment, part, is_selected)
+                self._slots.add_batches(batches, segment.merged_row_count, check_interrupt)
 
     def _plan_part(
         self, segment: Segment, part: Part, is_selected: NDArray[np.bool_]
     ) -> list[Run] | None:
-        if part.slot_count < MINIMUM_FUSED_SLOT_COUNT or not is_within_addend_limit(part):
-            return None
         names = self._encoder.column_names
         entries = {name: item for name, item in segment.entries.columns.items() if name in names}
         arguments = part, entries, segment.select_entries(is_selected), segment.fill_columns
-        try:
+        with suppress(UnsupportedModelError, RefusalError):
             return plan_runs(self._design, self._family, *arguments)
-        except (UnsupportedModelError, RefusalError):
-            return None
+        return None
 
-    def _add_runs(
-        self, part: Part, runs: list[Run] | None, check_interrupt: Callable[[], None]
-    ) -> bool:
-        """Return False, and add nothing, if the plain kernel must decide the sums or the error."""
-        if runs is None or self._options.is_precise:
-            return False
-        arguments = self._design, self._family, self._estimate, part
+    def _add_runs(self, part: Part, runs: list[Run], check_interrupt: Callable[[], None]) -> bool:
+        """Return False, and add nothing, if the reader's rows must decide the sums or the error."""
         try:
             results = [
-                compute_run_sums(*arguments, run, self._options, check_interrupt) for run in runs
+                Execution(run, self._estimate, self._options).compute_sums(part, check_interrupt)
+                for run in runs
+                if isinstance(run, FusedRun)
             ]
-        except (UnsupportedModelError, RefusalError):
+        except RefusalError:
             return False
         if not all(np.isfinite(item.gradient).all() for item in results):
             return False
         for item in results:
             self._slots.add_sums(item)
+        for run in runs:
+            if isinstance(run, PlainRun):
+                self._slots.add_batches(run.iterate_batches(part), part.slot_count, check_interrupt)
         return True
-
-    def _expand_part(
-        self, segment: Segment, is_selected: NDArray[np.bool_], check_interrupt: Callable[[], None]
-    ) -> None:
-        encoder = Encoder(_multiply_weights(self._design), checks_values=False)
-        for batch, counts in iterate_merged_batches(
-            segment, is_selected, self._encoder.column_names
-        ):
-            check_interrupt()
-            columns = {**batch.columns, _MULTIPLICITY: Column("float", counts)}
-            self._slots.add_batch(
-                encoder, replace(batch, columns=columns), segment.merged_row_count
-            )
 
     def compute_gradient(self) -> FloatArray:
         return self.compute_sums().gradient
@@ -211,11 +190,14 @@ class _Total:
             sums = add_sums(self._pending.pop(), sums)
         self._pending.append(sums)
 
-    def add_batch(self, encoder: Encoder, batch: Batch, expected_row_count: int) -> None:
-        for part in slice_batch(batch, encoder.row_limit):
-            if (rows := encoder.encode_valid_batch(part, keeps_zero_rows=True)).row_count:
-                self._plain = self._plain or self._create_plain(expected_row_count)
-                self._plain.add_batch(rows)
+    def add_batches(
+        self, batches: Iterable[EncodedBatch], row_count: int, check_interrupt: Callable[[], None]
+    ) -> None:
+        """`row_count` is an estimate, which selects the size of the plain kernel's tables."""
+        for batch in batches:
+            check_interrupt()
+            self._plain = self._plain or self._create_plain(row_count)
+            self._plain.add_batch(batch)
 
     def compute_sums(self) -> Sums:
         total = create_zero_sums(self._parameter_count, self._options)
@@ -238,13 +220,3 @@ def _zeroes_only_response(design: Design, segment: Segment) -> bool:
 def _list_positive_sums(sums: Sums) -> list[FloatArray]:
     matrices = (item for item in (sums.hessian, sums.expected_hessian) if item is not None)
     return [np.array([sums.deviance, sums.pearson]), *map(np.diagonal, matrices)]
-
-
-def _multiply_weights(design: Design) -> Design:
-    """Return `design` with the column `_MULTIPLICITY` as a factor of the weights."""
-    roles, factors = design.roles, [create_column(_MULTIPLICITY)]
-    weights = Input("weights", create_product(factors + split_operands(roles.weights, "multiply")))
-    multipliers = tuple(weights if item == roles.weights else item for item in roles.multipliers)
-    return structs.replace(
-        design, roles=structs.replace(roles, weights=weights, multipliers=multipliers)
-    )

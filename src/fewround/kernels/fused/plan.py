@@ -10,14 +10,18 @@ import numpy as np
 
 from fewround.expressions.nodes import Expression
 from fewround.kernels.fused.domains import BoundTerm, Terms, tabulate_terms
+from fewround.kernels.fused.driver import is_within_addend_limit
 from fewround.kernels.fused.inputs import OUTER, PartInputs
 from fewround.kernels.fused.shape import (
+    EXPECTED,
+    OBSERVED,
     Argument,
     Codes,
     EntryList,
     Group,
     Shape,
     Value,
+    list_tables,
     number_operands,
 )
 from fewround.model.design.design import Design, Term
@@ -34,12 +38,16 @@ _MAXIMUM_MERGED_CODE_COUNT = 256  # of a group with several terms that are not i
 _MAXIMUM_VARIABLE_COUNT = 32
 _MAXIMUM_GROUP_COUNT = 7
 _MAXIMUM_CODE_COUNT = 2**12
+_MAXIMUM_MOMENT_COUNT = 128  # in the tables of the groups and the pairs
+_MAXIMUM_TABLE_SIZE = 2**21  # in floats, of all those tables
+# A smaller part takes less time in the plain kernel than a compilation or a plan would.
+MINIMUM_FUSED_SLOT_COUNT = 2**16
 
 
 class SlotModel(NamedTuple):
     """The model of a run, without the inputs that the weights of the entries already include."""
 
-    design: Design  # without roles, except for the types of its columns
+    design: Design  # of its roles, only the types of the columns apply
     family: Family
     is_proportional: bool  # see `Shape`
     conditions: list[Expression]
@@ -57,7 +65,8 @@ class NodeWeights(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Plan:
-    shape: Shape  # with numbered operands
+    model: SlotModel
+    shape: Shape  # of a whole round, with numbered operands
     operands: list[Any]
     constants: Mapping[str, Column]
     node_weights: FloatArray
@@ -74,6 +83,8 @@ def create_plan(
     model: SlotModel, part: Part, constants: Mapping[str, Column], weights: NodeWeights
 ) -> Plan | None:
     """Return None if the conditions of `model` exclude every slot."""
+    if part.slot_count < MINIMUM_FUSED_SLOT_COUNT or not is_within_addend_limit(part):
+        raise UnsupportedModelError
     design, inputs = model.design, PartInputs(model.design, part, constants)
     conditions = [inputs.create_condition(item) for item in model.conditions]
     if any(item is False for item in conditions):
@@ -108,15 +119,33 @@ def create_plan(
         offset,
         assignment.variables,
         tuple(group for group, _ in groups),
+        (EXPECTED,)
+        if model.is_proportional
+        else (OBSERVED, EXPECTED)[: 2 - model.family.is_canonical],
     )
+    shape, operands = number_operands(shape)
+    group_terms = [terms for _, terms in groups]
+    size = sum(map(math.prod, list_table_shapes(shape, group_terms)))
+    moment_count = sum(len(item.moments) for item in list_tables(shape))
+    if size > _MAXIMUM_TABLE_SIZE or moment_count > _MAXIMUM_MOMENT_COUNT:
+        raise UnsupportedModelError
     return Plan(
-        *number_operands(shape),
+        model,
+        shape,
+        operands,
         constants,
         table,
         tabulate_terms(design, len(part.partition_codes), global_terms + outer_terms),
         len(global_terms),
-        [terms for _, terms in groups],
+        group_terms,
     )
+
+
+def list_table_shapes(shape: Shape, group_terms: list[Terms]) -> list[tuple[int, ...]]:
+    return [
+        (*(len(group_terms[index].values) for index in table.group_indices), table.width)
+        for table in list_tables(shape)
+    ]
 
 
 class _Assignment:

@@ -8,6 +8,7 @@ classes. Any other model takes a run for each class, in which those columns are 
 
 import functools
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,10 +17,12 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from fewround.columns.operations import get_entries, index_column, select_rows
+from fewround.errors import RefusalError
 from fewround.expressions.conditions import split_conjunction
 from fewround.expressions.nodes import Expression, create_constant, list_columns
 from fewround.kernels.fused.domains import BoundTerm, Domain, Terms, tabulate_terms
 from fewround.kernels.fused.entry_lists import create_entry_lists
+from fewround.kernels.fused.plain_runs import PlainRun
 from fewround.kernels.fused.plan import (
     NodeWeights,
     Plan,
@@ -37,14 +40,17 @@ from fewround.segments.format import Part
 # Every term of a zero response is a constant multiple of one power of the mean.
 _PROPORTIONAL_FAMILIES = ("poisson", "tweedie")
 _MAXIMUM_CLASS_COUNT = 40  # in one run
-# From this many runs on, the plain kernel on the rows that the classes leave is faster.
-_MAXIMUM_RUN_COUNT = 12
+# Beyond these, the plain kernel on the reader's rows is faster.
+_MAXIMUM_RUN_COUNT, _MAXIMUM_PLAIN_RUN_COUNT = 12, 3
 
 
 @dataclass(frozen=True, slots=True)
-class Run:
+class FusedRun:
     plan: Plan
     class_terms: Terms | None = None
+
+
+Run = FusedRun | PlainRun
 
 
 def split_operands(item: Input | None, operator: str) -> list[Expression]:
@@ -209,18 +215,25 @@ class _RunPlanner:
         is_separable = not (entry_roles or self._listed) and self._reads_only_entries(*inputs)
         if is_separable and 1 < len(first_entries) <= _MAXIMUM_CLASS_COUNT:
             others = tuple(term for term in design.terms if term not in terms)
-            model = model._replace(design=structs.replace(design, terms=others))
+            reduced = model._replace(design=structs.replace(design, terms=others))
             weights = self._sum_weights(classes, range(len(first_entries)))
-            if plan := create_plan(model, self._part, self._constants, weights):
-                yield Run(plan, self._tabulate_classes(terms, first_entries))
-            return
+            with suppress(UnsupportedModelError):
+                if plan := create_plan(reduced, self._part, self._constants, weights):
+                    yield FusedRun(plan, self._tabulate_classes(terms, first_entries))
+                return
         if len(first_entries) > _MAXIMUM_RUN_COUNT:
             raise UnsupportedModelError
         for index, entry in enumerate(first_entries):
-            weights = self._sum_weights(classes, [index])
+            if not (weights := self._sum_weights(classes, [index])).table.any():
+                continue
             constants = {**self._constants, **self._select_entries(entry[None])}
-            if weights.table.any() and (plan := create_plan(model, self._part, constants, weights)):
-                yield Run(plan)
+            try:
+                if plan := create_plan(model, self._part, constants, weights):
+                    yield FusedRun(plan)
+            except (UnsupportedModelError, RefusalError):
+                if weights.entry_list or len(first_entries) > _MAXIMUM_PLAIN_RUN_COUNT:
+                    raise
+                yield PlainRun(model, constants, weights.table.ravel())
 
     def _select_entries(self, indices: NDArray[np.intp]) -> dict[str, Column]:
         return {name: select_rows(item, indices) for name, item in self._domain.columns.items()}
