@@ -8,7 +8,7 @@ from pathlib import Path
 from tests.history import worker_state
 from tests.history.faults import FaultInjector
 
-WRITE_KINDS = ("sample", "segment", "subtotal", "sums", "columns", "hash_sample", "hash_index")
+WRITE_KINDS = ("segment", "subtotal", "sums", "hash_sample", "hash_index")
 WRITE_TIMEOUT = 30
 IDLE_SECONDS = 8
 

@@ -102,7 +102,7 @@ class SegmentWorker:
         return sorted(self.planner.catalog.records, key=lambda record: record.id)
 
     def list_segment_directories(self):
-        return sorted(self.data.root.glob("state/derived/*/segments/*"))
+        return sorted(self.data.root.glob("state/segments/[!.]*"))
 
     def write_files(self, columns_by_path, **options):
         """Return the range of each file."""
@@ -197,9 +197,9 @@ class SegmentWorker:
     def _count_decoded_rows(self, monkeypatch):
         add_decoded_column = reader_module.BlockReader.add_decoded_column
 
-        def count_rows_and_add(reader, rows, name, column, *arguments):
+        def count_rows_and_add(reader, rows, name, column):
             if name == "x" and not self._is_checking:
                 self.decoded_row_count += len(column.values)
-            add_decoded_column(reader, rows, name, column, *arguments)
+            add_decoded_column(reader, rows, name, column)
 
         monkeypatch.setattr(reader_module.BlockReader, "add_decoded_column", count_rows_and_add)

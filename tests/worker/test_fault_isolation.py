@@ -255,12 +255,10 @@ def test_hung_first_scan_delays_no_other_dataset_and_keeps_the_disk_cache(tmp_pa
     scan_dataset = {"archive": is_mounted.wait, DATASET: is_scanned.set}
     monkeypatch.setattr(data.scanner, "scan_dataset", lambda name: scan_dataset[name]())
     monkeypatch.setattr(first_scans, "_STALL_SECONDS", 0.05)
-    scans, disk_cache = first_scans.run_first_scans(data.scanner), Mock()
-    maintenance = DiskMaintenance(Mock(), data.scanner, disk_cache, Mock(), Mock(), scans.done)
+    scans = first_scans.run_first_scans(data.scanner)
+    maintenance = DiskMaintenance(data.scanner, Mock(), Mock(), scans.done)
     assert is_scanned.wait(60)
-    maintenance._remove_entries()
-    assert not disk_cache.retain_blocks.called
+    assert maintenance._list_held_blocks(frozenset()) is None
     is_mounted.set()
     scans.result(60)
-    maintenance._remove_entries()
-    assert disk_cache.retain_blocks.called
+    assert maintenance._list_held_blocks(frozenset()) is not None

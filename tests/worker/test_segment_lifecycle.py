@@ -374,7 +374,7 @@ async def test_failed_build_does_not_fail_the_commit(create_worker, monkeypatch,
     for _ in range(3):
         assert await worker.run_job(ranges) == count_rows(ranges)
     assert len(counts) == 4
-    assert not list(worker.data.root.glob("state/derived/*/*/*"))
+    assert not list(worker.data.root.glob("state/segments/*"))
 
 
 @run_in_event_loop

@@ -12,8 +12,9 @@ from fewround.lru import LruCache
 from fewround.protocol.rows import Column
 from fewround.resources import read_memory_limit
 
-# A block's identity, a start and a stop row or the id of a merged batch, and a column's name.
-CacheKey = tuple[str, int, int, str] | tuple[str, str, str]
+# A block and its start and stop rows, or the first block and the id of a merged batch.
+RowsKey = tuple[str, int, int] | tuple[str, str]
+CacheKey = tuple[str, int, int, str] | tuple[str, str, str]  # with a column's name
 
 _ENTRY_OVERHEAD_BYTES = 1024  # the Python objects of an entry
 _RECENT_BYTES = 2**27  # one batch of the columns of several models
@@ -160,6 +161,10 @@ class ColumnCache:
         entry = self._entries.get_value(key, counts_as_use=False)
         start_time = max(time.monotonic() - _WORKING_SET_SECONDS, self._working_set_start)
         return entry is not None and entry.use_time > start_time
+
+
+def get_cache_key(rows: RowsKey, name: str) -> CacheKey:
+    return (*rows, name) if len(rows) == 3 else (rows[0], rows[1], name)
 
 
 def compute_default_capacity() -> int:

@@ -4,9 +4,7 @@ Most columns are decoded for all the files at once. The others are decoded and c
 file, and then concatenated.
 """
 
-import time
 from collections.abc import Iterable, Iterator, Sequence
-from functools import partial
 
 import msgspec
 import xxhash
@@ -64,8 +62,7 @@ def _merge_files(
     all_names = files[0].all_names
     rows, row_count = (ranges[0][0], merged_id), count_rows(ranges)
     names = [name for name in all_names if name in column_names]
-    columns = {name: item for name in names if (item := reader.find_column(rows, name, row_count))}
-    start_seconds = time.thread_time()
+    columns = {name: item for name in names if (item := reader.find_column(rows, name))}
     missing_names = [name for name in names if name not in columns]
     columns |= reader.decode_files(dataset, files, missing_names) if missing_names else {}
     remaining_names = [name for name in names if name not in columns]
@@ -76,11 +73,9 @@ def _merge_files(
         for name in remaining_names:
             if column := concatenate_columns([batch.columns[name] for batch in batches]):
                 columns[name] = column
-    seconds = time.thread_time() - start_seconds
     for name in filter(columns.__contains__, missing_names):
-        reader.add_decoded_column(rows, name, columns[name], seconds / len(missing_names))
+        reader.add_decoded_column(rows, name, columns[name])
     if not columns.keys() >= set(names):
         return iterate_block_batches(reader, dataset, ranges, column_names)
-    block_ids = [file.block_id for file in files]
-    reader.record_columns(dataset, rows, columns, partial(_merge_files, dataset, files), block_ids)
+    reader.record_columns(dataset, rows, columns)
     return [Batch(merged_id, 0, row_count, columns, all_names, merged_ranges=ranges)]

@@ -1,10 +1,8 @@
 """Batches of any row range of a block, from the column cache or from its files."""
 
-import time
 from bisect import bisect_right
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Iterable, Iterator, Sequence, Set
 from contextlib import ExitStack, suppress
-from functools import partial
 from pathlib import Path
 
 import pyarrow as pa
@@ -16,25 +14,20 @@ from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.schema import ColumnTypes, decode_schema
 from fewround.storage.block_content import check_unchanged, get_local_path, open_content
-from fewround.storage.cache import ColumnCache, compute_default_capacity
+from fewround.storage.cache import ColumnCache, RowsKey, compute_default_capacity, get_cache_key
 from fewround.storage.checksums import (
     FileChangedError,
     VerifiedFile,
     prefetch_file,
 )
 from fewround.storage.decoder import decode_small_files
-from fewround.storage.disk_cache import DiskCache
 from fewround.storage.file_index import FileIndex
 from fewround.storage.partitions import check_stored_partition, create_partition_column
 from fewround.storage.records import MAXIMUM_KEPT_ROW_BYTES, MINIMUM_SEGMENT_ROWS, BlockFile
 from fewround.storage.scan_records import describe_content_error
-from fewround.storage.stored_columns import RowsKey, StoredColumns, get_cache_key
-from fewround.storage.timed_loads import TimedLoads
 from fewround.storage.views import ViewDecoder, map_common_names
 
 _MAXIMUM_PREFETCH_BYTES = 2**26
-
-BatchReader = Callable[["BlockReader", Sequence[str]], Iterable[Batch]]  # given the column names
 
 
 class BlockUnavailableError(Exception):
@@ -54,7 +47,6 @@ class BlockReader:
         scanner: FileIndex,
         cache_bytes: int | None,
         hashed_types: ColumnTypes | None = None,
-        disk_cache: DiskCache | None = None,
     ) -> None:
         """With `hashed_types`, the columns are valid only as input to `hash_rows`.
 
@@ -63,9 +55,6 @@ class BlockReader:
         self._hashed_types = hashed_types
         self.exact_names: Set[str] = frozenset()
         self.cache = ColumnCache(compute_default_capacity() if cache_bytes is None else cache_bytes)
-        self.disk_cache = disk_cache or DiskCache()
-        self.loads = TimedLoads(self.disk_cache)
-        self._stored_columns = StoredColumns(self.loads)
         self._parent: BlockReader | None = None  # of a reader without caches of its own
         self._used_names: dict[str, set[str]] = {}  # by dataset
         self._scanner = scanner
@@ -78,7 +67,7 @@ class BlockReader:
     def prefetch_rows(
         self, dataset: str, block_id: str, start: int, stop: int, column_names: Sequence[str]
     ) -> None:
-        """Have the kernel read the stored columns, or the file if much of it will be decoded."""
+        """Have the kernel read the file, if much of it will be decoded."""
         for file in self._scanner.find_files(dataset, block_id)[:1]:
             names = set(column_names).intersection(file.column_names)
             if not (names and file.start <= start < file.stop):
@@ -89,9 +78,6 @@ class BlockReader:
             segment = block_id, segment_start, segment_stop
             for rows in (segment, (block_id, start, min(stop, segment_stop))):
                 if (*rows, name) in reader.cache:
-                    return
-                if reader._stored_columns.can_load(rows, name):
-                    reader._stored_columns.prefetch_columns(rows, names)
                     return
             if 2 * len(names) >= len(file.column_names) and file.size <= _MAXIMUM_PREFETCH_BYTES:
                 prefetch_file(get_local_path(self._scanner.data_directory, dataset, file))
@@ -122,7 +108,7 @@ class BlockReader:
         """Return a reader that decodes every row. A commit's offers its columns to this cache."""
         reader = BlockReader(self._scanner, 0, hashed_types)
         if hashed_types is not None:
-            reader._parent, reader.disk_cache = self, self.disk_cache  # it loads no column from it
+            reader._parent = self
         return reader
 
     def create_packing_reader(
@@ -141,45 +127,26 @@ class BlockReader:
         self._used_names.setdefault(dataset, set()).update(names)
 
     def create_read_only_reader(self) -> "BlockReader":
-        """Return a reader that uses this one's columns in memory and on disk, and adds none."""
+        """Return a reader that uses this one's cached columns, and adds none."""
         reader = BlockReader(self._scanner, 0)
         reader._parent = self
         return reader
 
-    def find_column(self, rows: RowsKey, name: str, row_count: int) -> Column | None:
-        """Return a column from memory or from disk. The caller has checked the rows' files."""
-        reader = self._get_cached_reader()
-        if column := reader.cache.get_column(get_cache_key(rows, name)):
-            return column
-        if column := reader._stored_columns.load_column(rows, name, row_count):
-            self.cache.put_column(get_cache_key(rows, name), column)
-        return column
+    def find_column(self, rows: RowsKey, name: str) -> Column | None:
+        """Return a cached column. The caller has checked the rows' files."""
+        return self._get_cached_reader().cache.get_column(get_cache_key(rows, name))
 
-    def add_decoded_column(self, rows: RowsKey, name: str, column: Column, seconds: float) -> None:
-        (self._parent or self)._stored_columns.record_decoding(name, len(column.values), seconds)
+    def add_decoded_column(self, rows: RowsKey, name: str, column: Column) -> None:
         if _is_cacheable(column):
             self.cache.put_column(get_cache_key(rows, name), column)
 
-    def record_columns(
-        self,
-        dataset: str,
-        rows: RowsKey,
-        columns: dict[str, Column],
-        read_batches: BatchReader,
-        merged_block_ids: Sequence[str] = (),
-    ) -> None:
-        """Note that a task has used `columns`, which `read_batches` can read again as one batch."""
+    def record_columns(self, dataset: str, rows: RowsKey, columns: dict[str, Column]) -> None:
+        """Note that a task has used `columns`."""
         columns = {name: column for name, column in columns.items() if _is_cacheable(column)}
         if self._parent is None:
             self.record_used_names(dataset, columns)
-            read_columns = partial(self._read_again, rows, read_batches)
-            self._stored_columns.record_use(rows, columns, read_columns, merged_block_ids)
         elif self._hashed_types is not None:
             self._parent._keep_columns(dataset, rows, columns)
-
-    def save_columns(self, check_interrupt: Callable[[], None]) -> None:
-        self._evict_removed_blocks()
-        self._stored_columns.save_columns(check_interrupt)
 
     def _get_cached_reader(self) -> "BlockReader":
         return self._parent if self._parent and self._hashed_types is None else self
@@ -198,14 +165,6 @@ class BlockReader:
         if used_names or row_bytes <= MAXIMUM_KEPT_ROW_BYTES:
             for name, column in kept.items():
                 self.cache.offer_column(get_cache_key(rows, name), column)
-
-    def _read_again(
-        self, rows: RowsKey, read_batches: BatchReader, names: Sequence[str]
-    ) -> Mapping[str, Column]:
-        with suppress(BlockUnavailableError):
-            first, *others = read_batches(self.create_read_only_reader(), names)
-            return {} if others else first.columns
-        return {}
 
     def has_unchanged_rows(self, dataset: str, block_id: str, start: int, stop: int) -> bool:
         """Return whether one file has these rows of a block, and is as it was scanned."""
@@ -292,7 +251,6 @@ class BlockReader:
             self._scanner_generation = generation
             block_ids = {file.block_id for file in self._scanner.list_files()}
             self.cache.retain_blocks(block_ids)
-            self._stored_columns.retain_blocks(block_ids)
 
 
 def _is_cacheable(column: Column) -> bool:
@@ -354,11 +312,10 @@ class _FilePass(ExitStack):
             elif is_small_part and (column := self._reader.cache.get_column((*segment, name))):
                 columns[name] = slice_column(column, start - segment_start, stop - segment_start)
             else:
-                column = self._reader.find_column(rows, name, rows[2] - rows[1])
+                column = self._reader.find_column(rows, name)
                 column = used_columns[name] = column or self._decode_column(rows, name)
                 columns[name] = slice_column(column, start - rows[1], stop - rows[1])
-        read_batches = partial(_read_range, self._dataset, rows)
-        self._reader.record_columns(self._dataset, rows, used_columns, read_batches)
+        self._reader.record_columns(self._dataset, rows, used_columns)
         return Batch(
             self._file.block_id,
             start,
@@ -369,18 +326,12 @@ class _FilePass(ExitStack):
         )
 
     def _decode_column(self, rows: RowRange, name: str) -> Column:
-        file, start_seconds = self._file, time.thread_time()
+        file = self._file
         if self._decoder is None:
             content = self.enter_context(open_content(self._data_directory, self._dataset, file))
             self._decoder = ViewDecoder(content, file, self._digested_names)
         column = self._decoder.decode_column(name, rows[1], rows[2])
         if name in self._partitions:
             check_stored_partition(name, self._partitions[name], column)
-        self._reader.add_decoded_column(rows, name, column, time.thread_time() - start_seconds)
+        self._reader.add_decoded_column(rows, name, column)
         return column
-
-
-def _read_range(
-    dataset: str, rows: RowRange, reader: BlockReader, column_names: Sequence[str]
-) -> Iterator[Batch]:
-    return reader.iterate_batches(dataset, *rows, column_names)

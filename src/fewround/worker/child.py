@@ -58,7 +58,7 @@ class _ParentFiles:
 
 class _ChildRunner(TaskRunner):
     def __init__(self, files: _ParentFiles, settings: EngineSettings) -> None:
-        reader = BlockReader(files, settings.cache_bytes, disk_cache=settings.create_disk_cache())
+        reader = BlockReader(files, settings.cache_bytes)
         super().__init__(reader, settings.results_directory, settings)
         self.update_files = files.update_files
 

@@ -12,8 +12,7 @@ from typing import Any, Protocol
 from fewround.passes.contract import DesignRequest
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, Task, TaskFailure
-from fewround.storage.derived_store import DIRECTORY_NAME, DerivedStore
-from fewround.storage.disk_cache import DiskCache
+from fewround.storage.derived_store import SUMS, DerivedStore
 from fewround.worker.segments.records import SegmentRecord
 
 IDLE_RANK = (2**31, 0.0)  # below the rank of every job
@@ -34,17 +33,12 @@ class EngineSettings:
     state_directory: str
     cache_bytes: int
     sketch_key_file: str | None = None  # not the key, since settings are on a child's command line
-    disk_cache_bytes: int | None = 0  # of all processes together; see `DiskCache`
+    disk_cache_bytes: int | None = 0  # of all processes together; see `DerivedStore`
     process_count: int = 1
     spare_bytes: int | None = None  # of all processes together, for `estimate_matrix_bytes`
 
-    def create_disk_cache(self) -> DiskCache:
-        directory = Path(self.state_directory, "disk-cache")
-        return DiskCache(directory, self.disk_cache_bytes, self.process_count)
-
     def create_store(self) -> DerivedStore:
-        directory = Path(self.state_directory, DIRECTORY_NAME)
-        return DerivedStore(directory, self.disk_cache_bytes, self.process_count)
+        return DerivedStore(Path(self.state_directory), self.disk_cache_bytes, self.process_count)
 
     @property
     def build_bytes(self) -> int:
@@ -58,7 +52,7 @@ class EngineSettings:
 
     @property
     def results_directory(self) -> Path:
-        return Path(self.state_directory, "sums")
+        return Path(self.state_directory, SUMS)
 
 
 class Engine(Protocol):
@@ -69,9 +63,6 @@ class Engine(Protocol):
         """Free the state of every other job."""
 
     async def list_cached_blocks(self) -> set[str]: ...
-
-    async def save_columns(self) -> None:
-        """Write the columns that tasks have used to the disk cache. It pauses for any task."""
 
     async def list_segments(self) -> list[SegmentRecord]:
         """Return those of the store and of each core's memory. Cores close those that are gone."""

@@ -22,6 +22,7 @@ from fewround.protocol.hash_samples import (
     merge_hash_samples,
 )
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
+from fewround.storage.derived_store import HASH_SAMPLES
 from fewround.storage.scanner import Scanner
 from fewround.worker.read_timeout import access_state_file
 from fewround.worker.tasks import TaskService
@@ -35,7 +36,7 @@ class _SavedHashSamples(Struct, array_like=True):
 class HashSampleService:
     def __init__(self, scanner: Scanner, state_directory: Path, tasks: TaskService) -> None:
         self._scanner = scanner
-        self._directory = state_directory / "samples"
+        self._directory = state_directory / HASH_SAMPLES
         self._tasks = tasks
         self._saved: dict[str, _SavedHashSamples | None] = {}  # by dataset
         self._locks = defaultdict[str, Lock](Lock)  # by dataset; a thread outlives a cancelled task

@@ -174,10 +174,6 @@ class EnginePool:
         await asyncio.gather(*map(add_blocks, self._children))
         return block_ids
 
-    async def save_columns(self) -> None:
-        calls = (child.channel.call_method("save_columns") for child in self._children)
-        await asyncio.gather(*calls, return_exceptions=True)
-
     async def list_segments(self) -> list[SegmentRecord]:
         """A child that is slow to answer is left out, with the segments in its memory."""
         records: dict[str, SegmentRecord] = {}

@@ -96,16 +96,6 @@ class TaskRunner:
     async def list_cached_blocks(self) -> set[str]:
         return self._reader.list_cached_blocks()
 
-    async def save_columns(self) -> None:
-        entry = self._queue.add_entry(IDLE_RANK)
-        try:
-            check_interrupt = partial(self._queue.wait_for_core, entry)
-            await asyncio.wrap_future(
-                self._executor.submit(self._reader.save_columns, check_interrupt)
-            )
-        finally:
-            self._queue.release_entry(entry)
-
     async def list_segments(self) -> list[SegmentRecord]:
         return await asyncio.wrap_future(self._executor.submit(self._segments.list_records))
 

@@ -29,7 +29,7 @@ from fewround.storage.scanner import Scanner
 from fewround.worker.engine import IDLE_RANK
 from fewround.worker.idle import IdleQueue
 from fewround.worker.read_timeout import access_state_file
-from fewround.worker.segments.cache import KIND, REPLICA_AGE_SECONDS
+from fewround.worker.segments.cache import REPLICA_AGE_SECONDS
 from fewround.worker.segments.catalog import Division, SegmentCatalog
 from fewround.worker.segments.compaction import list_fragmented_ranges
 from fewround.worker.segments.groups import divide_among_cores, group_ranges
@@ -288,8 +288,7 @@ class SegmentPlanner:
             await self._compact_rows(_create_task(dataset), ranges, request)
             for record, _ in self.catalog.choose_segments(ranges)[0]:
                 if record.core_index is None:
-                    arguments = KIND, record.id, REPLICA_AGE_SECONDS
-                    await asyncio.to_thread(self._store.mark_used, *arguments)
+                    await asyncio.to_thread(self._store.mark_used, record.id, REPLICA_AGE_SECONDS)
 
     def _list_missing_ranges(self, ranges: Ranges, request: PackRequest) -> Ranges:
         """Return the rows that no segment serves, or none if they are too few for a build."""

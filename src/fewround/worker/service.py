@@ -16,7 +16,7 @@ from fewround.configuration import WorkerConfiguration
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.node import configure_allocator, run_node, sleep_before_retry
 from fewround.passes.registry import PROTOCOL_VERSION
-from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS, Task
+from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
 from fewround.resources import count_usable_cores, read_memory_limit
 from fewround.shared.scanner import SharedScanner
 from fewround.storage.cache import compute_default_capacity
@@ -111,7 +111,7 @@ async def _serve_coordinators(
     logger.info("started", core_count=core_count, core_cache_bytes=settings.cache_bytes)
     pool = EnginePool(scanner, settings, children) if children else None
     engine: Engine = pool or TaskRunner(
-        BlockReader(scanner, settings.cache_bytes, disk_cache=settings.create_disk_cache()),
+        BlockReader(scanner, settings.cache_bytes),
         settings.results_directory,
         settings,
     )
@@ -128,17 +128,9 @@ async def _serve_coordinators(
         idle_queue, scanner, store, usage_path, core_count * settings.cache_bytes
     )
     await asyncio.wait([segments.resume()], timeout=_LOADING_TIMEOUT_SECONDS)
-    disk_maintenance = DiskMaintenance(
-        idle_queue, scanner, settings.create_disk_cache(), store, segments, first_scans.done
-    )
-    disk_maintenance.postpone_work()
-
-    def record_task(task: Task) -> None:
-        disk_maintenance.postpone_work()
-        if pool:
-            pool.balance_task(task)
-
-    tasks = TaskService(engine, core_count, segments, record_task)
+    maintenance = DiskMaintenance(scanner, store, segments, first_scans.done)
+    idle_queue.submit_work("disk", maintenance.run_checks, is_concurrent=True)
+    tasks = TaskService(engine, core_count, segments, pool.balance_task if pool else lambda _: None)
     samples = HashSampleService(scanner, Path(settings.state_directory), tasks)
     preparation = Preparation(scanner, idle_queue, settings.results_directory, segments)
     worker = Worker(

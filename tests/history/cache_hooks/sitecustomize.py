@@ -16,7 +16,7 @@ from pathlib import Path
 NODE_MODULES = {"fewround.cluster.launcher", "fewround.worker.child"}
 
 
-def classify_file(path, key):
+def classify_file(path):
     path = Path(path)
     if "hash-indexes" in path.parts:
         return "hash_index"
@@ -24,11 +24,7 @@ def classify_file(path, key):
         return "hash_sample"
     if path.parent.parent.name == "sums":
         return "sums" if path.name.startswith("0-") else "subtotal"
-    if path.parent.parent.name == "segments":
-        return "segment"
-    if path.parent.name != "disk-cache":
-        return None
-    return "sample" if " heads " in key or " tails " in key else "columns"
+    return "segment" if path.parent.parent.name == "segments" else None
 
 
 def log_event(name):
@@ -53,13 +49,13 @@ def observe_cache_files():
 
     def read_and_log(path, key, *arguments):
         payload = read_cache_file(path, key, *arguments)
-        if (kind := classify_file(path, key)) and (payload is not None or Path(path).exists()):
+        if (kind := classify_file(path)) and (payload is not None or Path(path).exists()):
             log_event(f"{kind}_{'damaged' if payload is None else 'loaded'}")
         return payload
 
     def write_and_log(path, key, *arguments):
         is_written = write_cache_file(path, key, *arguments)
-        if kind := classify_file(path, key):
+        if kind := classify_file(path):
             log_event(f"{kind}_{'written' if is_written else 'not_written'}")
             if is_written:
                 pause_if_triggered(kind, path)

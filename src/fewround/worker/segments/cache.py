@@ -18,7 +18,7 @@ from fewround.passes.pack_request import PackRequest
 from fewround.protocol.messages import RowRange
 from fewround.segments.buffers import open_segment
 from fewround.segments.format import Segment
-from fewround.storage.derived_store import DerivedStore
+from fewround.storage.derived_store import DerivedStore, compute_code_version
 from fewround.storage.reader import BlockReader
 from fewround.worker.segments.files import BufferFile, BufferOutput, DiskGuard, PackingError
 from fewround.worker.segments.records import (
@@ -26,7 +26,6 @@ from fewround.worker.segments.records import (
     SourceDigest,
 )
 
-KIND = "segments"
 # A segment of a worker's own rows evicts entries that are unused for this long. Those of replicas
 # are given this age, and evict only entries that nothing has needed for days.
 REPLICA_AGE_SECONDS = 3600.0
@@ -67,12 +66,14 @@ class SegmentCache:
     def list_records(self) -> list[SegmentRecord]:
         """Return all segments, and close those that have left the store."""
         records = {}
-        for name in self.store.list_names(KIND):
-            path = self.store.get_path(KIND, name) / _RECORD_NAME
-            if record := self._records.get(name) or load_cached_value(path, name, SegmentRecord):
+        for name in self.store.list_segments():
+            path = self.store.get_segment_path(name) / _RECORD_NAME
+            if record := self._records.get(name) or load_cached_value(
+                path, _get_record_key(name), SegmentRecord
+            ):
                 records[name] = record
             else:
-                self.store.remove_entry(KIND, name)
+                self.store.remove_segment(name)
         self._records = records
         for key, item in list(self._open.items()):
             if not (item.record.is_in_memory or key in records):
@@ -83,14 +84,14 @@ class SegmentCache:
     def remove_segments(self, segment_ids: Iterable[str]) -> None:
         """A task that is reading one keeps its mapping."""
         for segment_id in segment_ids:
-            self.store.remove_entry(KIND, segment_id)
+            self.store.remove_segment(segment_id)
             self._close_segment(segment_id)
 
     def open_segment(self, record: SegmentRecord, guard: DiskGuard) -> OpenSegment | None:
         """Return None, and remove the segment, if it is damaged."""
         if opened := self.borrow_segment(record, guard, self._admit_files):
             self._open[record.id] = opened
-            self.store.mark_used(KIND, record.id)
+            self.store.mark_used(record.id)
         return opened
 
     def borrow_segment(
@@ -115,7 +116,7 @@ class SegmentCache:
         return all(self._reader.has_unchanged_rows(dataset, *rows) for rows in ranges)
 
     def remove_damaged_segment(self, segment_id: str) -> None:
-        logger.warning("segment_damaged", path=str(self.store.get_path(KIND, segment_id)))
+        logger.warning("segment_damaged", path=str(self.store.get_segment_path(segment_id)))
         self.remove_segments([segment_id])
 
     def release_pages(self) -> None:
@@ -141,13 +142,13 @@ class SegmentCache:
         may_store = not (base and base.record.is_in_memory)
         with guard(), suppress(OSError):
             if may_store and self.store.has_space(expected_bytes, unused_seconds):
-                directory = self.store.create_unfinished_entry(KIND)
+                directory = self.store.create_unfinished_segment()
                 stack.callback(shutil.rmtree, directory, ignore_errors=True)
                 reserve = partial(self.store.reserve_space, unused_seconds=unused_seconds)
                 main_path, sparse_path = (directory / name for name in _BUFFER_NAMES)
                 if base:
                     main_path.hardlink_to(
-                        self.store.get_path(KIND, base.record.id) / main_path.name
+                        self.store.get_segment_path(base.record.id) / main_path.name
                     )
                 main_file = base.files[0] if base else BufferOutput(main_path, reserve, guard)
                 return NewSegment(directory, main_file, BufferOutput(sparse_path, reserve, guard))
@@ -194,10 +195,12 @@ class SegmentCache:
         )
         record = replace(record, digests=tuple(get_digests(record)))
         if new.directory:
-            save_cached_value(new.directory / _RECORD_NAME, record.id, record, is_synced=False)
-            new.directory.rename(self.store.get_path(KIND, record.id))
+            save_cached_value(
+                new.directory / _RECORD_NAME, _get_record_key(record.id), record, is_synced=False
+            )
+            new.directory.rename(self.store.get_segment_path(record.id))
         if request.is_replica:
-            self.store.mark_used(KIND, record.id, REPLICA_AGE_SECONDS)
+            self.store.mark_used(record.id, REPLICA_AGE_SECONDS)
         else:
             self._open[record.id] = OpenSegment(record, files, segment)
         return record
@@ -210,7 +213,7 @@ class SegmentCache:
             for name, buffer in zip(_BUFFER_NAMES, record.buffers, strict=True):
                 if (file := known.get(buffer)) is None:
                     with guard():
-                        path = self.store.get_path(KIND, record.id) / name
+                        path = self.store.get_segment_path(record.id) / name
                         file = BufferFile.open_file(path, buffer)
                     if not file.verify_content(guard):
                         return []
@@ -264,6 +267,10 @@ class SegmentCache:
     def _list_files(self, segments: Iterable[OpenSegment] | None = None) -> set[BufferFile]:
         items = list(self._open.values() if segments is None else segments)
         return {file for item in items for file in item.files}
+
+
+def _get_record_key(segment_id: str) -> str:
+    return f"{compute_code_version().hex()} {segment_id}"
 
 
 def _count_bytes(files: Iterable[BufferFile]) -> int:
