@@ -69,7 +69,7 @@ def test_a_restarted_worker_uses_its_segments_and_a_recomputation_does_not(clust
     assert list_use_times() != use_times
     for path in segments:
         (path / "main").write_bytes(b"")
-    assert fit.verify(cluster.client.recompute(fit))
+    assert fit.verify(cluster.client.recompute(fit)) == []
 
 
 def test_the_segments_of_rewritten_files_are_deleted(cluster):

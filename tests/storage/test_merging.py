@@ -92,7 +92,7 @@ def test_small_files_of_any_layout_are_decoded_together(data, monkeypatch, compr
         )
         for name, array in columns.items():
             expected[name] += array.to_pylist()
-    monkeypatch.delattr(reader, "FileDecoder")
+    monkeypatch.delattr(reader, "ViewDecoder")
     (batch,) = read_batches(data, list_ranges(data), list(expected))
     assert {name: expand_column(column) for name, column in batch.columns.items()} == expected
 

@@ -132,7 +132,7 @@ class SegmentWorker:
 
     async def commit_rows(self, ranges):
         """Hash `ranges` as a large delivery, and compare the samples with those of a plain pass."""
-        request = HashRequest(HashSettings(1, ()), 2**60, snapshot_row_count=count_rows(ranges))
+        request = HashRequest(HashSettings(1, ()), 2**52, snapshot_row_count=count_rows(ranges))
         task = self.create_task(request, ranges)
         reply = await self.samples.run_task(task)
         self.engine.retain_jobs(set())

@@ -21,7 +21,7 @@ from fewround.columns.logical_types import (
 )
 from fewround.columns.memory import allocate_array, copy_array
 from fewround.columns.operations import expand_entries, get_entries, is_entirely_null
-from fewround.columns.row_loops import find_used_entries, gather_entries
+from fewround.columns.row_loops import find_used_entries, renumber_indices
 from fewround.protocol.rows import Column, ColumnKind
 
 Nulls = NDArray[np.bool_] | None
@@ -113,7 +113,8 @@ def create_dictionary_column(
     dtype = select_index_dtype(used_count)
     if used_count < len(dictionary) or dtype != indices.dtype:
         new_indices = (is_used.cumsum() - 1).astype(dtype)
-        indices = gather_entries(new_indices, indices, allocate_array)
+        renumber_indices(new_indices, indices, renumbered := allocate_array(len(indices), dtype))
+        indices = renumbered
         dictionary = dictionary[is_used]
     return Column(kind, indices, dictionary, nulls, is_dictionary_exact=True)
 

@@ -11,12 +11,14 @@ from numpy.typing import NDArray
 
 from fewround.jit import (
     define_allocating_kernel,
+    define_inline,
     define_kernel,
     define_subroutine,
     prefetch_address,
 )
 
 _TILE_ROW_COUNT = 2048
+_RUN_LENGTH = 64  # of equal indices that a loop skips at once, as in a column of claims
 _SPARSE_INTERVAL = 16  # hardware prefetchers do not follow indices that are further apart
 _PREFETCH_DISTANCE = 64  # in indices
 # By a float64's exponent bits, the exact power of ten that gives it 6 or 7 digits before the point.
@@ -30,6 +32,12 @@ def view_bits(array: NDArray[Any]) -> NDArray[Any]:
     view = array.view(f"u{array.itemsize}")
     view.flags.writeable = False
     return view
+
+
+def _view_runs(indices: NDArray[Any]) -> tuple[NDArray[Any], NDArray[np.uint64]]:
+    """Return `indices` of at most 32 bits, and their whole runs as 64-bit words."""
+    bits = view_bits(np.ascontiguousarray(indices))
+    return bits, bits[: len(bits) & -_RUN_LENGTH].view(np.uint64)
 
 
 def gather_entries(
@@ -55,7 +63,7 @@ def find_true_indices(mask: NDArray[np.bool_]) -> NDArray[np.uint32]:
 
 def find_used_entries(indices: NDArray[Any], entry_count: int) -> NDArray[np.bool_]:
     is_used = np.zeros(entry_count, np.bool_)
-    _mark_entries(view_bits(indices), is_used)
+    _mark_entries(*_view_runs(indices), is_used)
     return is_used
 
 
@@ -76,6 +84,21 @@ def mix_words(words: NDArray[np.uint64], increment: int) -> NDArray[np.uint64]:
 def add_entries(entries: NDArray[np.uint64], indices: NDArray[Any], totals: NDArray[Any]) -> None:
     """Compute `totals += entries[indices]` for valid, unsigned `indices`."""
     _add_entries(view_bits(entries), view_bits(indices), totals)
+
+
+def add_other_entries(
+    entries: NDArray[np.uint64], indices: NDArray[Any], common_index: int, totals: NDArray[Any]
+) -> None:
+    """Like `add_entries`, less `entries[common_index]`. It is faster if most rows have that."""
+    differences = entries - entries[common_index]
+    _add_other_entries(view_bits(differences), *_view_runs(indices), common_index, totals)
+
+
+def renumber_indices(
+    new_indices: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]
+) -> None:
+    """Set `output` to `new_indices[indices]`. It is faster for long runs of equal `indices`."""
+    _renumber_indices(view_bits(new_indices), *_view_runs(indices), output)
 
 
 def add_float_hashes(values: NDArray[Any], increment: int, totals: NDArray[np.uint64]) -> None:
@@ -130,6 +153,9 @@ def compile_row_loops() -> None:
         indices = np.zeros(1, index_type)
         find_used_entries(indices, 1)
         add_entries(np.zeros(1, np.uint64), indices, np.zeros(1, np.uint64))
+        add_other_entries(np.zeros(1, np.uint64), indices, 0, np.zeros(1, np.uint64))
+        for new_type in (np.uint8, np.uint16, np.uint32):
+            renumber_indices(np.zeros(1, new_type), indices, np.zeros(1, new_type))
         for entry_type in (np.uint8, np.uint16, np.uint32, np.uint64):
             for entry_count in (1, 2 * _SPARSE_INTERVAL):
                 gather_entries(np.zeros(entry_count, entry_type), indices)
@@ -151,6 +177,48 @@ def _gather_entries(entries: NDArray[Any], indices: NDArray[Any], output: NDArra
 def _add_entries(entries: NDArray[Any], indices: NDArray[Any], totals: NDArray[Any]) -> None:
     for row in range(len(indices)):
         totals[row] += entries[indices[row]]
+
+
+@define_inline
+def _is_run(indices: NDArray[Any], words: NDArray[np.uint64], start: int) -> bool:
+    """Return whether `_RUN_LENGTH` indices from `start` exist and are equal; see `_view_runs`."""
+    if start + _RUN_LENGTH > len(indices):
+        return False
+    size = indices.itemsize
+    first = np.uint64(start * size // 8)
+    rotated = words[first] << np.uint64(8 * size) | words[first] >> np.uint64(64 - 8 * size)
+    difference = np.uint64(0)
+    for offset in range(_RUN_LENGTH * size // 8):
+        difference |= words[first + np.uint64(offset)] ^ rotated
+    return bool(difference == 0)
+
+
+@define_kernel
+def _add_other_entries(
+    entries: NDArray[Any],
+    indices: NDArray[Any],
+    words: NDArray[Any],
+    common_index: int,
+    totals: NDArray[Any],
+) -> None:
+    for start in range(0, len(indices), _RUN_LENGTH):
+        if not (indices[start] == common_index and _is_run(indices, words, start)):
+            for row in range(start, min(start + _RUN_LENGTH, len(indices))):
+                totals[np.uint64(row)] += entries[indices[np.uint64(row)]]
+
+
+@define_kernel
+def _renumber_indices(
+    entries: NDArray[Any], indices: NDArray[Any], words: NDArray[Any], output: NDArray[Any]
+) -> None:
+    for start in range(0, len(indices), _RUN_LENGTH):
+        if _is_run(indices, words, start):
+            entry = entries[indices[start]]
+            for offset in range(_RUN_LENGTH):
+                output[np.uint64(start + offset)] = entry
+        else:
+            for row in range(start, min(start + _RUN_LENGTH, len(indices))):
+                output[np.uint64(row)] = entries[indices[np.uint64(row)]]
 
 
 @intrinsic  # type: ignore[untyped-decorator]
@@ -195,11 +263,12 @@ def _list_true_indices(
 
 
 @define_kernel
-def _mark_entries(indices: NDArray[Any], is_used: NDArray[np.bool_]) -> None:
+def _mark_entries(indices: NDArray[Any], words: NDArray[Any], is_used: NDArray[np.bool_]) -> None:
     used_count = 0  # of the leading entries
-    for start in range(0, len(indices), _TILE_ROW_COUNT):
-        for index in indices[start : start + _TILE_ROW_COUNT]:
-            is_used[index] = True
+    for start in range(0, len(indices), _RUN_LENGTH):
+        count = 1 if _is_run(indices, words, start) else min(_RUN_LENGTH, len(indices) - start)
+        for offset in range(count):
+            is_used[indices[np.uint64(start + offset)]] = True
         while used_count < len(is_used) and is_used[used_count]:
             used_count += 1
         if used_count == len(is_used):

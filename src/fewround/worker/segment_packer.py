@@ -18,7 +18,12 @@ from fewround.segments.builder import SegmentBuilder
 from fewround.segments.format import ColumnPlan, SegmentMismatchError
 from fewround.segments.scratch import Scratch
 from fewround.worker.segments.cache import NewSegment, SegmentCache
-from fewround.worker.segments.columns import COMPARED_ROW_COUNT, choose_columns, is_packable
+from fewround.worker.segments.columns import (
+    COMPARED_ROW_COUNT,
+    choose_columns,
+    is_dense,
+    is_packable,
+)
 from fewround.worker.segments.files import BufferOutput, PackingError
 from fewround.worker.segments.groups import group_ranges, list_series
 from fewround.worker.segments.late_claims import (
@@ -37,6 +42,8 @@ from fewround.worker.segments.usage import serves_hints
 from fewround.worker.task_rows import TaskRows
 
 SCRATCH_SECONDS = 1.0
+_BUILD_ALLOWANCE_BYTES = 3 * 2**27  # of a builder, beside the free part of the cache
+_SPARSE_SHARE = 0.02  # well below the builder's limit
 _MAXIMUM_SEGMENT_COUNT = 16  # of one group, whose files may differ in their columns or types
 
 logger = structlog.get_logger()
@@ -118,6 +125,7 @@ class _GroupWriter:
         self._names = request.names
         if self._names is None and self._records:  # of an earlier step of this build
             self._names = request.hints.list_names().union(*(item.roles for item in self._records))
+        self._sparse_names: set[str] | None = None  # which need no digest
         self._has_failed = False
         self._segment_count = 0
         self._current: tuple[SegmentBuilder, NewSegment] | None = None
@@ -166,9 +174,12 @@ class _GroupWriter:
         self, source: RowRange, batches: Iterator[Batch], rewriter: SparseRewriter
     ) -> None:
         first = next(batches)
-        first_digests = digest_columns(first)
+        if self._sparse_names is None:
+            self._sparse_names = self._list_sparse_names(first)
+        first_digests = digest_columns(first, self._sparse_names)
         items: Iterator[tuple[Batch, ColumnDigests]] = chain(
-            [(first, first_digests)], ((item, digest_columns(item)) for item in batches)
+            [(first, first_digests)],
+            ((item, digest_columns(item, self._sparse_names)) for item in batches),
         )
         if match := rewriter.find_source(source, first, first_digests):
             if rewriter.replace_source(*match, source, items):
@@ -179,12 +190,19 @@ class _GroupWriter:
             again = self._rows.select_ranges([source], None).iterate_batches(
                 list(first.columns), False
             )
-            items = ((item, digest_columns(item)) for item in again)
+            items = ((item, digest_columns(item, self._sparse_names)) for item in again)
         all_digests = []
         for batch, digests in items:
             self._add_batch(batch)
             all_digests.append(digests)
         self._batch_digests[source] = all_digests
+
+    def _list_sparse_names(self, first: Batch) -> set[str]:
+        """Return the columns that will probably be sparse. A wrong guess only prevents a reuse."""
+        hints = self._request.hints
+        dense_names = hints.key_names.union(*(item.digested_names for item in self._records))
+        names = first.columns.keys() - dense_names - (hints.measure_names - hints.response_names)
+        return {name for name in names if not is_dense(first.columns[name], _SPARSE_SHARE)}
 
     def _add_batch(self, batch: Batch) -> None:
         try:
@@ -227,7 +245,7 @@ class _GroupWriter:
                 new.main_file,
                 new.sparse_file,
                 request.hints,
-                packer.memory_bytes,
+                min(packer.memory_bytes, _BUILD_ALLOWANCE_BYTES + packer.cache.count_free_bytes()),
                 self._remaining_count,
                 rows.check_interrupt,
                 plan,

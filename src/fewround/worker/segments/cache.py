@@ -119,6 +119,10 @@ class SegmentCache:
         logger.warning("segment_damaged", path=str(self.store.get_segment_path(segment_id)))
         self.remove_segments([segment_id])
 
+    def count_free_bytes(self) -> int:
+        """Return the part of the cache's capacity that neither columns nor segments use."""
+        return max(self._reader.cache.capacity_bytes - self._reader.cache.used_bytes, 0)
+
     def release_pages(self) -> None:
         """Unmap the pages of the segments that exceed the cache's capacity."""
         for file in self._list_files():

@@ -31,7 +31,7 @@ def choose_columns(
     first: Batch, hinted_names: Set[str], next_period: Batch | None
 ) -> frozenset[str]:
     """Return `hinted_names` and, unless the table is wide, all that do not prevent merging."""
-    dense = {name: column for name, column in first.columns.items() if _is_dense(column)}
+    dense = {name: column for name, column in first.columns.items() if is_dense(column)}
     row_bytes = sum(column.values.itemsize for column in dense.values() if is_model_input(column))
     if row_bytes > MAXIMUM_KEPT_ROW_BYTES:
         return frozenset(hinted_names)
@@ -84,8 +84,8 @@ def _list_values(column: Column) -> NDArray[Any]:
     return values if column.nulls is None else np.where(column.nulls, 0, values)
 
 
-def _is_dense(column: Column) -> bool:
-    """Return False if nearly all of the first rows are zero or null, as those of a claim count."""
+def is_dense(column: Column, share: float = _MAXIMUM_SPARSE_SHARE) -> bool:
+    """Return whether more than `share` of the first rows are neither zero nor null."""
     head = slice_column(column, 0, min(len(column.values), _EXAMINED_ROW_COUNT))
     is_set = (get_values(head) != 0) & (True if head.nulls is None else ~head.nulls)
-    return bool(is_set.mean() > _MAXIMUM_SPARSE_SHARE)
+    return bool(is_set.mean() > share)

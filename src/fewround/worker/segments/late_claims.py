@@ -3,7 +3,7 @@
 The proof is a 128-bit digest of every other packed column, as decoded from the new file.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence, Set
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 
@@ -24,12 +24,16 @@ from fewround.worker.segments.usage import serves_hints
 ColumnDigests = dict[str, bytes]  # of one batch, by name
 
 
-def digest_columns(batch: Batch) -> ColumnDigests:
-    return {name: _digest_column(column) for name, column in batch.columns.items()}
+def digest_columns(batch: Batch, omitted_names: Set[str]) -> ColumnDigests:
+    names = batch.columns.keys() - omitted_names
+    return {name: _digest_column(batch.columns[name]) for name in names}
 
 
-def combine_digests(batches: Sequence[ColumnDigests], names: Sequence[str]) -> SourceDigest:
-    digests = [[(name, batch.get(name)) for name in names] for batch in batches]
+def combine_digests(batches: Sequence[ColumnDigests], names: Sequence[str]) -> SourceDigest | None:
+    """Return None if a batch lacks the digest of one of `names`."""
+    if not all(name in batch for batch in batches for name in names):
+        return None
+    digests = [[(name, batch[name]) for name in names] for batch in batches]
     first, whole = (msgspec.msgpack.encode(item) for item in (digests[:1], digests))
     return SourceDigest(xxhash.xxh3_128_digest(first), xxhash.xxh3_128_digest(whole))
 
@@ -93,7 +97,8 @@ class SparseRewriter:
     ) -> tuple[SegmentRecord, int] | None:
         """Return another source that begins like `rows`, whose first batch has `digests`."""
         for names, sources in self._sources.items():
-            if match := sources.get(combine_digests([digests], names).first_batch):
+            digest = combine_digests([digests], names)
+            if digest and (match := sources.get(digest.first_batch)):
                 record, index = match
                 block_id, start, stop = record.sources[index]
                 rewrite = self._rewrites.get(record.id)
