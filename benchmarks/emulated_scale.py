@@ -10,8 +10,10 @@ import contextlib
 import json
 import signal
 import subprocess
+import sys
 import tempfile
 import time
+from itertools import chain
 from pathlib import Path
 
 from emulated_cluster import EmulatedCluster
@@ -30,7 +32,8 @@ _DEFAULT_STEPS = (
 )
 _STEP_HELP = (
     "idle: wait for the coordinators; fit; refit; night; remove:N: a night that removes the "
-    "files of N nights; absent:N: N workers are disconnected from now on; restart; failover"
+    "files of N nights; absent:N: N workers are disconnected from now on; restart; failover. "
+    "With -, they are read from standard input"
 )
 _DISCONNECTION_SECONDS = 6  # a worker learns of `absent_count` at its next heartbeat
 
@@ -143,7 +146,9 @@ def main():
     ):
         cluster.start_nodes(2)
         scenario = Scenario(cluster, Path(name), arguments.profile_directory)
-        for index, step in enumerate(["create", "commit", *arguments.steps.split()]):
+        lines = sys.stdin if arguments.steps == "-" else [arguments.steps]
+        steps = chain.from_iterable(map(str.split, lines))
+        for index, step in enumerate(chain(["create", "commit"], steps)):
             kind, _, count = step.partition(":")
             figures = scenario.run_step(f"{index:02}-{kind}", kind, int(count or 0))
             figures = {k: round(v, 3) if isinstance(v, float) else v for k, v in figures.items()}

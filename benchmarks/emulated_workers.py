@@ -9,7 +9,7 @@ import asyncio
 import gc
 import multiprocessing
 import time
-from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -26,14 +26,14 @@ from fewround.protocol import messages
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry
-from fewround.protocol.file_table import compute_files_digest
+from fewround.protocol.file_table import find_changed_groups, hash_files
 from fewround.protocol.hash_samples import (
     HASH_LIMIT,
     LOWEST_HASH_COUNT,
     HashSample,
     add_rate_margin,
 )
-from fewround.protocol.packing import NO_KEYS, get_file_range, hash_ranges
+from fewround.protocol.packing import get_file_range, hash_range
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.tls import create_worker_context
@@ -41,6 +41,7 @@ from fewround.worker.runner import TaskRunner
 
 _REPORT_DELAY_SECONDS = 2.0  # from a worker's last task to the report of its own ranges
 _NO_FILES = np.zeros(0, np.int64)
+_FILE_RECORD = np.dtype([("id", "V16"), ("rows", "i8"), ("key", "u8"), ("digest", "u8")])
 
 
 def create_shared_integer():
@@ -80,11 +81,6 @@ class EmulatedDataset:
     def list_owners(self, worker_index):
         return sorted({worker_index, (worker_index + 1) % self.worker_count})
 
-    def list_files(self, worker_index, start, stop):
-        """Return the worker's copies of each owner's files `start` to `stop`, in path order."""
-        owners = self.list_owners(worker_index)
-        return tuple(self.create_file(x, index) for index in range(start, stop) for x in owners)
-
 
 class SharedState:
     """What the emulated workers of one process share."""
@@ -97,8 +93,7 @@ class SharedState:
         self.ranges = tuple((file.block_id, 0, file.row_count) for file in self.inventory.files)
         self.runner = TaskRunner(BlockReader(scanner, 2**28), state_directory / "sums")
         self.generator = np.random.default_rng()
-        # By worker index: the numbers of the files in its last task, and its open connections.
-        self.own_numbers, self.workers = {}, defaultdict(set)
+        self.files = {}  # by worker index
         self._replies = {}
         self._lock = asyncio.Lock()
 
@@ -131,20 +126,72 @@ def create_samples(ranges, maximum_hash, generator):
     return samples
 
 
+class WorkerFiles(Sequence):
+    """One worker's files in path order. Like a real worker's scan, they outlast its connections."""
+
+    def __init__(self, dataset, index):
+        self.dataset, self.owners = dataset, dataset.list_owners(index)
+        self.count = self.moved_count = 0  # of each owner's files
+        self.records = np.zeros(0, _FILE_RECORD)
+        self.key_order, self.rows_by_key, self.digest = _NO_FILES, _NO_FILES, 0
+        self.own_positions = _NO_FILES  # of the files in its last task
+        self.connections = set()
+
+    def __len__(self):
+        return len(self.records)
+
+    def __getitem__(self, position):
+        index, offset = divmod(position, len(self.owners))
+        return self.dataset.create_file(self.owners[offset], index)
+
+    @property
+    def version(self):
+        return f"{self.count}/{self.moved_count}"
+
+    @property
+    def is_current(self):
+        dataset = self.dataset
+        counts = dataset.initial_count + dataset.night.value, dataset.moved_count.value
+        return counts == (self.count, self.moved_count)
+
+    def list_files(self, start, stop):
+        """Return each owner's files `start` to `stop`."""
+        return tuple(
+            map(self.__getitem__, range(start * len(self.owners), stop * len(self.owners)))
+        )
+
+    def update_records(self):
+        if self.is_current:
+            return
+        dataset = self.dataset
+        first = self.count if self.moved_count == dataset.moved_count.value else 0
+        self.count = dataset.initial_count + dataset.night.value
+        self.moved_count, files = dataset.moved_count.value, self.list_files(first, self.count)
+        added = [
+            (bytes.fromhex(file.block_id), file.row_count, hash_range(get_file_range(file)), digest)
+            for file, digest in zip(files, hash_files(files), strict=True)
+        ]
+        kept = self.records[: first * len(self.owners)]
+        self.records = np.concatenate((kept, np.array(added, _FILE_RECORD)))
+        order = np.append(self.key_order if first else _NO_FILES, np.arange(len(kept), len(self)))
+        self.key_order = order[self.records["key"][order].argsort(kind="stable")]
+        self.rows_by_key = self.records["rows"][self.key_order]
+        self.digest = int(self.records["digest"].sum())
+
+
 class EmulatedWorker:
     def __init__(self, state, index, socket):
         self.state, self.index, self.socket = state, index, socket
-        # Of the last inventory: each owner's file count, the digest, and the files in key order.
-        self.sent_count, self.digest = 0, 0
-        self.moved_count = 0
-        self.file_keys, self.file_rows, self.file_numbers = NO_KEYS, _NO_FILES, _NO_FILES
-        self.reported_numbers, self.report_timer = _NO_FILES, None
+        self.files = state.files.setdefault(index, WorkerFiles(state.dataset, index))
+        self.sent_counts = None  # `count` and `moved_count` of this connection's last inventory
+        self.known_groups = ()
+        self.reported_positions, self.report_timer = _NO_FILES, None
         self.tasks = asyncio.TaskGroup()
         self.requests = set()  # the scans and tasks in progress
         self.started_tasks = {}  # by token and index, the start time and the row count
 
     async def run(self):
-        self.state.workers[self.index].add(self)
+        self.files.connections.add(self)
         async with self.tasks:
             self.first_report = self.tasks.create_task(self.report_own_ranges())
             try:
@@ -153,30 +200,26 @@ class EmulatedWorker:
                         break
                     await self.handle_message(messages.decode_coordinator_message(frame.data))
             finally:
-                self.state.workers[self.index].remove(self)
+                self.files.connections.remove(self)
             raise ConnectionError
 
-    def record_own_files(self, bits, numbers):
-        self.state.own_numbers[self.index] = numbers[bits.view(np.bool_)]
-        for other in self.state.workers[self.index] - {self}:
+    def record_own_files(self, bits, key_order):
+        self.files.own_positions = key_order[bits.view(np.bool_)]
+        for other in self.files.connections - {self}:
             other.tasks.create_task(other.report_own_ranges())
 
     async def report_own_ranges(self):
-        dataset, known = self.state.dataset, self.reported_numbers
-        own = self.reported_numbers = self.state.own_numbers.get(self.index, _NO_FILES)
-        if len(own) > len(known) + 10:
-            await self.state.yield_to_heartbeats()
+        files, known = self.files, self.reported_positions
+        own = self.reported_positions = files.own_positions
         added, removed = (
-            tuple(
-                get_file_range(
-                    dataset.create_file(x % dataset.worker_count, x // dataset.worker_count)
-                )
-                for x in np.setdiff1d(*arrays, assume_unique=True).tolist()
-            )
-            for arrays in ((own, known), (known, own))
+            np.setdiff1d(*arrays, assume_unique=True) for arrays in ((own, known), (known, own))
         )
-        if added or removed:
-            await self.send_message(messages.OwnRanges("claims", added, removed))
+        if len(removed) > 10:
+            await self.state.yield_to_heartbeats()
+        if len(added) or len(removed):
+            ranges = tuple(get_file_range(files[position]) for position in removed.tolist())
+            added_ids = files.records["id"][added].tobytes()
+            await self.send_message(messages.OwnRanges("claims", (), ranges, added_ids))
 
     async def handle_message(self, message):
         match message:
@@ -199,44 +242,34 @@ class EmulatedWorker:
         self.requests.add(key)
         self.tasks.create_task(coroutine).add_done_callback(lambda _: self.requests.discard(key))
 
-    @property
-    def version(self):
-        return f"{self.sent_count}/{self.moved_count}"
-
     async def answer_scan(self, scan):
-        dataset = self.state.dataset
-        moved_count = dataset.moved_count.value
-        if not self.sent_count or moved_count != self.moved_count:
+        files, self.known_groups = self.files, scan.known_groups or self.known_groups
+        is_moved = files.moved_count != self.state.dataset.moved_count.value
+        if is_moved or not (self.sent_counts or self.known_groups):
             await self.state.yield_to_heartbeats()
-        count = dataset.initial_count + dataset.night.value
-        version = f"{count}/{moved_count}"
-        reply = messages.ScanReply(scan.scan_id, scan.dataset, scan.job_id, version, None)
-        if version != scan.known_version or version != self.version:
-            files = dataset.list_files(self.index, self.sent_count, count)
-            self.record_files(files, count)
-            if self.sent_count:
-                moved = dataset.list_files(self.index, self.moved_count, moved_count)
-                removed = [replace(x, path=x.path.removeprefix("archive/")) for x in moved]
-                self.digest += compute_files_digest(moved) - compute_files_digest(removed)
-                files, paths = moved + files, tuple(file.path for file in removed)
-                delta = messages.InventoryDelta(self.version, paths, self.digest % 2**64)
-                reply = replace(reply, delta=delta)
-            reply = replace(reply, inventory=replace(self.state.inventory, files=files))
-            self.sent_count, self.moved_count = count, moved_count
+        files.update_records()
+        reply = messages.ScanReply(scan.scan_id, scan.dataset, scan.job_id, files.version, None)
+        if files.version != scan.known_version:
+            listed, delta = self.list_changes()
+            inventory = replace(self.state.inventory, files=listed)
+            reply = replace(reply, inventory=inventory, delta=delta)
+            self.sent_counts = files.count, files.moved_count
         await self.send_message(reply)
 
-    def record_files(self, files, count):
-        dataset = self.state.dataset
-        numbers = np.add.outer(
-            np.arange(self.sent_count, count) * dataset.worker_count,
-            dataset.list_owners(self.index),
-        )
-        self.digest = (self.digest + compute_files_digest(files)) % 2**64
-        keys = np.concatenate((self.file_keys, hash_ranges(map(get_file_range, files))))
-        rows = np.concatenate((self.file_rows, np.array([x.row_count for x in files], np.int64)))
-        order = keys.argsort(kind="stable")
-        self.file_keys, self.file_rows = keys[order], rows[order]
-        self.file_numbers = np.append(self.file_numbers, numbers)[order]
+    def list_changes(self):
+        """Return the files and the delta of the next inventory."""
+        files = self.files
+        if self.sent_counts:
+            count, moved_count = self.sent_counts
+            moved = files.list_files(moved_count, files.moved_count)
+            paths = tuple(file.path.removeprefix("archive/") for file in moved)
+            delta = messages.InventoryDelta(f"{count}/{moved_count}", paths, files.digest)
+            return moved + files.list_files(count, files.count), delta
+        if not self.known_groups:
+            return files.list_files(0, files.count), None
+        changed = find_changed_groups(files, files.records["digest"], self.known_groups)
+        listed = tuple(files[position] for group in changed.values() for position in group)
+        return listed, messages.InventoryDelta(None, (), files.digest, tuple(changed))
 
     async def answer_hash_request(self, task):
         request, ranges = inspect_request(task.request), task.ranges
@@ -254,17 +287,17 @@ class EmulatedWorker:
     async def run_task(self, task):
         row_count, seconds = messages.count_rows(task.ranges), self.state.task_seconds
         if packed := task.packed_ranges:
-            if packed.version != self.version:
+            if packed.version != self.files.version:
                 await self.send_message(messages.TaskRequest(task.token, task.index))
                 return
-            bits = np.unpackbits(
-                np.frombuffer(packed.file_bits, np.uint8), count=len(self.file_rows)
+            bits = np.unpackbits(np.frombuffer(packed.file_bits, np.uint8), count=len(self.files))
+            row_count = int(self.files.rows_by_key @ bits) + messages.count_rows(
+                packed.other_ranges
             )
-            row_count = int(self.file_rows @ bits) + messages.count_rows(packed.other_ranges)
             if self.report_timer:
                 self.report_timer.cancel()
             self.report_timer = asyncio.get_running_loop().call_later(
-                _REPORT_DELAY_SECONDS, self.record_own_files, bits, self.file_numbers
+                _REPORT_DELAY_SECONDS, self.record_own_files, bits, self.files.key_order
             )
         future = self.state.compute_reply(task)
         if seconds:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping, Set
 from itertools import chain, compress, filterfalse, islice
-from typing import TypeVar
+from typing import Any
 
 import numpy as np
 
@@ -18,7 +18,6 @@ from fewround.block_ids import (
     unpack_ids,
 )
 
-_Value = TypeVar("_Value")
 _MAXIMUM_RECENT_COUNT = 2**16  # more changes are merged with the array
 _NO_IDS = SortedIds()
 
@@ -59,6 +58,14 @@ class KeySet(Set[str]):
     def __iter__(self) -> Iterator[str]:
         kept = filterfalse(self._recent.__contains__, iterate_ids(self._sorted.ids))
         return chain(kept, compress(self._recent, self._recent.values()))
+
+    def __and__(self, other: Set[Any]) -> Set[str]:
+        """Return the intersection, in time for the identities of `other`."""
+        keys = list(other)
+        are_members = [False] * len(keys)
+        if len(self._sorted):
+            are_members = self._sorted.find_ids(pack_ids(keys))[1].tolist()
+        return set(compress(keys, map(self._recent.get, keys, are_members)))
 
     def apply_changes(self, changes: Mapping[str, bool]) -> "KeySet":
         """Return the set with the keys whose value in `changes` is True, and without the others."""
@@ -123,24 +130,3 @@ class KeyCollector:
 
     def get_keys(self) -> KeySet:
         return self._keys.apply_changes(self._recent)
-
-
-class Selection(Mapping[str, _Value]):
-    """A view of the entries of `keys`, all of which `table` must have."""
-
-    def __init__(self, table: Mapping[str, _Value], keys: Set[str]) -> None:
-        self._table, self._keys = table, keys
-
-    def __len__(self) -> int:
-        return len(self._keys)
-
-    def __contains__(self, key: object) -> bool:
-        return key in self._keys
-
-    def __iter__(self) -> Iterator[str]:
-        return iter(self._keys)
-
-    def __getitem__(self, key: str) -> _Value:
-        if key not in self._keys:
-            raise KeyError(key)
-        return self._table[key]

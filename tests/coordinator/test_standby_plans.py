@@ -44,7 +44,7 @@ class Followers:
         for name, part in self.generator.sample(plan.parts, len(plan.parts)):
             own, known = frozenset(part), self.reported[name]
             self.reported[name] = own
-            report = OwnRanges("claims", tuple(own - known), tuple(known - own))
+            report = OwnRanges.from_ranges("claims", own, known)
             self.standby.record_own_ranges(name, report)
         return plan
 

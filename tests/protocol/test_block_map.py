@@ -91,7 +91,7 @@ def test_versions_of_a_key_set_match_sets(monkeypatch, recent_count):
             keys = keys.apply_changes(changes)
             expected = {key for key in KEYS if changes.get(key, key in expected)}
         assert sorted(keys) == unpack_ids(keys.pack_keys()) == sorted(expected)
-        assert len(keys) == len(expected)
+        assert (len(keys), keys & set(changed)) == (len(expected), expected & set(changed))
         assert [key in keys for key in KEYS] == [key in expected for key in KEYS]
         assert keys.mark_members(pack_ids(KEYS)).tolist() == [key in expected for key in KEYS]
         versions.append((keys, expected))

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 import fewround
+from fewround.protocol.commit import Change, CommitOutcome
 from fewround.results.checksums import add_checksum, has_wrong_checksum
 from tests.support.fits import create_policies
 
@@ -35,3 +36,24 @@ def test_checksum_ignores_the_sign_of_a_zero_covariance(result):
     saved = add_checksum(replace(result, covariance=[[1.0, -0.0], [-0.0, 1.0]]))
     assert not has_wrong_checksum(replace(saved, covariance=[[1.0, 0.0], [0.0, 1.0]]))
     assert has_wrong_checksum(replace(saved, covariance=[[1.0, -0.01], [-0.01, 1.0]]))
+
+
+def test_checksum_of_a_commits_changes_is_that_of_any_other_list(result, monkeypatch):
+    changes = [
+        Change("renamed", 'a,"path":null,', "0" * 32, 5, "é\\"),
+        Change("replaced", "b,", "1" * 32, 0, None, "2" * 32, 7, ("w:b,",)),
+    ]
+    counts = dict.fromkeys(("block_count", "row_count", "previous_row_count"), 1)
+    commit = CommitOutcome(
+        status="committed",
+        dataset="d",
+        snapshot="s",
+        previous_snapshot=None,
+        changes=changes,
+        **counts,
+    )
+    saved = add_checksum(replace(result, commit=commit))
+    monkeypatch.setattr(CommitOutcome, "__bool__", lambda _: False, raising=False)  # no shortcut
+    assert not saved.commit
+    assert not has_wrong_checksum(saved)
+    assert has_wrong_checksum(replace(saved, commit=replace(commit, changes=changes[:1])))

@@ -7,7 +7,6 @@ from fewround.coordinator.replica_cache import ReplicaCache
 from fewround.protocol import block_map
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.block_columns import BlockColumns
-from fewround.store import repository as repository_module
 from fewround.store.repository import Repository
 from fewround.store.sqlite import SqliteStore
 from tests.support.commits import create_inventories
@@ -24,7 +23,6 @@ def count_merged_blocks():
 
 @run_in_event_loop
 async def test_moves_leave_one_copy_of_the_block_table(tmp_path, monkeypatch):
-    monkeypatch.setattr(repository_module, "_LARGE_CHANGE_COUNT", FILE_COUNT // 2)
     monkeypatch.setattr(block_map, "_MINIMUM_RECENT_COUNT", 16)
     store, cache = SqliteStore(tmp_path), ReplicaCache()
     await store.acquire_leadership("test")

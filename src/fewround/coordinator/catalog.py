@@ -1,7 +1,6 @@
 """Look-ups in the repository that answer an unknown name with an API error."""
 
 import asyncio
-from collections.abc import Iterator
 
 import msgspec
 
@@ -12,8 +11,6 @@ from fewround.coordinator.manifests.compact import convert_to_compact
 from fewround.coordinator.manifests.full import expand_result, insert_blocks
 from fewround.errors import RefusalError, abbreviate_names, suggest_match
 from fewround.protocol.api import AnySubmission, JobStatus
-from fewround.protocol.block_table import sort_blocks
-from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.job_kinds import JOB_KINDS, list_fit_references
 from fewround.protocol.results import FitResult, ManifestForm
 from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
@@ -90,24 +87,6 @@ async def load_fits(repository: Repository, submission: AnySubmission) -> dict[s
         name: await load_fit(repository, fit) if isinstance(fit, str) else fit
         for name, fit in list_fit_references(submission).items()
     }
-
-
-async def list_new_blocks(
-    repository: Repository, previous: SavedFit, snapshot: Snapshot
-) -> list[Block] | None:
-    """Return the blocks that the snapshot of `previous` lacks, or None if it is not stored."""
-    dataset = repository.datasets.get(previous.dataset)
-    if dataset is None or previous.snapshot not in dataset.snapshots:
-        return None
-    known = await repository.load_snapshot(previous.dataset, previous.snapshot)
-    return await asyncio.to_thread(lambda: list(sort_blocks(_subtract_blocks(snapshot, known))))
-
-
-def _subtract_blocks(snapshot: Snapshot, known: Snapshot) -> Iterator[Block]:
-    """Yield the blocks with rows that `snapshot` has and `known` lacks."""
-    changes = snapshot.table.entries.compare_entries(known.table.entries)
-    added = (block for _, old, block in changes if block and not old)  # no list of renamed ones
-    return (block for block in added if block.row_count and not known.has_block(block.id))
 
 
 async def load_fit(repository: Repository, job_id: str) -> SavedFit:

@@ -12,11 +12,12 @@ import structlog
 
 from fewround.coordinator.worker_socket import Credentials, WorkerSocket
 from fewround.protocol.codec import encode_value
+from fewround.protocol.file_table import FileTable
 from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
     CoordinatorMessage,
     Heartbeat,
-    OwnRanges,
+    Scan,
     ScanReply,
     WorkerMessage,
     decode_worker_message,
@@ -62,6 +63,15 @@ class WorkerConnection(ABC):
     @abstractmethod
     def close(self) -> None: ...
 
+    def share_files(self, known_files: dict[str, FileTable]) -> None:
+        """Use and update the worker's last files by dataset, which outlast this connection."""
+        self._deltas.known_files = known_files
+
+    def _encode_message(self, message: CoordinatorMessage) -> bytes:
+        return encode_value(
+            self._deltas.pack_scan(message) if isinstance(message, Scan) else message
+        )
+
     def _dispatch_frame(self, content: bytes | memoryview, handle_message: HandleMessage) -> bool:
         """Return False if `content` is malformed.
 
@@ -72,7 +82,7 @@ class WorkerConnection(ABC):
             is_deferred = not _has_type(content, Heartbeat)
         else:
             is_large = len(content) > _LARGE_INVENTORY_BYTES
-            is_deferred = is_large and _has_type(content, ScanReply, OwnRanges)
+            is_deferred = is_large and _has_type(content, ScanReply)
         if not is_deferred:
             return self._deliver_frame(content, handle_message)
         self._defer_frame(content, handle_message)
@@ -125,7 +135,7 @@ class DirectConnection(WorkerConnection):
         self._upload_report: asyncio.TimerHandle | None = None
 
     def send_message(self, message: CoordinatorMessage) -> int:
-        content = encode_value(message)
+        content = self._encode_message(message)
         self._socket.send_frame(content)
         return len(content)
 

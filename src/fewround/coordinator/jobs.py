@@ -35,7 +35,7 @@ from fewround.coordinator.job_submissions import (
 from fewround.coordinator.levels_cache import LevelsCache
 from fewround.coordinator.models.lineage import Lineage
 from fewround.coordinator.preparations import schedule_preparation
-from fewround.coordinator.removed_files import describe_removed_blocks
+from fewround.coordinator.removed_files import compare_with_fit
 from fewround.coordinator.resumption.exchange_log import ExchangeLog, LogBudget
 from fewround.errors import Reason, RefusalError, abbreviate_names, create_reason
 from fewround.programs.jobs import create_program, estimate_work_share
@@ -384,9 +384,7 @@ class JobService:
         fits, new_blocks = await catalog.load_fits(repository, submission), None
         kind, deliveries, removed_blocks = get_job_kind(submission), {}, None
         if kind.previous_field and (previous := fits.get(kind.previous_field)):
-            new_blocks = await catalog.list_new_blocks(repository, previous, snapshot)
-            if new_blocks is not None:
-                removed_blocks = await describe_removed_blocks(repository, previous, snapshot)
+            new_blocks, removed_blocks = await compare_with_fit(repository, previous, snapshot)
             if status.model and new_blocks:
                 deliveries = await self.lineage.group_new_blocks(
                     status.dataset, previous.snapshot, snapshot.id

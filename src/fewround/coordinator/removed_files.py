@@ -1,9 +1,12 @@
-"""The files that have left a dataset since a refit's previous fit."""
+"""The files that have entered and left a dataset since a refit's previous fit."""
 
 import asyncio
+import heapq
 from collections import Counter
+from typing import NamedTuple
 
-from fewround.protocol.datasets import Snapshot
+from fewround.protocol.block_table import sort_blocks
+from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.results import RemovedBlocks
 from fewround.protocol.saved_fits import SavedFit
 from fewround.store.repository import Repository
@@ -11,26 +14,40 @@ from fewround.store.repository import Repository
 _LISTED_PATH_COUNT = 10
 
 
-async def describe_removed_blocks(
+class FileChanges(NamedTuple):
+    new_blocks: list[Block] | None = None  # those with rows; None if they are unknown
+    removed_blocks: RemovedBlocks | None = None  # None if no block has left
+
+
+async def compare_with_fit(
     repository: Repository, previous: SavedFit, snapshot: Snapshot
-) -> RemovedBlocks | None:
-    """Return None if no block has left. The store must have the snapshot of `previous`."""
+) -> FileChanges:
+    """Return how `snapshot` differs from that of `previous`, if the store has that one."""
+    dataset = repository.datasets.get(previous.dataset)
+    if dataset is None or previous.snapshot not in dataset.snapshots:
+        return FileChanges()
     known = await repository.load_snapshot(previous.dataset, previous.snapshot)
     return await asyncio.to_thread(_compare_snapshots, known, snapshot)
 
 
-def _compare_snapshots(known: Snapshot, snapshot: Snapshot) -> RemovedBlocks | None:
+def _compare_snapshots(known: Snapshot, snapshot: Snapshot) -> FileChanges:
     """A renamed block has not left, and a new block replaces one at its path."""
-    dropped, added = snapshot.compare_blocks(known)
-    replacement_counts = Counter(block.path for block in added if not known.has_block(block.id))
-    paths, row_count = [], 0
+    added, dropped = list[Block](), list[Block]()
+    for _, old, new in snapshot.table.entries.compare_entries(known.table.entries):
+        if new and not old and (new.row_count or not known.has_block(new.id)):
+            added.append(new)
+        elif old and old.row_count and not new:
+            dropped.append(old)
+    replacement_counts, paths, row_count = Counter(block.path for block in added), [], 0
     for block in dropped:
-        if block.row_count and not snapshot.has_block(block.id):
+        if replacement_counts.get(block.path):
             replacement_counts[block.path] -= 1
-            if replacement_counts[block.path] < 0:
-                paths.append(block.path)
-                row_count += block.row_count
+        else:
+            paths.append(block.path)
+            row_count += block.row_count
+    new_blocks = list(sort_blocks(block for block in added if block.row_count))
     if not paths:
-        return None
-    listed_paths = sorted(paths)[:_LISTED_PATH_COUNT]
-    return RemovedBlocks(block_count=len(paths), row_count=row_count, paths=listed_paths)
+        return FileChanges(new_blocks)
+    listed_paths = heapq.nsmallest(_LISTED_PATH_COUNT, paths)
+    removed = RemovedBlocks(block_count=len(paths), row_count=row_count, paths=listed_paths)
+    return FileChanges(new_blocks, removed)

@@ -38,6 +38,7 @@ from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 
 _TERM_RETRY_SECONDS = 0.2
 _IDLE_POLL_SECONDS = 0.25
+_SUBMISSION_SECONDS = 1.0  # a submission that has waited for the same scan is then a job
 
 logger = structlog.get_logger()
 
@@ -97,6 +98,7 @@ class Coordinator:
         if previous := self._connections.get(connection.name):
             self._drop_connection(previous)
         self._connections[connection.name] = connection
+        connection.share_files(self._caches.checkpoints.files[connection.name])
         logger.info("worker_connected", worker=connection.name)
         if self.leader:
             connection.send_message(RegistrationRequest())
@@ -130,8 +132,7 @@ class Coordinator:
     async def _run_term(self) -> None:
         try:
             await self._wait_as_standby()
-            self._caches.repository = await Repository.open(self._store, self._caches.repository)
-            await self._run_leadership(self._caches.repository)
+            await self._run_leadership(await self._caches.open_repository(self._store))
         except* (LeadershipLostError, StoreUnavailableError, StoreFullError) as errors:
             logger.warning("leadership_ended", error=repr(errors.exceptions[0]))
 
@@ -142,6 +143,7 @@ class Coordinator:
             if self.configuration.etcd_endpoints:
                 following = [
                     tasks.create_task(_log_failure(self._caches.follow_store(self._store))),
+                    tasks.create_task(_log_failure(self._caches.update_checkpoints(self.is_idle))),
                     tasks.create_task(observe_terms(self._store, self._live_terms)),
                 ]
             await self._store.acquire_leadership(
@@ -158,10 +160,14 @@ class Coordinator:
                 await asyncio.sleep(_IDLE_POLL_SECONDS)
             if not (snapshot_id := repository.datasets[name].latest_snapshot):
                 continue
-            if not (inventories := dict(driver.core.get_locations(name).inventories)):
+            if not driver.core.get_locations(name).inventories:
                 members = frozenset(repository.datasets[name].members)
-                inventories = await driver.scan_dataset(name, members)
+                await driver.scan_dataset(name, members)
             leader.prepare_snapshot(name, snapshot_id)
+            await asyncio.sleep(_SUBMISSION_SECONDS)
+            while leader.jobs.active:  # the threads of `prepare_commit` would slow the jobs
+                await asyncio.sleep(_IDLE_POLL_SECONDS)
+            inventories = dict(driver.core.get_locations(name).inventories)
             async with leader.commit_locks[name]:
                 dataset = repository.datasets[name]
                 task = await self._caches.prepare_commit(repository, dataset, inventories, driver)
@@ -190,6 +196,7 @@ class Coordinator:
                     tasks.create_task(self._handover.offer_leadership(leader.list_members))
                 tasks.create_task(_log_failure(self._prepare_datasets(leader)))
                 tasks.create_task(_log_failure(write_checkpoints(leader)))
+                tasks.create_task(_log_failure(self._caches.update_checkpoints(self.is_idle)))
                 tasks.create_task(_keep_checking_replicas(leader))
                 if days := self.configuration.retention_days:
                     tasks.create_task(expire_jobs(leader, days))

@@ -7,12 +7,14 @@ import asyncio
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Mapping, Set
+from collections.abc import Callable, Mapping, Set
 from pathlib import Path
+from typing import NoReturn
 
 import structlog
 from msgspec.structs import replace
 
+from fewround.coordinator.checkpoints import Checkpoints
 from fewround.coordinator.connection import WorkerConnection
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.planner import AssignmentPlanner
@@ -36,6 +38,8 @@ from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
 _INDEX_DIRECTORY_NAME = "hash-indexes"
+_CHECKPOINT_DIRECTORY_NAME = "checkpoints"
+_CHECKPOINT_POLL_SECONDS = 2.0
 _POLL_SECONDS = 1.0
 # A standby waits for a poll without a write, since its requests would delay the night's refit.
 _MAXIMUM_POSTPONED_POLLS = 30
@@ -84,6 +88,20 @@ class DatasetCaches:
         self.hash_samples = HashSampleCollector(indexes, self.queries)
         self.repository: Repository | None = None  # the last one, for its block tables
         self.plans = StandbyPlans()
+        self.checkpoints = Checkpoints(state_directory / _CHECKPOINT_DIRECTORY_NAME)
+        self.checkpoints.load_checkpoints()
+
+    async def open_repository(self, store: Store) -> Repository:
+        """Begin a leadership, with the tables that this process has loaded or saved."""
+        self.repository = await Repository.open(store, self.repository, self.checkpoints.tables)
+        self.checkpoints.tables = {}
+        return self.repository
+
+    async def update_checkpoints(self, is_idle: Callable[[], bool]) -> NoReturn:
+        while True:
+            await asyncio.sleep(_CHECKPOINT_POLL_SECONDS)
+            if self.repository and is_idle():
+                await self.checkpoints.save_checkpoints(self.repository)
 
     def take_plans(self, repository: Repository) -> StandbyPlans:
         """Return `plans` for the leadership of `repository`, whose history may be another."""
@@ -137,7 +155,9 @@ class DatasetCaches:
                     continue
                 quiet_poll = poll
                 if head != read_head_record or not self.repository:
-                    self.repository = await Repository.read(store, self.repository)
+                    saved = self.checkpoints.tables
+                    self.repository = await Repository.read(store, self.repository, saved)
+                    self.checkpoints.tables = {}
                     read_head_record = head
                 for name, dataset in self.repository.datasets.items():
                     if not dataset.latest_snapshot:

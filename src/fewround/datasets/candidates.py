@@ -42,10 +42,16 @@ def create_candidate(
     replicas, committed_ids, latest = changes.replicas, changes.committed_ids, changes.blocks
     missing_ids, unlabeled = set[str](), set(block_tables)
 
+    held: dict[str, HeldBlock] = {}  # of the next additions
+
+    def prefetch_blocks(block_ids: list[str]) -> None:
+        held.clear()
+        held.update(replicas.blocks.select_items(block_ids))
+
     def create_block(addition: Addition) -> HeldBlock:
         """A block without a holder gets one row, so that a later delivery can remove it."""
         block_id, path = addition.block_id, addition.path
-        block = replicas.blocks.get(block_id)
+        block = held.get(block_id) or replicas.blocks.get(block_id)
         is_split = block_id in replicas.active.pieces or block_id in replicas.inactive.pieces
         if block is None or (is_split and not replicas.blocks.count_replicas(block_id)):
             if block_id in latest.empty_ids or replicas.is_empty_id(block_id):
@@ -63,7 +69,10 @@ def create_candidate(
 
     blocks, obstacles, added_ids = latest, list[Obstacle](), list[bytes]()
     for delivery in deliveries:
-        parent, applied = blocks, apply_delivery(blocks, committed_ids, delivery, create_block)
+        parent, applied = (
+            blocks,
+            apply_delivery(blocks, committed_ids, delivery, create_block, prefetch_blocks),
+        )
         blocks, obstacles = applied.blocks, obstacles or applied.obstacles
         if delivery is not deliveries[-1]:
             differences = blocks.entries.compare_entries(parent.entries)

@@ -2,19 +2,24 @@
 
 from collections.abc import Callable, Collection, Container, Iterable, Iterator
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, compress, islice
 
+import numpy as np
 from msgspec.structs import replace
 
+from fewround.block_ids import iterate_ids, pack_ids
 from fewround.datasets.globs import iterate_matches, match_globs
 from fewround.datasets.obstacles import Example, describe_path, report_examples
-from fewround.protocol.block_table import Block, PackedBlocks, get_identity
+from fewround.protocol.block_table import PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import Addition, Delivery
 from fewround.store.records import HeldBlock
 
 # Returns the entry of a block that the parent lacks. Only its row count affects the snapshot.
 CreateBlock = Callable[[Addition], HeldBlock]
+PrefetchBlocks = Callable[[list[str]], None]  # gets the block ids of the next calls of that
+
+_PREFETCHED_COUNT, _COMPARED_COUNT = 2**11, 2**15  # additions in a batch
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,6 +35,7 @@ def apply_delivery(
     committed_ids: Container[str],
     delivery: Delivery,
     create_block: CreateBlock,
+    prefetch_blocks: PrefetchBlocks = lambda _: None,
 ) -> AppliedDelivery:
     """Return the blocks after `delivery`. Those of `committed_ids` that `parent` lacks are removed.
 
@@ -38,7 +44,7 @@ def apply_delivery(
     removed, unknown_ids = _find_removed_keys(parent, delivery)
     present, unstated = list[Example](), list[Example]()
     listed, new_count = set[str](), 0
-    has_parent, is_replacement = bool(parent), delivery.is_full_list and bool(parent)
+    is_replacement = delivery.is_full_list and bool(parent)
     additions, changed_keys = delivery.additions, list[str]()
     if is_replacement:
         additions, changed_keys = _omit_unchanged_entries(parent, removed, additions)
@@ -46,8 +52,7 @@ def apply_delivery(
 
     def iterate_changes() -> Iterator[tuple[str, HeldBlock]]:
         nonlocal new_count
-        for addition in additions:
-            known = parent.get(addition.block_id) if has_parent else None
+        for addition, known in _find_known_blocks(parent, additions, prefetch_blocks):
             block = known or create_block(addition)
             key = get_identity(addition.block_id, addition.path, block.row_count)
             is_kept = bool(known or (not block.row_count and key in parent)) and key not in removed
@@ -102,19 +107,53 @@ def apply_delivery(
 
 
 def _omit_unchanged_entries(
-    parent: PackedBlocks[HeldBlock], removed: Container[str], additions: tuple[Addition, ...]
+    parent: PackedBlocks[HeldBlock], removed: Collection[str], additions: tuple[Addition, ...]
 ) -> tuple[tuple[Addition, ...], list[str]]:
-    """Return the rest of a full list, and the identities of `parent` that it does not repeat.
-
-    One pass over `parent` is several times faster than a search for each entry.
-    """
-    paths, changed_keys = {item.block_id: item.path for item in additions}, []
-    for key, block in parent.entries.create_view(Block).iterate_items():
-        if paths.get(key) == block.path and key not in removed:
-            del paths[key]
+    """Return the rest of a full list, and the identities of `parent` that it does not repeat."""
+    columns, positions, recent = parent.entries.divide_entries()
+    changed_keys, rest = list[str](), list[Addition]()
+    if columns is not None and positions is not None:
+        is_unlisted = np.zeros(len(columns), np.bool_)
+        is_unlisted[positions] = True
+        removed_positions, is_found = columns.index.find_ids(pack_ids(removed))
+        is_kept = is_unlisted.copy()
+        is_kept[removed_positions[is_found]] = False
+        for batch in _iterate_batches(additions, _COMPARED_COUNT):
+            ids, paths = pack_ids([item.block_id for item in batch]), [item.path for item in batch]
+            listed, is_equal = columns.find_paths(ids, paths)
+            is_equal &= is_kept[listed]
+            is_unlisted[listed[is_equal]] = False
+            rest += compress(batch, (~is_equal).tolist())
+        changed_keys, additions = list(iterate_ids(columns.ids[is_unlisted])), tuple(rest)
+    new_paths = {item.block_id: item.path for item in additions}
+    for key, block in recent.items():
+        if new_paths.get(key) == block.path and key not in removed:
+            del new_paths[key]
         else:
             changed_keys.append(key)
-    return tuple(item for item in additions if item.block_id in paths), changed_keys
+    changed = set(changed_keys)  # a further entry of an unchanged block is counted as a repeat
+    return tuple(
+        item
+        for item, known in _find_known_blocks(parent, additions)
+        if item.block_id in new_paths and (not known or item.block_id in changed)
+    ), changed_keys
+
+
+def _find_known_blocks(
+    parent: PackedBlocks[HeldBlock],
+    additions: Iterable[Addition],
+    prefetch_blocks: PrefetchBlocks = lambda _: None,
+) -> Iterator[tuple[Addition, HeldBlock | None]]:
+    """Yield each addition with the block of its id in `parent`."""
+    for batch in _iterate_batches(additions, _PREFETCHED_COUNT):
+        block_ids = [item.block_id for item in batch]
+        prefetch_blocks(block_ids)
+        yield from zip(batch, parent.entries.list_blocks(block_ids), strict=True)
+
+
+def _iterate_batches(additions: Iterable[Addition], size: int) -> Iterator[list[Addition]]:
+    remaining = iter(additions)
+    return iter(lambda: list(islice(remaining, size)), [])
 
 
 def _find_removed_keys(
@@ -126,7 +165,7 @@ def _find_removed_keys(
     keys = {key: None for key, block in matches if match_globs(globs, [block.path])}
     unknown_ids, empty_keys = [], dict[str, list[str]]()
     for block_id in delivery.removals:
-        if block_id in parent:
+        if block_id in parent.entries:
             keys[block_id] = None
         elif block_id in parent.empty_ids:  # files without rows share an id: each entry removes one
             if block_id not in empty_keys:

@@ -1,11 +1,10 @@
 """The difference between a dataset's latest snapshot and the one that a commit would make."""
 
-from collections.abc import Mapping, Set
+from collections.abc import Set
 from dataclasses import dataclass
-from itertools import chain
 
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.key_sets import KeyCollector, KeySet, Selection
+from fewround.key_sets import KeyCollector
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
 from fewround.store.records import DatasetRecord, HeldBlock
@@ -24,13 +23,6 @@ class Difference:
     added: Set[str]
     dropped: Set[str]
     renamed: Set[str]
-
-    @property
-    def previous(self) -> Mapping[str, HeldBlock]:
-        """The latest snapshot's entries of the dropped and the renamed blocks."""
-        if not self.renamed:
-            return Selection(self.latest, self.dropped)
-        return Selection(self.latest, KeySet(chain(self.dropped, self.renamed)))
 
 
 def compute_difference(

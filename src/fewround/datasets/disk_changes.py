@@ -110,23 +110,24 @@ class DiskChanges:
 
     def _update_keys(self, keys: list[str]) -> None:
         changes: dict[str, dict[str, bool]] = {kind: {} for kind in self._keys}
-        blocks = self.blocks.entries.list_blocks(keys), self.replicas.active.whole.list_blocks(keys)
-        for key, committed, whole in zip(keys, *blocks, strict=True):
-            for kind in self._list_kinds(key, committed, whole):
-                changes[kind][key] = True
+        active = self.replicas.active
+        blocks, held_keys = self.blocks.entries.list_blocks(keys), list[str]()
+        for key, committed, whole in zip(keys, blocks, active.whole.list_blocks(keys), strict=True):
+            if committed:
+                for kind in self._list_kinds(key, committed, whole):
+                    changes[kind][key] = True
+            elif whole or key in active.pieces:
+                held_keys.append(key)
+        removed = self.committed_ids & set(held_keys)
+        for key in held_keys:
+            changes["removed" if key in removed else "new"][key] = True
         for name, updates in changes.items():
             known = self._keys[name]
-            updates = dict.fromkeys(keys, False) | updates if known else updates
+            updates = dict.fromkeys(known & set(keys), False) | updates if known else updates
             self._keys[name] = known.apply_changes(updates)
 
-    def _list_kinds(
-        self, key: str, committed: HeldBlock | None, whole: HeldBlock | None
-    ) -> list[Kind]:
+    def _list_kinds(self, key: str, committed: HeldBlock, whole: HeldBlock | None) -> list[Kind]:
         replicas, active = self.replicas, self.replicas.active
-        if committed is None:
-            if whole is None and key not in active.pieces:
-                return []
-            return ["removed" if self.committed_ids and key in self.committed_ids else "new"]
         held = whole
         replica_count = len(whole.holders) if whole else 0
         if key in active.pieces:

@@ -1,6 +1,7 @@
 """The merge of all workers' ordinary files by block, in arrays. No I/O."""
 
 from collections.abc import Mapping
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -34,7 +35,7 @@ def merge_files(files: Mapping[str, FileTable], replica_count: int) -> MergedFil
         ordinary, others[name] = files[name].divide_files()
         id_parts.append(ordinary.pack_block_ids())
         count_parts.append(ordinary.pack_row_counts())
-        path_parts.append(pa.array(ordinary.list_paths(), pa.large_string()))
+        path_parts.append(_pack_paths(ordinary))
     workers = np.repeat(np.arange(len(names), dtype=np.int32), list(map(len, id_parts[1:])))
     ids, row_counts = np.concatenate(id_parts), np.concatenate(count_parts)
     paths = pa.concat_arrays(path_parts)
@@ -74,3 +75,11 @@ def merge_files(files: Mapping[str, FileTable], replica_count: int) -> MergedFil
     del paths
     pa.default_memory_pool().release_unused()
     return MergedFiles(BlockColumns(rows, HeldBlock), ids[np.diff(offsets) < replica_count], others)
+
+
+def _pack_paths(files: FileTable) -> pa.LargeStringArray:
+    parts, text_type = list(files.iterate_path_parts()), pa.large_string()
+    suffixes = pa.array([*chain.from_iterable(group for _, group in parts)], text_type)
+    indices = np.repeat(np.arange(len(parts)), [len(group) for _, group in parts])
+    prefixes = pa.array([prefix for prefix, _ in parts], text_type).take(indices)
+    return pc.binary_join_element_wise(prefixes, suffixes, pa.scalar("", text_type))

@@ -14,7 +14,7 @@ from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.protocol.file_table import FileTable, find_file
 from fewround.store.records import DatasetRecord, HeldBlock
 
-_BATCH_SIZE = 2**10  # a caller may need only the first blocks
+_BATCH_SIZE = 2**11  # a caller may need only the first blocks
 
 
 class HeldBlocks:

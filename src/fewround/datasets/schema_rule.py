@@ -153,8 +153,11 @@ class SchemaChange:
         difference, stored = self._difference, self._stored
         if stored is None:
             return {name: infer_definition(items) for name, items in self._earlier.items()}
-        dropped_row_count = sum(difference.previous[key].row_count for key in difference.dropped)
-        if difference.latest.row_count > dropped_row_count:
+        changes = difference.blocks.entries.compare_entries(difference.latest.entries)
+        dropped = (
+            old for _, old, new in (changes if difference.dropped else ()) if old and not new
+        )
+        if difference.latest.row_count > sum(block.row_count for block in dropped):
             return self._complete_schema(stored)
         # A conversion to Delta changes every block id, and months 10 to 12 may replace 01 to 03.
         return {

@@ -149,6 +149,12 @@ class BlockColumns(BlockRows):
             return blocks
         return list(map(dict(zip(found, blocks, strict=True)).get, identities))
 
+    def find_paths(self, ids: Ids, paths: list[str]) -> tuple[Positions, NDArray[np.bool_]]:
+        """Return the position of each block, and whether it is there with its item of `paths`."""
+        positions, is_found = self.index.find_ids(ids)
+        is_equal = pc.equal(self.paths.take(positions), pa.array(paths, pa.large_string()))
+        return positions, is_found & _to_mask(is_equal)
+
     def has_key(self, identity: object) -> bool:
         return isinstance(identity, str) and self.index.find_id(identity) >= 0
 

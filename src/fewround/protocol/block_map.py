@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
 # A map merges its changes with its columns when they exceed this share of it, within these limits.
 _RECENT_SHARE, _MINIMUM_RECENT_COUNT, _MAXIMUM_RECENT_COUNT = 1 / 16, 2**12, 2**16
-_BATCH_SIZE = 2**13  # blocks that one call decodes
+_BATCH_SIZE = 2**11  # blocks that one call decodes. More would not stay in the processor's cache
 _MINIMUM_BATCH_SIZE = 48  # fewer are found faster one by one
 _UNCHANGED: Any = object()
 _encode = msgspec.msgpack.Encoder().encode
@@ -62,18 +62,23 @@ class _Version:
         return self.columns.find_blocks(keys)
 
     def list_blocks(self, keys: Sequence[str]) -> list[Any]:
+        if self.columns is None:
+            return list(map(self.recent.get, keys))
         merged = list(filterfalse(self.recent.__contains__, keys))
+        if len(merged) == len(keys):
+            return self.list_merged_blocks(keys)
         blocks = dict(zip(merged, self.list_merged_blocks(merged), strict=True))
         return list(map(self.recent.get, keys, map(blocks.get, keys)))
 
     def iterate_merged_items(self, positions: "Positions") -> Iterator[tuple[str, Any]]:
         """Yield those entries of `columns` at `positions` that `recent` does not override."""
+        return chain.from_iterable(self._iterate_batches(positions))
+
+    def _iterate_batches(self, positions: "Positions") -> Iterator[Iterable[tuple[str, Any]]]:
         assert self.columns is not None
         for start in range(0, len(positions), _BATCH_SIZE):
             items = self.columns.list_items(positions[start : start + _BATCH_SIZE])
-            yield from (
-                (item for item in items if item[0] not in self.recent) if self.recent else items
-            )
+            yield [item for item in items if item[0] not in self.recent] if self.recent else items
 
     def iterate_differences(
         self, other: "_Version", projection: Callable[[Any], Hashable] | None = None
@@ -103,7 +108,7 @@ class BlockMap(Mapping[str, _Block]):
 
     def __init__(self, block_type: type[_Block], columns: "BlockColumns | None" = None) -> None:
         self._block_type = block_type
-        self._version = _Version(block_type, columns, {}, len(columns or ()))
+        self._version = _Version(block_type, columns or None, {}, len(columns or ()))
 
     def __len__(self) -> int:
         return self._version.count
@@ -204,9 +209,11 @@ class BlockMap(Mapping[str, _Block]):
         batch = dict(islice(remaining, limit := version.recent_limit))
         if (following := next(remaining, None)) or len(version.recent | batch) > limit:
             remaining = chain([following] if following else [], remaining)
-            batches = iter(lambda: dict(islice(remaining, _BATCH_SIZE)), {})
+            batches = iter(lambda: dict(islice(remaining, 4 * _BATCH_SIZE)), {})
             columns = _merge_changes(version, chain([batch], batches))
-            return self._replace_version(_Version(version.block_type, columns, {}, len(columns)))
+            return self._replace_version(
+                _Version(version.block_type, columns or None, {}, len(columns))
+            )
         recent, count, made = version.recent.copy(), version.count, list[_Change]()
         for key, merged in zip(batch, version.list_merged_blocks(list(batch)), strict=True):
             old, new = recent.get(key, merged), batch[key]
@@ -247,6 +254,9 @@ class BlockMap(Mapping[str, _Block]):
             changes = self._version.iterate_differences(previous._version, projection)
             return (key for key, _, _ in changes)
         return (key for key, _, _ in self._compare_versions(previous))
+
+    def has_same_columns(self, other: "BlockMap[Any]") -> bool:
+        return self._version.columns is other._version.columns
 
     def share_columns(self, other: "BlockMap[Any]") -> "BlockMap[_Block]":
         """Return an equal map with the columns of `other`, if it differs little from those."""

@@ -8,7 +8,7 @@ from typing import Any, BinaryIO, Literal
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from fewround.errors import suggest_match
 from fewround.limits import MAXIMUM_DELIVERY_CHANGE_COUNT
@@ -83,14 +83,14 @@ def decode_delivery(
             if header is None:
                 header, lacks_end_line = _parse_header(line)
                 continue
-            match _parse_change(line):
-                case _Change(str(block_id), None, None, str(path), None):
+            match astuple(_parse_change(line)):  # class patterns would take twice as long
+                case block_id, None, None, path, None if block_id is not None and path is not None:
                     additions.append(Addition(_parse_block_id(block_id), parse_path(path)))
-                case _Change(None, str(block_id), None, _, None):
+                case None, block_id, None, _, None if block_id is not None:
                     removals.append(_parse_block_id(block_id))
-                case _Change(None, None, str(glob), None, None) if glob:
+                case None, None, glob, None, None if glob:
                     globs.append(glob)
-                case _Change(None, None, None, None, True):
+                case None, None, None, None, True:
                     lacks_end_line = False
                 case _:
                     raise ValueError(f"expected one of {_CHANGE_FORMS}")

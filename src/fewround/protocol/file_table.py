@@ -102,6 +102,7 @@ class FileTable(Sequence[FileEntry]):
         changes: defaultdict[int, dict[str, FileEntry | None]] = defaultdict(dict)
         for path, file in chain(((x, None) for x in removed_paths), ((x.path, x) for x in added)):
             changes[self._find_chunk(path)][path] = file
+        added = list({file.path: file for file in added}.values())
         chunks, removed, digest = list(self._chunks), [], self.digest
         for index in sorted(changes, reverse=True):
             files, by_path = _decode_chunk(chunks[index]) if chunks else [], changes[index]
@@ -123,12 +124,14 @@ class FileTable(Sequence[FileEntry]):
 
     def describe_groups(self) -> tuple[FileGroup, ...]:
         """Return the first path and the digest of each group of consecutive files."""
-        groups = map(self._get_group, range(-(-len(self._chunks) // _GROUP_SIZE)))
-        return tuple((group[0].first_path, _sum_digests(group)) for group in groups)
+        return tuple((group[0].first_path, _sum_digests(group)) for group in self._list_groups())
 
     def list_group_files(self, group_indices: Iterable[int]) -> list[FileEntry]:
         """Return the files of some groups of `describe_groups`."""
-        chunks = chain.from_iterable(map(self._get_group, group_indices))
+        groups = self._list_groups()
+        chunks = chain.from_iterable(
+            groups[index] for index in group_indices if index < len(groups)
+        )
         return list(chain.from_iterable(map(_decode_chunk, chunks)))
 
     def estimate_change_count(self, previous: Sequence[FileEntry]) -> int:
@@ -158,9 +161,9 @@ class FileTable(Sequence[FileEntry]):
     def pack_row_counts(self) -> NDArray[np.int64]:
         return np.frombuffer(b"".join(map(attrgetter("row_counts"), self._chunks)), np.int64)
 
-    def list_paths(self) -> list[str]:
-        groups = map(_decode_paths, map(attrgetter("content"), self._chunks))
-        return [*chain.from_iterable(map(group.prefix.__add__, group.paths) for group in groups)]
+    def iterate_path_parts(self) -> Iterator[tuple[str, list[str]]]:
+        """Yield a prefix of consecutive files' paths, and the rest of each."""
+        return map(astuple, map(_decode_paths, map(attrgetter("content"), self._chunks)))
 
     def select_files(self, is_selected: Mask) -> list[FileEntry]:
         """Return the files that a mask in path order selects. Only their chunks are decoded."""
@@ -185,8 +188,13 @@ class FileTable(Sequence[FileEntry]):
         self._last_changes: tuple[object, FileChanges] | None = None  # with the version before
         return self
 
-    def _get_group(self, index: int) -> list[_Chunk]:
-        return self._chunks[index * _GROUP_SIZE : (index + 1) * _GROUP_SIZE]
+    def _list_groups(self) -> list[list[_Chunk]]:
+        """The last chunk is a group of its own, since new files usually follow all others."""
+        chunks, last = self._chunks[:-1], self._chunks[-1:]
+        groups = [
+            chunks[start : start + _GROUP_SIZE] for start in range(0, len(chunks), _GROUP_SIZE)
+        ]
+        return [*groups, last] if last else []
 
     def _select_chunks(self, prefix: str) -> list[_Chunk]:
         stop = bisect_right(self._chunks, prefix, key=lambda x: x.first_path[: len(prefix)])
@@ -235,6 +243,22 @@ def compute_files_digest(files: Iterable[FileEntry]) -> int:
 
 def hash_files(files: Iterable[FileEntry]) -> Iterator[int]:
     return map(xxhash.xxh3_64_intdigest, map(_encode, files))
+
+
+def find_changed_groups(
+    files: Sequence[FileEntry], hashes: NDArray[np.uint64], groups: Sequence[FileGroup]
+) -> dict[int, range]:
+    """Return, by index in `groups`, the positions of the files whose digest is not the group's.
+
+    `files` are in path order, and `hashes` are their `hash_files`.
+    """
+    starts = [0, *(bisect_left(files, path, key=_get_path) for path, _ in groups[1:]), len(files)]
+    sums = np.r_[np.uint64(0), hashes.cumsum()][starts]
+    return {
+        index: range(starts[index], starts[index + 1])
+        for index, digest in enumerate(np.diff(sums).tolist())
+        if digest != groups[index][1]
+    }
 
 
 def _subtract_files(files: Iterable[FileEntry], others: Collection[FileEntry]) -> list[FileEntry]:

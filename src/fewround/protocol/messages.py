@@ -1,7 +1,7 @@
 """Messages on the WebSocket between a worker and a coordinator."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 from typing import Annotated
 
 from msgspec import Meta, Raw, Struct
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fewround.configuration import Zone
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.codec import create_decoder
-from fewround.protocol.datasets import Inventory, StoreRevision, TableFiles
+from fewround.protocol.datasets import FileGroup, Inventory, StoreRevision, TableFiles
 from fewround.protocol.datasets import RowRange as RowRange
 from fewround.protocol.packing import PackedRanges
 from fewround.protocol.schema import DatasetName
@@ -66,6 +66,7 @@ class Scan(_Message, frozen=True):
     job_id: str | None
     leader_state: LeaderState | None = None  # replaces a separate `LeaderState` message
     table_version: int | None = None  # of a Delta table, whose files the reply must have too
+    known_groups: tuple[FileGroup, ...] = ()  # of the worker's files, from before this connection
 
 
 class Task(_Message, frozen=True):
@@ -130,6 +131,18 @@ class OwnRanges(_Message, frozen=True):
     dataset: DatasetName
     added: tuple[RowRange, ...]
     removed: tuple[RowRange, ...]
+    added_ids: bytes = b""  # the 16-byte block ids of further added ranges, which start at row 0
+
+    def __post_init__(self) -> None:
+        if len(self.added_ids) % 16:
+            raise ValueError("added_ids must have 16 bytes for each block")
+
+    @classmethod
+    def from_ranges(cls, dataset: str, ranges: Set[RowRange], known: Set[RowRange]) -> "OwnRanges":
+        """Return the report of `ranges`, after reports that add up to `known`."""
+        added = ranges - known
+        ids = bytes.fromhex("".join([block_id for block_id, start, _ in added if not start]))
+        return cls(dataset, tuple(rows for rows in added if rows[1]), tuple(known - ranges), ids)
 
 
 class TaskProgress(Struct, frozen=True, array_like=True, gc=False):
@@ -157,9 +170,11 @@ class Release(_Message, frozen=True):
 
 
 class InventoryDelta(Struct, frozen=True, array_like=True):
-    base_version: str
+    base_version: str | None  # None for the files of `Scan.known_groups`
     removed_paths: tuple[str, ...]
     digest: int  # `compute_files_digest` of all files of the new version
+    # The indices of the `known_groups` that differ. The inventory has all files of these.
+    replaced_groups: tuple[Annotated[int, Meta(ge=0)], ...] = ()
 
 
 class ScanReply(_Message, frozen=True):

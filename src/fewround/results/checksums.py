@@ -1,6 +1,7 @@
 """The checksum of a result, which is the same for its full and its compact form."""
 
 import hashlib
+import re
 from decimal import Decimal
 from typing import Any
 
@@ -11,6 +12,7 @@ from fewround.protocol.results import Result, ResultType, encode_json
 from fewround.results.manifests import compute_row_digest
 
 CHECKSUM_PROBLEM = "The content does not match `checksum`, so it was edited or damaged."
+_NULL_FIELD = re.compile(rb',"\w+":null')  # no JSON string can contain it
 
 
 def add_checksum(result: ResultType) -> ResultType:
@@ -40,7 +42,13 @@ def _compute_checksum(result: Result) -> str:
         exchanges=list(map(_remove_block_indices, manifest.exchanges)),
         rounds=list(map(_remove_block_indices, manifest.rounds)),
     )
-    content = encode_json([_normalize_value(msgspec.to_builtins(fields)), covariance])
+    if commit := result.commit:
+        fields["commit"] = replace(commit, changes=[])
+    normalized = _normalize_value(msgspec.to_builtins(fields))
+    if commit:  # up to 50,000 changes, which have no float and whose first key is never null
+        text = msgspec.json.encode(commit.changes, order="sorted")
+        normalized["commit"]["changes"] = msgspec.Raw(_NULL_FIELD.sub(b"", text))
+    content = encode_json([normalized, covariance])
     return hashlib.sha256(content).hexdigest()
 
 

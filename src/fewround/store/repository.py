@@ -5,8 +5,7 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence, Set
 from contextlib import nullcontext
-from itertools import islice
-from typing import Self
+from typing import NamedTuple, Self
 
 from msgspec.structs import replace
 
@@ -16,7 +15,7 @@ from fewround.lru import LruCache
 from fewround.protocol.api import FINAL_STATES, DatasetCreation, JobStatus
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks
 from fewround.protocol.commit import CommitOutcome
-from fewround.protocol.datasets import Snapshot
+from fewround.protocol.datasets import Snapshot, StoreRevision
 from fewround.protocol.deliveries import DeliveryRecord, RowIdentity
 from fewround.protocol.schema import Schema
 from fewround.protocol.sources import SharedLocation
@@ -68,14 +67,23 @@ from fewround.uris import parse_location
 _LAYOUT_FIELDS = ("name", "worker_count", "replica_count", "worker_local_paths")
 _CACHED_SNAPSHOT_COUNT = 8
 _CACHED_BLOCK_COUNT = 2**21  # of snapshots that were replayed, and so may share no memory
-# This many changed blocks replace a fifth of the buckets that two block tables share.
-_LARGE_CHANGE_COUNT = 2**14
+
+
+class LoadedTables(NamedTuple):
+    """A dataset's state after its log entry `sequence`, in any store that has `store_revision`."""
+
+    store_revision: StoreRevision
+    sequence: int
+    blocks: PackedBlocks[HeldBlock]
+    committed_ids: KeySet
 
 
 class Repository(JobRepository):
     """An unknown dataset or snapshot raises `KeyError`."""
 
-    def __init__(self, store: FencedStore, previous: "Repository | None") -> None:
+    def __init__(
+        self, store: FencedStore, previous: "Repository | None", saved: Mapping[str, LoadedTables]
+    ) -> None:
         super().__init__(store)
         self.refusals = RefusalLog({})
         self._datasets = DatasetIndex()
@@ -84,25 +92,34 @@ class Repository(JobRepository):
         self._committed_ids: dict[str, KeySet] = {}
         self._snapshots = LruCache[tuple[str, str], Snapshot](_CACHED_SNAPSHOT_COUNT)
         self._replayed = LruCache[tuple[str, str], Snapshot](_CACHED_BLOCK_COUNT, _compute_size)
-        self._large_change_sequences: dict[str, int] = {}  # by dataset, of the last such commit
-        # What an earlier object had loaded, with its sequence. Only later entries are replayed.
-        self._earlier: dict[str, tuple[int, PackedBlocks[HeldBlock], KeySet]] = {}
+        self._merge_sequences: dict[
+            str, int
+        ] = {}  # by dataset, of the last commit with new columns
+        # What a checkpoint or an earlier object had. Only later entries are replayed.
+        self._earlier = {
+            name: item for name, item in saved.items() if store.has_revision(item.store_revision)
+        }
         if previous and store.has_revision(previous.store_revision):
-            self._earlier = previous._earlier | {
-                name: (sequence, blocks, previous._committed_ids[name])
-                for name, (sequence, blocks) in previous._blocks.items()
-                if name in previous._committed_ids
+            loaded = {name: previous.get_loaded_tables(name) for name in previous.datasets}
+            self._earlier |= previous._earlier | {
+                name: item for name, item in loaded.items() if item
             }
             self._snapshots = previous._snapshots
 
     @classmethod
-    async def open(cls, store: Store, previous: "Repository | None" = None) -> Self:
+    async def open(
+        cls,
+        store: Store,
+        previous: "Repository | None" = None,
+        saved: Mapping[str, LoadedTables] = {},
+    ) -> Self:
         """Begin a leadership. This process must have acquired the leadership of `store`.
 
-        `previous` saves time if `store` has developed from its state, and is ignored otherwise.
+        `previous` and `saved` save time if `store` has developed from their state, and are ignored
+        otherwise.
         """
         fenced_store = await FencedStore.begin(store)
-        repository = cls(fenced_store, previous)
+        repository = cls(fenced_store, previous, saved)
         repository._datasets, refusals, *_ = await asyncio.gather(
             _read_datasets(fenced_store),
             fenced_store.read_records(REFUSAL_PREFIX, RefusedCommit),
@@ -115,10 +132,15 @@ class Repository(JobRepository):
         return repository
 
     @classmethod
-    async def read(cls, store: Store, previous: "Repository | None" = None) -> Self:
+    async def read(
+        cls,
+        store: Store,
+        previous: "Repository | None" = None,
+        saved: Mapping[str, LoadedTables] = {},
+    ) -> Self:
         """Return the datasets with their latest blocks, for a standby. It must not write."""
         first = await FencedStore.observe(store)
-        repository = cls(first, previous)
+        repository = cls(first, previous, saved)
         repository._datasets = await _read_datasets(first)
         for dataset in repository.datasets.values():
             await repository.load_blocks(dataset)
@@ -257,6 +279,13 @@ class Repository(JobRepository):
             },
         )
 
+    def get_loaded_tables(self, name: str) -> LoadedTables | None:
+        """Return None unless the dataset's latest blocks and committed ids are in memory."""
+        sequence, blocks = self._blocks.get(name, (None, NO_BLOCKS))
+        if sequence != self._datasets[name].sequence or name not in self._committed_ids:
+            return None
+        return LoadedTables(self.store_revision, sequence, blocks, self._committed_ids[name])
+
     def get_latest_blocks(self, name: str) -> BlockTable:
         """Return the latest snapshot's blocks. `load_blocks` must have run in this leadership."""
         return self._blocks[name][1]
@@ -268,8 +297,8 @@ class Repository(JobRepository):
             if sequence != dataset.sequence:
                 first, blocks = dataset.checkpoint_sequence, NO_BLOCKS
                 earlier = self._earlier.get(dataset.name)
-                if earlier and first <= earlier[0] <= dataset.sequence:
-                    first, blocks = earlier[0] + 1, earlier[1]
+                if earlier and first <= earlier.sequence <= dataset.sequence:
+                    first, blocks = earlier.sequence + 1, earlier.blocks
                 blocks = await self._replay_log(dataset.name, first, dataset.sequence, blocks)
                 _check_blocks(dataset, dataset.latest_snapshot, blocks)
                 self._blocks.setdefault(dataset.name, (dataset.sequence, blocks))
@@ -370,7 +399,6 @@ class Repository(JobRepository):
             return self._datasets[name]
         committed_ids = await self._load_identity_set(name)
         self._evict_unshared_snapshots(current)
-        is_large_change = await asyncio.to_thread(_is_large_change, previous, blocks)
         entry = await asyncio.to_thread(
             create_entry,
             *(dataset, previous, blocks, committed_ids, time.time(), schema, submitter, request_id),
@@ -388,9 +416,10 @@ class Repository(JobRepository):
             await self._save_entry(entry, blocks, deliveries, job)
         if current.latest_snapshot:  # a refit compares the new snapshot with it
             self._cache_snapshot(current, current.latest_snapshot, previous)
-        if is_large_change:
-            self._large_change_sequences[name] = entry.dataset.sequence
+        if not blocks.entries.has_same_columns(previous.entries):
+            self._merge_sequences[name] = entry.dataset.sequence
         self._committed_ids[name] = committed_ids
+        self._earlier.pop(name, None)
         return self._datasets[name]
 
     @serialize_write
@@ -468,8 +497,8 @@ class Repository(JobRepository):
         return snapshot
 
     def _evict_unshared_snapshots(self, dataset: DatasetRecord) -> None:
-        """Each snapshot that precedes a large change holds its own copy of the block table."""
-        first_sequence = self._large_change_sequences.get(dataset.name, 0)
+        """The snapshots that precede a merge of the block table hold their own copy of it."""
+        first_sequence = self._merge_sequences.get(dataset.name, 0)
         for name, snapshot_id in self._snapshots.list_keys():
             record = dataset.snapshots.get(snapshot_id)
             if name == dataset.name and record and record.sequence < first_sequence:
@@ -484,8 +513,8 @@ class Repository(JobRepository):
                     NO_KEYS,
                     dataset.sequence,
                 )
-                if earlier and earlier[0] > dataset.deleted_sequence:
-                    known, _, identities = earlier
+                if earlier and dataset.deleted_sequence < earlier.sequence <= last:
+                    known, identities = earlier.sequence, earlier.committed_ids
                 content = b"".join(await self._read_log(IDENTITY_PREFIX, name, known + 1, last))
                 self._committed_ids[name] = await asyncio.to_thread(identities.add_packed, content)
             return self._committed_ids[name]
@@ -522,10 +551,6 @@ def _check_blocks(
     if (len(blocks), blocks.row_count) != expected:
         cause = f"it does not give the blocks and rows of snapshot {snapshot_id}"
         raise StoreCorruptionError(CHANGE_PREFIX + dataset.name, cause)
-
-
-def _is_large_change(previous: PackedBlocks[HeldBlock], blocks: PackedBlocks[HeldBlock]) -> bool:
-    return any(islice(blocks.entries.compare_entries(previous.entries), _LARGE_CHANGE_COUNT, None))
 
 
 def _compute_size(snapshot: Snapshot) -> int:

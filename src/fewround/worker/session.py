@@ -212,7 +212,7 @@ class Session:
 
     async def _run_scan(self, scan: Scan) -> None:
         reply = await self._worker.inventories.answer_scan(scan)
-        await self._send_message(self._deltas.pack_reply(reply))
+        await self._send_message(self._deltas.pack_reply(reply, scan.known_groups))
 
     async def _run_listing(self, request: ListingRequest) -> None:
         await self._send_message(await self._worker.shares.answer_listing(request))
@@ -229,8 +229,7 @@ class Session:
         reported, self._reported_ranges = self._reported_ranges, self._worker.preparation.own_ranges
         for dataset, ranges in self._reported_ranges.items():
             if ranges is not (known := reported.get(dataset, [])):
-                new, old = set(ranges), set(known)
-                await self._send_message(OwnRanges(dataset, tuple(new - old), tuple(old - new)))
+                await self._send_message(OwnRanges.from_ranges(dataset, set(ranges), set(known)))
 
     async def _send_heartbeats(self) -> None:
         while True:

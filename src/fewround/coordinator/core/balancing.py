@@ -5,6 +5,7 @@ It also leaves to one worker all the files that it shares with another, which mu
 all when that worker fails.
 """
 
+import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Mapping, Sequence
 from itertools import chain
@@ -51,22 +52,28 @@ class _Assignment:
         self.row_counts: Counter[str] = Counter()
         self._holders, self._shares = holders, shares
         expected: defaultdict[str, float] = defaultdict(float)
-        divided = holders if divides_shared_rows else {}
-        for rows, names in divided.items():  # until it is assigned, it counts for each in part
+        by_holders: defaultdict[Sequence[str], list[RowRange]] = defaultdict(list)
+        for rows, names in holders.items():
+            by_holders[tuple(names)].append(rows)
+        keys = {names: hash(frozenset(names)) for names in by_holders}
+        for names, ranges in by_holders.items() if divides_shared_rows else ():
+            share = count_rows(ranges) / len(names)  # until they are assigned, they count for each
             for name in names:
-                expected[name] += _count_rows(rows) / len(names)
+                expected[name] += share
         for rows in sorted(holders, key=_count_rows, reverse=True):
-            names, row_count = holders[rows], _count_rows(rows)
-            if divides_shared_rows:
-                key = hash(frozenset(names))
-                costs = [expected[x] + _SHARED_ROW_WEIGHT * shares.get((key, x), 0) for x in names]
-                worker = names[costs.index(min(costs))]
-                for name in names:
-                    expected[name] -= row_count / len(names)
-            else:
-                worker = min(names, key=expected.__getitem__)
+            names, row_count = tuple(holders[rows]), rows[2] - rows[1]
+            key, lowest_cost, worker = keys[names], math.inf, ""
+            for name in names:
+                cost = expected[name]
+                if divides_shared_rows:
+                    expected[name] = cost - row_count / len(names)
+                    cost += _SHARED_ROW_WEIGHT * shares.get((key, name), 0)
+                if cost < lowest_cost:
+                    lowest_cost, worker = cost, name
             expected[worker] += row_count
-            self._add_range(worker, rows)
+            self.ranges[worker].append(rows)
+            shares[key, worker] = shares.get((key, worker), 0) + row_count
+        self.row_counts.update({name: count_rows(ranges) for name, ranges in self.ranges.items()})
 
     def expand_groups(
         self, members: Mapping[RowRange, Sequence[RowRange]], holders: Holders

@@ -84,8 +84,7 @@ class BlockIndex:
         if (is_unset := (found["stop"] == 0) & (indices != 0)).any():
             unset, positions = np.unique(indices[is_unset], return_index=True)
             counts = row_counts[is_unset][positions]
-            keys = map(xxh3_64_intdigest, self.records["id"][unset].tolist(), counts.tolist())
-            self.records["key"][unset] = np.fromiter(keys, np.uint64, len(unset))
+            self.records["key"][unset] = _hash_prefixes(self.records["id"][unset], counts)
             self.records["stop"][unset] = counts
             found["stop"] = self.records["stop"][indices]
         is_other = (found["stop"] != row_counts) | (found["id"] != ids)
@@ -172,11 +171,24 @@ def pack_text_ids(block_ids: Iterable[str]) -> TextIds:
 
 
 def create_records(ranges: Iterable[RowRange]) -> Records:
-    return np.array([(*rows, hash_range(rows)) for rows in ranges], RANGE_RECORD)
+    ranges = list(ranges)
+    records = np.empty(len(ranges), RANGE_RECORD)
+    if ranges:
+        records["id"], records["start"], records["stop"] = zip(*ranges, strict=True)
+        records["key"] = _hash_prefixes(records["id"], records["stop"])
+        for position in np.flatnonzero(records["start"] | (records["stop"] == 0)).tolist():
+            records["key"][position] = hash_range(ranges[position])
+    return records
 
 
 def unpack_records(records: Records) -> list[RowRange]:
     return [(block_id.decode(), start, stop) for block_id, start, stop, _ in records.tolist()]
+
+
+def _hash_prefixes(ids: TextIds, row_counts: RowCounts) -> NDArray[np.uint64]:
+    """Return `hash_row_prefix` of each id and positive row count."""
+    keys = map(xxh3_64_intdigest, ids.tolist(), row_counts.tolist())
+    return np.fromiter(keys, np.uint64, len(ids))
 
 
 def _hash_ids(ids: TextIds) -> NDArray[np.uint64]:

@@ -85,7 +85,7 @@ class BlockLocations:
     def record_own_ranges(self, worker: str, report: OwnRanges, overrides: bool) -> None:
         """Without `overrides`, the worker becomes the owner only of the ranges that have none."""
         self._pending_reports.append((worker, report, overrides))
-        self._limit_pending(len(report.added) + len(report.removed))
+        self._limit_pending(len(report.added) + len(report.removed) + len(report.added_ids) // 16)
 
     def update_index(self) -> BlockIndex:
         """Return the index of all that has been recorded. Another object has other indices."""

@@ -1,12 +1,13 @@
 """Which worker has which rows cached."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from itertools import chain
 
 import numpy as np
 
+from fewround.block_ids import ID_TYPE, convert_to_text
 from fewround.coordinator.core.block_index import BlockIndex, Indices, pack_text_ids
-from fewround.coordinator.core.worker_sets import append_member, remove_member
+from fewround.coordinator.core.worker_sets import Members, append_member, remove_member
 from fewround.protocol.messages import OwnRanges, RowRange
 
 # A worker, its report, and whether that overrides the owners that the coordinator knows.
@@ -44,22 +45,36 @@ def apply_reports(index: BlockIndex, reports: Sequence[Report]) -> None:
     groups = [group for _, report, _ in reports for group in (report.removed, report.added)]
     bounds = np.cumsum(list(map(len, groups)))[:-1]
     blocks, starts = (np.split(array, bounds) for array in index.add_starts(chain(*groups)))
+    ids = [np.frombuffer(report.added_ids, ID_TYPE) for _, report, _ in reports]
+    whole = np.split(
+        index.add_ids(convert_to_text(np.concatenate(ids))), np.cumsum(list(map(len, ids)))[:-1]
+    )
     for position, (worker, _, overrides) in enumerate(reports):
-        number, removal, addition = (
-            index.workers.number_worker(worker),
-            2 * position,
-            2 * position + 1,
-        )
-        if not overrides:
-            _claim_unowned(index, starts[addition], number)
-            continue
-        for group, change in ((removal, remove_member), (addition, append_member)):
-            if len(indices := starts[group]):
-                sets = index.workers.change_sets(index.reporters[indices], number, change)
-                known, index.reporters[indices] = index.owners[indices], sets
-                positions, reporters = index.workers.expand_sets(sets)
-                index.owners[indices[positions]] = reporters  # the last assignment counts
-                index.is_changed[blocks[group][index.owners[indices] != known]] = True
+        number, removal = index.workers.number_worker(worker), 2 * position
+        added = [
+            np.concatenate((arrays[removal + 1], whole[position])) for arrays in (blocks, starts)
+        ]
+        if overrides:
+            _change_reporters(index, blocks[removal], starts[removal], number, remove_member)
+            _change_reporters(index, added[0], added[1], number, append_member)
+        else:
+            _claim_unowned(index, added[1], number)
+
+
+def _change_reporters(
+    index: BlockIndex,
+    blocks: Indices,
+    starts: Indices,
+    worker_number: int,
+    change: Callable[[Members, str], Members],
+) -> None:
+    if not len(starts):
+        return
+    sets = index.workers.change_sets(index.reporters[starts], worker_number, change)
+    known, index.reporters[starts] = index.owners[starts], sets
+    owners = np.where(sets, index.workers.get_last_members(sets), known)
+    index.owners[starts] = owners
+    index.is_changed[blocks[owners != known]] = True
 
 
 def _claim_unowned(index: BlockIndex, indices: Indices, worker_number: int) -> None:

@@ -18,7 +18,7 @@ class WorkerSets:
         self.sets: list[Members] = [()]  # by set number
         self._worker_numbers = {"": 0}
         self._set_numbers: dict[Members, int] = {(): 0}
-        self._members, self._offsets = array("i"), array("q", [0, 0])  # the sets, as numbers
+        self._members, self._offsets = array("i", [0]), array("q", [1, 1])  # the sets, as numbers
 
     def number_worker(self, name: str) -> int:
         if (number := self._worker_numbers.get(name)) is None:
@@ -49,6 +49,11 @@ class WorkerSets:
         positions = np.repeat(np.arange(len(sizes)), sizes)
         indices = (starts - (sizes.cumsum() - sizes))[positions] + np.arange(len(positions))
         return positions, np.frombuffer(self._members, np.int32)[indices]
+
+    def get_last_members(self, set_numbers: Numbers) -> Numbers:
+        """Return the number of each set's last worker, which is arbitrary for an empty set."""
+        stops = np.frombuffer(self._offsets, np.int64)[set_numbers + 1]
+        return np.frombuffer(self._members, np.int32)[stops - 1]
 
     def change_sets(
         self,

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import partial
+from itertools import filterfalse, islice
 
 import numpy as np
 import xxhash
@@ -37,6 +38,7 @@ from fewround.protocol.hash_samples import (
 )
 from fewround.store.records import HeldBlock
 
+_BATCH_SIZE = 2**11  # blocks that are decoded at once
 _LARGE_DELIVERY_SHARE = 1 / 4  # of the snapshot's rows; see `HashRequest.snapshot_row_count`
 
 
@@ -92,7 +94,9 @@ async def restore_samples(
     def iterate_missing_blocks() -> Iterator[HeldBlock]:
         is_restored = mark_members(state.missing_ids, samples.index.get_column("id"))
         keys = map(bytes.decode, state.missing_ids[~is_restored])
-        yield from (state.blocks[key] for key in keys if key not in dropped)
+        kept = filterfalse(dropped.__contains__, keys)
+        while batch := list(islice(kept, _BATCH_SIZE)):
+            yield from filter(None, state.blocks.entries.list_blocks(batch))
 
     if len(state.missing_ids) > samples.index.block_count:
         await samples.collect_samples(source, request, iterate_missing_blocks())
