@@ -127,9 +127,10 @@ class TileEncoder:
 
     def encode_rows(self, start: int, stop: int, tile: Words) -> None:
         for word in range(HISTORY_WORD_COUNT, len(tile)):
-            tile[word, : stop - start] = (
-                self._copies[word][start:stop] if word in self._copies else 0
-            )
+            if word in self._copies:
+                tile[word, : stop - start] = self._copies[word][start:stop]
+            else:
+                tile[word, : stop - start] = 0
         for field, codes in self._plain:
             _add_field(codes[start:stop], *field[1:], tile[field.word])
         for word, indices, tables in self._lookups:
