@@ -132,11 +132,9 @@ def measure_case(name: str, inputs: Sequence[Any], batches: list[Batch], repeat_
         rtol=1e-9,
     )
     times = [seconds / segment.row_count * 1e9 for _, seconds, _ in runs]
-    print(
-        f"{name:18}{statistics.median(times):8.1f}{max(times):8.1f}"
-        f"{segment.merged_row_count / segment.row_count:12.3f}{byte_count / segment.row_count:12.2f}",
-        flush=True,
-    )
+    sizes = (count / segment.row_count for count in (segment.merged_row_count, byte_count))
+    line = f"{name:18}{statistics.median(times):8.1f}{max(times):8.1f}"
+    print(line + "".join(f"{size:12.3f}" for size in sizes), flush=True)
 
 
 def main() -> None:

@@ -1,1 +1,1 @@
-"""Packed, merged copies of source rows that serve every formula. See journal/segments.md."""
+"""Packed, merged copies of source rows that serve every formula. See journal/packed-segments.md."""

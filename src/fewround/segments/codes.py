@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from itertools import repeat
 from typing import Any
 
 import numpy as np
@@ -13,6 +14,7 @@ from fewround.columns.operations import (
     get_values,
     index_column,
     is_entirely_null,
+    select_rows,
 )
 from fewround.columns.row_loops import find_used_entries, gather_entries
 from fewround.protocol.rows import Column
@@ -92,6 +94,16 @@ def repeat_row(column: Column, row_count: int) -> Column:
     return replace_rows(column, np.zeros(row_count, np.uint8), dictionary, nulls)
 
 
+def copy_rows(column: Column, row_indices: NDArray[np.uint32]) -> Column:
+    """Like `select_rows`, but without most of a dictionary that is larger than the result."""
+    rows = select_rows(column, row_indices)
+    if rows.dictionary is None or len(rows.dictionary) <= max(len(row_indices), 256):
+        return rows
+    used, values = np.unique(rows.values, return_inverse=True)
+    dtype = select_index_dtype(len(used))
+    return replace(rows, values=values.astype(dtype), dictionary=rows.dictionary[used])
+
+
 def join_columns(parts: Sequence[Column]) -> Column:
     """Concatenate columns that are of one type, or entirely null."""
     typed = next((part for part in parts if not is_entirely_null(part)), None)
@@ -133,7 +145,11 @@ class DictionaryCoder:
         if not column.is_dictionary_exact:
             used = np.flatnonzero(find_used_entries(indices, len(table))[:-1])
         codes = self._codes
-        table[used] = [codes.setdefault(key, len(codes)) for key in keys[used].tolist()]
+        used_keys = keys[used].tolist()
+        found = np.fromiter(map(codes.get, used_keys, repeat(-1)), np.int64, len(used))
+        for index in np.flatnonzero(found < 0).tolist():
+            found[index] = codes.setdefault(used_keys[index], len(codes))
+        table[used] = found
         if column.nulls is not None:
             table[-1] = codes.setdefault(None, len(codes))
         else:

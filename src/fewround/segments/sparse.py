@@ -17,7 +17,13 @@ from fewround.protocol.datasets import RowRange
 from fewround.protocol.messages import count_rows
 from fewround.protocol.rows import Batch, Column
 from fewround.segments.buffers import BufferWriter, OutputFile
-from fewround.segments.codes import check_types, get_value_dtype, join_columns, replace_rows
+from fewround.segments.codes import (
+    check_types,
+    copy_rows,
+    get_value_dtype,
+    join_columns,
+    replace_rows,
+)
 from fewround.segments.format import (
     SPARSE_ROLES,
     Role,
@@ -53,12 +59,12 @@ def extract_sparse_rows(
         (first_source + sources).astype(np.uint32),
         (rows - starts[sources]).astype(np.uint32),
         {
-            name: select_rows(batch.columns[name], rows)
+            name: copy_rows(batch.columns[name], rows)
             for name, role in roles.items()
             if role not in SPARSE_ROLES
         },
         {
-            name: SparseColumn(positions[indices], select_rows(batch.columns[name], indices))
+            name: SparseColumn(positions[indices], copy_rows(batch.columns[name], indices))
             for name, indices in nonzero_rows.items()
         },
     )
