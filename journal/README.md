@@ -95,7 +95,8 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Decoding Parquet](decoding.md) | Current |
 | [The column cache and its memory](column-cache.md) | Current |
 | [Columns on disk, and a commit that keeps its columns](columns-on-disk.md) | Current |
-| [Row layouts](row-layouts.md) | Current |
+| [Packed segments: their format and their builder](packed-segments.md) | Current |
+| [Row layouts](row-layouts.md) | Superseded by [Packed segments](packed-segments.md) |
 | [One decode for each fit, and one for concurrent fits](one-decode.md) | Current |
 | [What jobs share, and a partial score in place of a round](shared-work.md) | Current |
 | [Thousands of small files](small-files.md) | Current |

@@ -116,7 +116,7 @@ class TileEncoder:
                         self._copies[field.word] = indices
                     else:
                         self._plain.append((field, indices))
-        self._lookups = []
+        self._lookups: list[tuple[Any, ...]] = []  # the arguments of `_add_lookups`, and their word
         for (word, _), items in lookups.items():
             pairs = _combine_lookups(items)
             pairs += pairs[-1:] * (-len(pairs) % _LOOKUP_COUNT)  # setting bits twice is harmless
