@@ -7,6 +7,7 @@ the first fit. See wide/book.py for the rows.
 """
 
 import json
+import re
 import statistics
 import subprocess
 import time
@@ -99,6 +100,18 @@ def measure_peak_memory(cluster):
     return peaks
 
 
+def count_sent_bytes(cluster):
+    """Return the bytes that each worker's connections have sent, with those of TLS."""
+    nodes = json.loads(cluster.config.read_text())["nodes"]
+    counts = []
+    for pid in (node["pid"] for node in nodes if node["role"] == "worker"):
+        ports = [item.laddr.port for item in psutil.Process(pid).net_connections("tcp")]
+        command = ["ss", "-tinH", " or ".join(f"sport = :{port}" for port in ports)]
+        output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+        counts.append(sum(map(int, re.findall(r"bytes_acked:(\d+)", output))))
+    return np.array(counts)
+
+
 def run_peer(name, case, fit, paths, directory, arguments):
     """Return the peer's seconds, after a check of its dense estimates."""
     strengths = (
@@ -126,9 +139,10 @@ def run_case(name, case, directory, arguments):
     with start_cluster(data_root) as cluster:
         client = Client(cluster.config)
         for index in range(arguments.repeats + 1):
-            started_at = time.perf_counter()
+            sent, started_at = count_sent_bytes(cluster), time.perf_counter()
             fit = client.fit(DATASET, formula, exposure="exposure", graphs=graphs)
             timings["fewround"].append(time.perf_counter() - started_at)
+            byte_count = (count_sent_bytes(cluster) - sent).max()
             for peer in list(timings)[1:] if index else ():
                 timings[peer].append(run_peer(peer, case, fit, paths, directory, arguments))
         peaks = measure_peak_memory(cluster)
@@ -137,7 +151,7 @@ def run_case(name, case, directory, arguments):
         f"{name}: {len(fit.params):,} parameters, {diagnostics.round_count} rounds,"
         f" {fit.result.wide.certificate} bound {diagnostics.drift_bound:.2g},"
         f" {fit.result.wide.heavy_cell_count} heavy cells, first fit {first_seconds:.2f} s,"
-        f" {diagnostics.network_bytes / arguments.workers / 1e6:.1f} MB for each worker, peak MiB {peaks}"
+        f" {byte_count / 1e6:.1f} MB from a worker, peak MiB {peaks}"
     )
     print(f"  {describe_exchanges(fit.document)}")
     for key, values in timings.items():
@@ -146,7 +160,7 @@ def run_case(name, case, directory, arguments):
     if not arguments.no_pooled_fit:
         errors = compare_with_pooled_fit(fit, map(pd.read_parquet, paths))
         print(
-            f"  drift {errors.drift:.2g}; standard errors within {errors.dense_error:.2%} (dense) and"
+            f"  drift {errors.drift:.2g}; errors within {errors.dense_error:.2%} (dense) and"
             f" {errors.level_error:.2%} (levels); strengths within {errors.strength_change:.2%}"
         )
         assert errors.drift <= diagnostics.drift_bound <= DRIFT_LIMIT

@@ -1,7 +1,7 @@
 """A motor book with 60 dense parameters and two dependent wide factors with Zipf's shares.
 
-`region` and `area` are constant in a postcode, and `brand` and `group` in a vehicle model. The other
-columns depend on both.
+`region` and `area` are constant in a postcode, and `brand` and `group` in a vehicle model. The
+other columns depend on both.
 """
 
 from dataclasses import dataclass

@@ -51,6 +51,7 @@ def test_every_feature_and_model_option_is_drawn():
     drawn = {name for options in FEATURE_OPTIONS.values() for name in options}
     options = {field.name for field in structs.fields(ModelSpecification)}
     # Each model draws the first three, and `mean_bounds` changes no fit.
+    options -= {"graphs", "frozen_refits"}  # those of wide factors; see tests/programs/wide
     assert options - drawn == {"formula", "link", "power", "mean_bounds"}
 
 

@@ -102,6 +102,13 @@ def add_border(
             _scatter_addends(addends, indices, starts, sums.reshape(-1), flat_errors)
 
 
+def create_partner_slots(level_count: int) -> FloatArray:
+    """Return the empty summaries of `count_partners`: by level, field and slot."""
+    slots = np.zeros((level_count, 3, SLOT_COUNT))
+    slots[:, PARTNER] = -1
+    return slots
+
+
 def compile_level_sums() -> None:
     levels, values = np.zeros(1, np.uint32), np.ones(1)
     batch = EncodedBatch(1, (), (), Column("float", values), None, None, None)
@@ -109,7 +116,7 @@ def compile_level_sums() -> None:
     add_level_effects(np.zeros(1), levels, values)
     add_level_sums(np.zeros((1, 2)), levels, values)
     _scatter_addends(values, levels, levels, np.zeros(1), _NO_FLOATS)
-    count_partners(np.zeros((1, SLOT_COUNT, 3)), levels, levels, values)
+    count_partners(create_partner_slots(1), levels, levels, values)
 
 
 def _view_unsigned(indices: NDArray[Any]) -> NDArray[Any]:
@@ -201,21 +208,21 @@ def count_partners(
     slots: FloatArray, levels: Levels, partners: Levels, weights: FloatArray
 ) -> None:
     """Update each level's Misra-Gries summary of its `partners`. A weight of 0 is a free slot."""
-    for row in range(len(weights)):
+    for row in range(len(weights)):  # without branches, which would be mispredicted
         level, partner, weight = levels[row], float(partners[row]), weights[row]
-        match, lightest = -1, 0
+        is_known, lightest = False, np.inf
         for slot in range(SLOT_COUNT):
-            match = slot if slots[level, slot, PARTNER] == partner else match
-            is_lighter = slots[level, slot, WEIGHT] < slots[level, lightest, WEIGHT]
-            lightest = slot if is_lighter else lightest
-        if match >= 0:
-            slots[level, match, WEIGHT] += weight
-            slots[level, match, ROW_COUNT] += 1
-            continue
-        removed = min(weight, slots[level, lightest, WEIGHT])
+            is_known |= slots[level, PARTNER, slot] == partner
+            lightest = min(lightest, slots[level, WEIGHT, slot])
+        removed = min(weight, lightest) * (not is_known)
+        needs_slot = (not is_known) & (weight > lightest)
         for slot in range(SLOT_COUNT):
-            slots[level, slot, WEIGHT] -= removed
-        if weight > removed:
-            slots[level, lightest, PARTNER] = partner
-            slots[level, lightest, WEIGHT] = weight - removed
-            slots[level, lightest, ROW_COUNT] = 1
+            own = slots[level, WEIGHT, slot]
+            is_replaced = needs_slot & (own == lightest)
+            needs_slot ^= is_replaced
+            kept = slots[level, PARTNER, slot]
+            is_counted = is_replaced | (kept == partner)
+            slots[level, PARTNER, slot] = kept + (partner - kept) * is_replaced
+            slots[level, WEIGHT, slot] = own - removed + (weight - removed) * is_counted
+            count = slots[level, ROW_COUNT, slot] * (not is_replaced)
+            slots[level, ROW_COUNT, slot] = count + is_counted

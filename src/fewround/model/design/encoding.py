@@ -1,12 +1,14 @@
 """Conversion of batches to the columns that kernels read. Plain columns are not copied."""
 
 import dataclasses
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterator, Sequence
 from functools import cached_property
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fewround.columns.construction import slice_column
 from fewround.columns.float32_labels import (
@@ -25,9 +27,11 @@ from fewround.columns.operations import (
     index_column,
     is_entirely_null,
 )
+from fewround.columns.row_loops import find_used_entries
 from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike
 from fewround.expressions.nodes import list_columns
+from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.model.design.column_types import find_declared_scale
 from fewround.model.design.deferred_columns import DeferredColumns, find_spline_products
 from fewround.model.design.design import Design, EncodedBatch, Factor, Input, Roles
@@ -171,7 +175,6 @@ class _FactorEncoder:
         self._scale = find_declared_scale(roles, factor.expression)
         self._fallback_row_counts = fallback_row_counts
         self._input = Input(factor.name, factor.expression)
-        self._indices = {label: index for index, label in enumerate(factor.levels)}
         self._unknown_index = -1 if factor.fallback_index is None else factor.fallback_index
         if fallback_row_counts is not None and not has_declared_fallback(factor):
             self._unknown_index = -1
@@ -185,6 +188,8 @@ class _FactorEncoder:
         if selection.checks_values:
             selection.check_labels(self._input, column)
         column = index_column(column)
+        if len(self._factor.levels) > MAXIMUM_LEVEL_COUNT and (known := self._encode_known(column)):
+            return known
         labels = convert_to_labels(column.kind, get_entries(column))
         if not self._indices.keys() >= set(labels):
             labels = self._match_labels(selection, column, labels)
@@ -219,6 +224,35 @@ class _FactorEncoder:
         if indices == list(range(len(indices))):
             return Column("integer", values)
         return Column("integer", values, np.array(indices, self._index_type))
+
+    def _encode_known(self, column: Column) -> Column | None:
+        """Look labels up in bulk. Return None unless each row's integer or text is a level."""
+        if column.nulls is not None or column.kind not in ("integer", "string"):
+            return None
+        entries = get_entries(column)
+        if entries.dtype.kind in "iu" and (numbers := self._integer_levels) is not None:
+            positions = numbers[0].searchsorted(entries).clip(max=numbers.shape[1] - 1)
+            indices = np.where(numbers[0, positions] == entries, numbers[1, positions], -1)
+        else:
+            found = map(self._indices.get, entries.tolist(), itertools.repeat(-1))
+            indices = np.fromiter(found, np.intp, len(entries))
+        is_unknown = indices < 0
+        if is_unknown.any() and is_unknown[find_used_entries(column.values, len(entries))].any():
+            return None
+        return Column("integer", column.values, np.maximum(indices, 0).astype(self._index_type))
+
+    @cached_property
+    def _integer_levels(self) -> NDArray[np.int64] | None:
+        """The ascending levels above their indices, if all are integers that float64 holds."""
+        levels = np.array(self._factor.levels)
+        if levels.dtype != np.int64 or not -(2**53) < levels.min() <= levels.max() < 2**53:
+            return None
+        order = np.argsort(levels)
+        return np.array([levels[order], order])
+
+    @cached_property
+    def _indices(self) -> dict[Label, int]:
+        return dict(zip(self._factor.levels, itertools.count()))
 
     def _match_labels(
         self, selection: Selection, column: Column, labels: list[Label]

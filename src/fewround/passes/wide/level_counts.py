@@ -10,11 +10,11 @@ from fewround.columns.operations import get_float_values
 from fewround.kernels.level_sums import (
     PARTNER,
     ROW_COUNT,
-    SLOT_COUNT,
     WEIGHT,
     Levels,
     add_level_sums,
     count_partners,
+    create_partner_slots,
     read_levels,
 )
 from fewround.model.design.design import EncodedBatch
@@ -26,6 +26,7 @@ from fewround.protocol.aggregate import FloatArray, Label
 # A cell's score is its weight beyond independence, over the geometric mean of its levels' weights.
 HEAVY_CELL_SCORE = 0.05
 _MINIMUM_CELL_ROW_COUNT = 10  # so that no cell of a reply is a single row
+_SEARCHED_ROW_COUNT = 100  # at least, for the mean level; the search skips further rows
 _CONFLICT_COUNT = 8  # of a batch's rows whose level has another parent; a refusal names some
 
 
@@ -59,7 +60,7 @@ class LevelCountsRequest(DesignRequest[LevelCounts], frozen=True):
             {index: _ParentFinder(size, len(self.design.factors[index].levels)) for index in others}
             for size, (_, *others) in zip(sizes, self.blocks, strict=True)
         ]
-        search = _CellSearch(*sizes) if len(sizes) == 2 else None
+        search = _CellSearch(sizes, row_count) if len(sizes) == 2 else None
 
         def add_batch(batch: EncodedBatch) -> None:
             all_levels = [read_levels(batch.factors[indices[0]]) for indices in self.blocks]
@@ -100,14 +101,17 @@ class _ParentFinder:
 class _CellSearch:
     """A heavy cell has a large share of one of its levels, so that level's summary keeps it."""
 
-    def __init__(self, *sizes: int) -> None:
-        self._slots = [np.zeros((size, SLOT_COUNT, 3)) for size in sizes]
+    def __init__(self, sizes: list[int], row_count: int) -> None:
+        self._stride = max(row_count // (_SEARCHED_ROW_COUNT * max(sizes)), 1)
+        self._slots = list(map(create_partner_slots, sizes))
         self._totals = [np.zeros((size, 2)) for size in sizes]
 
     def add_rows(self, batch: EncodedBatch, levels: list[Levels]) -> None:
-        weights = np.ones(batch.row_count)
+        rows = slice(None, None, self._stride)
+        levels = [np.ascontiguousarray(indices[rows]) for indices in levels]
+        weights = np.ones(len(levels[0]))
         for column in filter(None, (batch.exposure, batch.weights)):
-            weights *= get_float_values(column)
+            weights *= get_float_values(column)[rows]
         for side in range(2):
             count_partners(self._slots[side], levels[side], levels[1 - side], weights)
             add_level_sums(self._totals[side], levels[side], weights)
@@ -116,8 +120,8 @@ class _CellSearch:
         first, second = (totals[:, 0] for totals in self._totals)
         cells: set[Label] = set()
         for side, slots in enumerate(self._slots):
-            levels, positions = np.nonzero(slots[:, :, ROW_COUNT] >= _MINIMUM_CELL_ROW_COUNT)
-            found = slots[levels, positions]
+            levels, positions = np.nonzero(slots[:, ROW_COUNT] >= _MINIMUM_CELL_ROW_COUNT)
+            found = slots[levels, :, positions]
             partners = found[:, PARTNER].astype(np.int64)
             rows, columns = (partners, levels) if side else (levels, partners)
             products = first[rows] * second[columns]

@@ -65,6 +65,7 @@ class LevelSumsRequest(DesignRequest[LevelSums], frozen=True):
     estimate: FloatArray
     effects: tuple[FloatArray, ...]
     has_scores: bool = True
+    has_precise_gradient: bool = False  # as in `Query`; the levels' scores are always precise
     has_weights: bool = False  # a border always has them
     border: Border | None = None
 
@@ -108,7 +109,7 @@ class _Accumulator:
         self._design = design = structs.replace(request.design, factors=factors)
         self._sizes = list(map(len, request.effects))
         self._scores = [np.zeros((size * request.has_scores, 2)) for size in self._sizes]
-        self._gradient = _create_accumulator(design, row_count, False, True)
+        self._gradient = _create_accumulator(design, row_count, False, request.has_precise_gradient)
         self._hessian = _create_accumulator(design, row_count, True, border.is_precise)
         # The last group and the last row receive the addends that belong to no other.
         self._weights = np.zeros((len(result.weights) + 1, 2))
@@ -191,8 +192,10 @@ class _Accumulator:
         arrays = [result.gradient, result.scores, result.weights, result.hessian, result.columns]
         scalars = np.array([result.deviance, result.pearson, result.score_magnitude])
         if are_finite(array for array in (*arrays, scalars) if array.size):
-            for array in (self._columns, *result.crosses):
-                _round_mantissas(array, bits)
+            if bits < FULL_MANTISSA_BITS:
+                _round_border(self._columns, bits)
+                for array in result.crosses:
+                    _round_mantissas(array, bits)
             return
         for array in (*arrays, *result.crosses):
             array[:] = 0.0
@@ -210,9 +213,19 @@ def _create_accumulator(
     )
 
 
+def _round_border(columns: FloatArray, bit_count: int) -> None:
+    """Round in place. A sum then equals its group's weight, in the first row, only if it did.
+
+    The mean of each column in a group is within 2 ** (1 - `bit_count`) of its mean magnitude.
+    """
+    differs = columns != columns[0]
+    _round_mantissas(columns, bit_count)
+    differs &= columns == columns[0]
+    columns.view(np.int64)[differs & (columns > 0)] -= 1 << (FULL_MANTISSA_BITS - bit_count)
+
+
 def _round_mantissas(array: FloatArray, bit_count: int) -> None:
     """Round in place, with a relative error of at most 2 ** -(`bit_count` + 1)."""
-    if shift := FULL_MANTISSA_BITS - bit_count:
-        bits = array.view(np.int64)
-        bits += 1 << (shift - 1)
-        bits &= -1 << shift
+    shift, bits = FULL_MANTISSA_BITS - bit_count, array.view(np.int64)
+    bits += 1 << (shift - 1)
+    bits &= -1 << shift

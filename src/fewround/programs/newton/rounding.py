@@ -24,6 +24,12 @@ _NEGLIGIBLE_INFORMATION = 1e-10  # of a row, as a share of that of one event
 _LARGE_INFLATION = 1e3  # from here on, the spectral norm is worth its cost
 
 
+def count_roundings(is_precise: bool) -> int:
+    """Return the most roundings in a sum over plain rows, for any number of rows."""
+    other_count = _OTHER_PRECISE_ROUNDING_COUNT if is_precise else _OTHER_ROUNDING_COUNT
+    return get_addend_limit(is_precise) + other_count
+
+
 def bound_relative_error(objective: Objective, sums: RoundSums) -> float:
     """Bound the error of each of `sums`, as a share of the sum of its addends' magnitudes."""
     addend_count = min(get_addend_limit(sums.is_precise), objective.totals.observation_count)

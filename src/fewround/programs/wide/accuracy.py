@@ -41,7 +41,7 @@ class WideSolution:
     variances: Variances
     dispersion: float
     drift_bound: float
-    log_standard_error_bound: float  # with two factors, it omits the error of the completion
+    log_standard_error_bound: float  # with two factors, only the part that is due to old sums
     deviance_error_bound: float
     total_error: float
 
@@ -133,6 +133,9 @@ def assess_estimate(
         total_error = abs(sums.gradient[0]) / (
             dense.totals.mean_response * dense.totals.weight_total
         )
+    log_error += dispersion_error
+    if minorant.kind != "exact":
+        log_error = objective.bound_change(sums.estimate - reported.estimate) / 2
     return WideSolution(
         posterior,
         information,
@@ -141,7 +144,7 @@ def assess_estimate(
         reported,
         dispersion,
         drift_bound,
-        log_error + dispersion_error,
+        log_error,
         deviance_error + _DEVIANCE_ROUNDING * sums.deviance,
         total_error,
     )

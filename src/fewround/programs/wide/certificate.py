@@ -9,17 +9,18 @@ from typing import Literal
 
 import numpy as np
 
-from fewround.model.matrices import EPSILON, get_addend_limit
+from fewround.model.matrices import EPSILON
 from fewround.passes.wide.level_sums import FULL_MANTISSA_BITS
 from fewround.programs.newton.interfaces import Curvature
+from fewround.programs.newton.rounding import count_roundings
 from fewround.programs.wide.curvature import WideCurvature
 from fewround.programs.wide.information import Information
 from fewround.programs.wide.objective import WideObjective
+from fewround.programs.wide.sums import WideSums
 from fewround.protocol.aggregate import FloatArray
 
 MinorantKind = Literal["exact", "ridge", "hubs"]
 
-_OTHER_ROUNDING_COUNT, _OTHER_PRECISE_ROUNDING_COUNT = 2048, 128  # as in `newton.rounding`
 _MAXIMUM_CHANGE = 20.0
 
 
@@ -39,7 +40,6 @@ class WideCertificate:
 
     distance: float  # to the pooled estimate
     log_weight_change: float  # bounds |log| of each row's information, pooled over the present one
-    rounding_distance: float  # the part of `distance` that no further step can remove
 
 
 def create_minorant(
@@ -100,24 +100,26 @@ def bound_matrix_rounding(
     """
     layout, options, errors = objective.layout, information.options, []
     term_count = len(layout.split.design.terms)
-    addend_count = get_addend_limit(True) + _OTHER_PRECISE_ROUNDING_COUNT
+    addend_count = count_roundings(options.is_precise)
     if not options.is_precise:  # the border is not compensated
-        largest = max(block.row_counts.max() for block in layout.blocks)
-        row_count = min(get_addend_limit(False), objective.dense.totals.observation_count)
-        addend_count = max(largest, row_count) + _OTHER_ROUNDING_COUNT
+        addend_count += max(block.row_counts.max() for block in layout.blocks)
     sum_error = EPSILON * (addend_count + layout.dense_count)
     is_rounded = options.mantissa_bits < FULL_MANTISSA_BITS
-    border_error = 1.01 * 2.0**-options.mantissa_bits * is_rounded
-    for part in curvature.parts:
+    border_error = 2.01 * 2.0**-options.mantissa_bits * is_rounded
+    squares = [sums.rounded_squares for sums in information.blocks]
+    is_joint = len(curvature.parts) < len(squares)
+    for part, rounded_squares in zip(
+        curvature.parts, [np.sum(squares, axis=0)] if is_joint else squares, strict=True
+    ):
         dense, levels, solver = part.dense_inflation, part.level_inflation, part.solver
         error = 0.0
         if options.hubs:  # the level block has a cross table, so its diagonal may exceed it
-            levels = len(layout.terms) * float(part.level_diagonal @ solver.diagonal)
-            error += border_error * levels
+            term_limit = max(len(block.terms) for block in layout.blocks)
+            levels = term_limit * float(part.level_diagonal @ solver.diagonal)
+            error += border_error / 4 * levels
         error += sum_error * term_count * (dense + levels)
-        error += (
-            2 * border_error * math.sqrt((1 + bool(options.hubs)) * term_count * dense * levels)
-        )
+        rounded = abs(part.inverse.diagonal()[: layout.dense_count] @ rounded_squares)
+        error += 2 * border_error * math.sqrt(term_count * rounded * abs(levels))
         error += EPSILON * layout.dense_count * (len(solver.diagonal) + layout.dense_count) * dense
         if not solver.is_diagonal:
             error += EPSILON * solver.addend_count * solver.compute_inflation()
@@ -128,16 +130,14 @@ def bound_matrix_rounding(
 def certify_estimate(
     objective: WideObjective,
     minorant: Minorant,
-    estimate: FloatArray,
-    gradient: FloatArray,
-    score_magnitude: float,
+    sums: WideSums,
     total_weight: float,
 ) -> WideCertificate | None:
-    """Return the certificate of the `estimate` at which the rows have `gradient`, or None.
+    """Return the certificate of the estimate of `sums`, or None.
 
-    `score_magnitude` is the sum of the rows' absolute scores, and `total_weight` that of their
-    information at the estimate of a border.
+    `total_weight` is the sum of the rows' information at the estimate of a border.
     """
+    estimate, gradient = sums.estimate, sums.gradient
     change = objective.bound_change(estimate - minorant.estimate)
     if not (minorant.share and change < _MAXIMUM_CHANGE):
         return None
@@ -150,8 +150,8 @@ def certify_estimate(
     square = abs(float(residual @ minorant.curvature.solve(residual)))
     row_norm = growth * objective.bound_norm(minorant.deviations)
     # The errors of the sums over rows, of those over a parent's levels, and of the penalty.
-    addend_count = get_addend_limit(True) + _OTHER_PRECISE_ROUNDING_COUNT + layout.dense_count
-    error = addend_count * score_magnitude + layout.size * np.abs(gradient).sum()
+    addend_count = count_roundings(sums.is_precise) + layout.dense_count
+    error = addend_count * sums.score_magnitude + layout.size * np.abs(gradient).sum()
     rounding = EPSILON * (
         error * row_norm + growth * _sum_penalty_terms(objective, minorant, estimate)
     )
@@ -163,7 +163,7 @@ def certify_estimate(
         return None
     residual_change = -math.log1p(-contraction)
     ratio = residual_change / contraction if contraction else 1.0
-    return WideCertificate(score_norm * ratio, residual_change, float(rounding))
+    return WideCertificate(score_norm * ratio, residual_change)
 
 
 def _sum_penalty_terms(objective: WideObjective, minorant: Minorant, estimate: FloatArray) -> float:

@@ -24,6 +24,8 @@ class BlockSums:
 
     gram: SparseMatrix
     border: FloatArray  # a row for each parameter
+    # Of each dense column: its squared norm in the levels in which its mean may be rounded.
+    rounded_squares: FloatArray
 
 
 @dataclass(frozen=True)
@@ -95,6 +97,12 @@ def convert_information(
     # restores its exact sum. A parent's indicator thus stays aliased with its levels.
     ratios = sums.weights / np.where(sums.columns[0] > 0, sums.columns[0], np.inf)
     border, weights = np.multiply(sums.columns.T, ratios[:, None], order="C"), sums.weights.copy()
+    is_indicator = np.zeros(layout.dense_count + 1, np.bool_)
+    for term in layout.split.dense.terms:
+        is_indicator[list(term.parameter_indices)] = term.variable_index is None
+    is_exact = (sums.columns == sums.columns[0]) & is_indicator[:-1, None]
+    cells = slice(layout.blocks[-1].levels.stop, None)
+    squares = sums.hessian.diagonal() - is_exact[:, cells] @ sums.weights[cells]
     cross = heavy = None
     if len(options.cells):
         cross, heavy = _add_cells(layout, options.cells, weights, border)
@@ -104,6 +112,7 @@ def convert_information(
         BlockSums(
             (block.mapping.T @ (block.mapping * weights[block.levels, None])).tocsr(),
             block.mapping.T @ border[block.levels],
+            np.abs(squares - is_exact[:, block.levels] @ sums.weights[block.levels]),
         )
         for block in layout.blocks
     )

@@ -14,6 +14,7 @@ from msgspec import structs
 
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.limits import MAXIMUM_ROUND_COUNT
+from fewround.model.matrices import EPSILON
 from fewround.passes.wide.level_sums import FULL_MANTISSA_BITS, Border
 from fewround.programs.newton.accuracy import MAXIMUM_LOG_ERROR
 from fewround.programs.newton.driver import (
@@ -24,6 +25,7 @@ from fewround.programs.newton.driver import (
     Verdict,
     run_newton,
 )
+from fewround.programs.newton.rounding import count_roundings
 from fewround.programs.wide.accuracy import (
     Variances,
     WideSolution,
@@ -33,7 +35,6 @@ from fewround.programs.wide.accuracy import (
 )
 from fewround.programs.wide.certificate import (
     Minorant,
-    WideCertificate,
     bound_matrix_rounding,
     certify_estimate,
     create_minorant,
@@ -68,6 +69,7 @@ _SMALL_BORDER_SIZE = 2**18  # a smaller border is cheap enough for every round
 _MANTISSA_BITS = 20
 _MAXIMUM_ROUNDING = 0.5  # of the curvature of two factors, as far as the proof needs it
 _MINIMUM_RIDGE_SHARE = 1e-9  # hubs give a better bound than a smaller share
+_ROUNDING_SHARE = 0.1  # of the tolerance; beyond it, the dense gradient is a precise sum
 _STATIONARY_DECREASE, _ROUNDING_DECREASE = 1e-3, 1e-22  # in events, as in `newton.driver`
 
 
@@ -143,10 +145,8 @@ class _WideSource(StepSource[WideIteration, WideStep]):
     def compute_sums(self, iterations: Sequence[WideIteration]) -> Steps[list[WideSums | None]]:
         (iteration,) = iterations
         border = self._create_border() if self._needs_border(iteration) else None
-        has_weights = iteration.step is None
-        return [
-            (yield from run_round(iteration.objective, iteration.estimate, border, has_weights))
-        ]
+        options = border, iteration.step is None, iteration.needs_precision
+        return [(yield from run_round(iteration.objective, iteration.estimate, *options))]
 
     def _create_border(self) -> Border:
         is_rounded = self._is_crossed and not (self._is_small or self._is_precise)
@@ -252,10 +252,6 @@ class _WideSource(StepSource[WideIteration, WideStep]):
     ) -> Steps[WideSolution | None]:
         objective = posterior.objective
 
-        def certify_with(minorant: Minorant) -> WideCertificate | None:
-            arguments = sums.estimate, sums.gradient, sums.score_magnitude, information.total_weight
-            return certify_estimate(objective, minorant, *arguments)
-
         if self._hub_minorant is None and self._minorant is None:
             self._minorant = create_minorant(objective, information, posterior.curvature)
         minorant = self._hub_minorant or self._minorant
@@ -269,7 +265,8 @@ class _WideSource(StepSource[WideIteration, WideStep]):
                 minorant = self._hub_minorant = yield from find_hub_minorant(
                     objective, sums.estimate
                 )
-        if (certificate := certify_with(minorant)) is None:
+        certificate = certify_estimate(objective, minorant, sums, information.total_weight)
+        if certificate is None:
             return None
         if not (
             variances := (yield from self._get_variances(posterior, information, sums.estimate))
@@ -309,6 +306,11 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         )
         is_stalled &= not self._has_new_strengths
         iteration.stalled_count = iteration.stalled_count + 1 if is_stalled else 0
+        if self._posterior and (minorant := self._hub_minorant or self._minorant):
+            unit = math.sqrt(estimate_pearson_dispersion(self._posterior, step.sums))
+            error = EPSILON * count_roundings(False) * step.sums.score_magnitude
+            error *= step.objective.bound_norm(minorant.deviations)
+            iteration.needs_precision |= error > _ROUNDING_SHARE * self._tolerance * unit
         if self._has_new_strengths:  # a lower score of other strengths is no record
             self._decreases = self._decreases[-1:]
         self._decreases.append(step.decrease)

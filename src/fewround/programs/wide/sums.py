@@ -22,17 +22,24 @@ class WideSums:
     deviance: float
     pearson: float
     score_magnitude: float  # Σ |score| over the rows
+    is_precise: bool  # see `Query`
     level_scores: FloatArray
     level_weights: FloatArray  # empty unless they or a border were requested
     information: Information | None
 
 
 def run_round(
-    objective: WideObjective, estimate: FloatArray, border: Border | None, has_weights: bool
+    objective: WideObjective,
+    estimate: FloatArray,
+    border: Border | None,
+    has_weights: bool,
+    is_precise: bool,
 ) -> Steps[WideSums | None]:
     """Return None if a sum overflows."""
     layout = objective.layout
-    request = _create_request(layout, estimate, border=border, has_weights=has_weights)
+    request = _create_request(
+        layout, estimate, border=border, has_weights=has_weights, has_precise_gradient=is_precise
+    )
     details = ExchangeDetails(objective.compute_coefficients(estimate).tolist())
     sums = yield from run_exchange(ROUND_NAME, request, details=details)
     if sums.overflow_count:
@@ -44,6 +51,7 @@ def run_round(
         sums.deviance,
         sums.pearson,
         sums.score_magnitude,
+        is_precise,
         sums.scores,
         _sum_level_weights(layout, border, sums),
         None if border is None else convert_information(layout, estimate, border, sums),
