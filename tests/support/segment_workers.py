@@ -52,7 +52,6 @@ class SegmentWorker:
         for module, name, value in (
             (tasks, "_MINIMUM_STEP_ROWS_PER_CORE", ROW_COUNT),
             (segment_planner, "MINIMUM_ROW_COUNT", 1),
-            (segment_planner, "_DELAY_SECONDS", 0.0),
             (segment_planner, "ERASURE_DELAY_SECONDS", 0.0),
             (segment_planner, "_CHECK_INTERVAL_SECONDS", 0.0),
             (groups, "_MINIMUM_CORE_ROW_COUNT", 1),
@@ -135,7 +134,7 @@ class SegmentWorker:
         request = HashRequest(HashSettings(1, ()), 2**52, snapshot_row_count=count_rows(ranges))
         task = self.create_task(request, ranges)
         reply = await self.samples.run_task(task)
-        self.engine.retain_jobs(set())
+        self.end_jobs()
         expected = await self._run_plain_task(task)
         assert not reply.aggregate.errors
         digests = [
@@ -151,11 +150,15 @@ class SegmentWorker:
         self.decoded_row_count = 0
         reply = self.reply = await self.service.run_task(task)
         decoded_row_count = self.decoded_row_count
-        self.engine.retain_jobs(set())
+        self.end_jobs()
         if waits_for_idle_work:
             await self.wait_for_idle_work()
         await self.check_reply(task, request or self.create_request(), reply)
         return decoded_row_count
+
+    def end_jobs(self):
+        self.engine.retain_jobs(set())
+        self.planner.retain_jobs(set())
 
     async def check_reply(self, task, request, reply):
         """Compare the score with that of the dense oracle, over the files of the same rows."""

@@ -11,7 +11,6 @@ import pytest
 from fewround.passes.newton.sums import SumsRequest
 from fewround.protocol.messages import ReleaseRequest, TaskFailure, count_rows
 from fewround.segments.builder import SegmentBuilder
-from fewround.worker import segment_planner
 from fewround.worker.segments import groups
 from tests.support.segment_workers import FORMULA, ROW_COUNT, SegmentWorker, draw_month, get_path
 from tests.support.stores import run_in_event_loop
@@ -240,14 +239,13 @@ async def test_segment_does_not_stand_for_a_changed_file(create_worker):
 
 
 @run_in_event_loop
-async def test_file_that_changes_before_a_build_costs_no_other_rows(create_worker, monkeypatch):
+async def test_file_that_changes_before_a_build_costs_no_other_rows(create_worker):
     worker = create_worker()
-    monkeypatch.setattr(segment_planner, "_DELAY_SECONDS", 0.5)
     ranges = worker.write_months(COHORTS, MONTHS)
     task = worker.create_task(worker.create_request(), ranges)
     await worker.service.run_task(task)
     worker.data.write_file(get_path(1, 5), draw_month(0, 0, 1))
-    worker.engine.retain_jobs(set())
+    worker.end_jobs()
     await worker.wait_for_idle_work()
     assert await worker.run_job(ranges[:-1]) == 0
 
@@ -427,3 +425,18 @@ async def test_each_core_packs_and_reads_a_share_and_a_lost_child_costs_only_tim
     for _ in range(2):
         await worker.run_job(ranges)
     assert worker.reply.saved_row_count > count_rows(ranges) * 3 / 4
+
+
+@run_in_event_loop
+async def test_commit_whose_child_ends_is_repeated_without_a_build(create_worker):
+    worker = create_worker(core_count=2)
+    ranges = worker.write_months(COHORTS, MONTHS)
+    await worker.engine.list_segments()  # both have started
+    os.kill(worker.process_ids[0], signal.SIGSTOP)
+    asyncio.get_running_loop().call_later(0.5, os.kill, worker.process_ids[0], signal.SIGKILL)
+    await worker.commit_rows(ranges)
+    assert [record.core_index for record in worker.records] == [1]
+    assert worker.planner.list_committed_blocks() == {rows[0] for rows in ranges}
+    await worker.run_job(ranges)
+    assert {rows for record in worker.records for rows in record.sources} == set(ranges)
+    assert not worker.planner.list_committed_blocks()

@@ -49,6 +49,10 @@ class TaskAttempts:
                 self._jobs.record_success(task)
             return reply
 
+    def has_ended(self, task: Task) -> bool:
+        """Return whether a process has ended during the job of `task`."""
+        return self._jobs.count_ends(task.token.job_id) > 0
+
     async def run_idle_task(self, task: Task, run_task: RunTask) -> Contribution | TaskFailure:
         key = f"{task.dataset}/{xxhash.xxh3_64_hexdigest(bytes(task.request))}"
         if self._end_counts[key] >= IDLE_ATTEMPT_COUNT:

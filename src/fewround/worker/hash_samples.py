@@ -41,10 +41,11 @@ class HashSampleService:
         self._saved: dict[str, _SavedHashSamples | None] = {}  # by dataset
         self._locks = defaultdict[str, Lock](Lock)  # by dataset; a thread outlives a cancelled task
 
-    async def run_task(self, task: Task) -> Contribution | TaskFailure:
+    async def run_task(self, task: Task, may_pack: bool = True) -> Contribution | TaskFailure:
         """Run a `HashRequest` on the ranges without a saved sample. Each range gets one sample.
 
-        One that reads no files gets the saved samples of any ranges of its blocks.
+        One that reads no files gets the saved samples of any ranges of its blocks. `may_pack` is
+        False after a crash, since a commit must not fail for lack of a builder's memory.
         """
         request = decode_request(task.request)
         assert isinstance(request, HashRequest)
@@ -56,7 +57,8 @@ class HashSampleService:
             segments = self._tasks.segments
             is_streaming = request.worker_row_count > segments.cache_row_count
             part = replace(task, ranges=missing, is_streaming=is_streaming)
-            computed = await self._tasks.run_task(segments.create_commit_task(part, request))
+            part = segments.create_commit_task(part, request) if may_pack else part
+            computed = await self._tasks.run_task(part)
             if isinstance(computed, TaskFailure):
                 return computed
             reply = computed

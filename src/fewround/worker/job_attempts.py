@@ -54,7 +54,7 @@ class JobAttempts:
         try:
             while conflicts := self._list_conflicts(attempt):
                 await asyncio.wait(conflicts, return_when=asyncio.FIRST_COMPLETED)
-            attempt.is_running = self._count_ends(job_id) < ATTEMPT_COUNT
+            attempt.is_running = self.count_ends(job_id) < ATTEMPT_COUNT
             self._sample_memory(attempt, {})
             self._on_change()
             yield attempt.is_running
@@ -88,11 +88,11 @@ class JobAttempts:
             if len(job_ids) == 1 or not self._is_last_attempt(job_id)
         }
 
-    def _count_ends(self, job_id: str) -> int:
+    def count_ends(self, job_id: str) -> int:
         return self._end_counts[job_id] + self._end_counts[job_id + _MEMORY_KEY_SUFFIX]
 
     def _is_last_attempt(self, job_id: str) -> bool:
-        return self._count_ends(job_id) == ATTEMPT_COUNT - 1
+        return self.count_ends(job_id) == ATTEMPT_COUNT - 1
 
     def _list_conflicts(self, attempt: _Attempt) -> list[asyncio.Future[None]]:
         """A last attempt waits for all earlier ones, and delays none of a higher priority."""

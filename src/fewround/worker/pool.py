@@ -10,11 +10,14 @@ from functools import partial
 from itertools import chain, starmap
 from typing import Any
 
+from msgspec import Raw
 from msgspec.structs import replace
 
 from fewround.children.calls import CallChannel, ChannelClosedError
 from fewround.children.supervisor import ChildProcess, supervise_child
+from fewround.passes.pack_request import PackRequest
 from fewround.passes.registry import inspect_request
+from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import (
     Contribution,
     Task,
@@ -241,6 +244,8 @@ class EnginePool:
             admission = nullcontext(True) if is_idle else self._attempts[index].admit_attempt(task)
             async with admission as is_admitted:
                 if is_admitted:
+                    if self._attempts[index].count_ends(task.token.job_id):
+                        task = _omit_packing(task)
                     with suppress(ChannelClosedError, OSError):
                         return await self._call_child(index, task)
         message = (
@@ -283,6 +288,14 @@ class EnginePool:
                 assignment.retain_blocks(block_ids)
             for child in self._children:
                 child.refresh_files()
+
+
+def _omit_packing(task: Task) -> Task:
+    """Return a commit's task without its build, which may have exhausted a child's memory."""
+    request = inspect_request(task.request)
+    if isinstance(request, PackRequest) and request.hashing:
+        return replace(task, request=Raw(encode_value(request.hashing)))
+    return task
 
 
 def _take_fixed_ranges(task: Task, child_count: int) -> tuple[list[Ranges], Task]:

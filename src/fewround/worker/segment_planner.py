@@ -41,7 +41,6 @@ MINIMUM_ROW_COUNT = 500_000  # a round over fewer takes less than 5 ms
 
 _TOKEN = Token(0, "segments", 0, "")
 _CACHED_BYTES_PER_ROW = 32  # of a typical model's columns
-_DELAY_SECONDS = 0.25  # so that the job's remaining exchanges come first
 _CHECK_INTERVAL_SECONDS = 15.0  # between two checks for lost segments
 _RETRY_SECONDS = 3600.0  # after a failed build
 # A build costs about as much as this many jobs. If the cores are not idle by then, it runs anyway.
@@ -68,7 +67,7 @@ class SegmentPlanner:
         self._queue, self._scanner, self._store, self._path = queue, scanner, store, path
         self._usages = defaultdict[str, DatasetUsage](DatasetUsage)  # by dataset
         self._writer = ThreadPoolExecutor(1)  # keeps the order of the saved usages
-        self._latest_jobs: dict[str, tuple[str, int]] = {}  # by dataset: the id and the row count
+        self._job_ranges: dict[str, tuple[str, Ranges]] = {}  # by job id, with their dataset
         self._next_check_times: dict[str, float] = {}  # by dataset
         self._outdated_datasets: set[str] = set()
         self._calls: dict[tuple[str, bool], asyncio.Task[None]] = {}  # by dataset and `is_replica`
@@ -104,7 +103,8 @@ class SegmentPlanner:
         _, missing = self.catalog.choose_segments(task.ranges, partial(serves_hints, hints=hints))
         if count_rows(missing) < max(MINIMUM_ROW_COUNT, row_count / 2):
             return task
-        self._usages[task.dataset].owned_ids.update(rows[0] for rows in task.ranges)
+        self._usages[task.dataset].committed_ids.update(rows[0] for rows in task.ranges)
+        self._save_usages()
         packing = replace(self._create_request(task.dataset), hashing=request)
         return replace(task, request=Raw(encode_value(packing)))
 
@@ -156,8 +156,7 @@ class SegmentPlanner:
             if self._list_missing_ranges(ranges, request):
                 self._cancel_updates()
                 await self._pack_missing_rows(template, ranges, request)
-                if not is_concurrent:
-                    self._submit_update(dataset)
+                self._next_check_times[dataset] = 0.0
 
     def list_former_blocks(self, dataset: str) -> set[str]:
         """Return the blocks of a packed dataset that have left this worker's own rows."""
@@ -169,10 +168,29 @@ class SegmentPlanner:
     def list_replica_ranges(self, dataset: str) -> Ranges:
         """Return the rows of the local files that no job has assigned to this worker."""
         block_ids = {file.block_id for file in self._scanner.list_current_files()}
-        block_ids -= self._usages[dataset].owned_ids
+        block_ids -= self._usages[dataset].owned_ids | self._usages[dataset].committed_ids
         copies = (self._scanner.find_files(dataset, block_id) for block_id in sorted(block_ids))
         files = (items[0] for items in copies if items and not items[0].remote)
         return tuple((file.block_id, file.start, file.stop) for file in files)
+
+    def retain_jobs(self, job_ids: Set[str]) -> None:
+        """Update the segments after each other job, unless that would find nothing to do."""
+        for job_id in [key for key in self._job_ranges if key not in job_ids]:
+            dataset, ranges = self._job_ranges.pop(job_id)
+            if is_changed := self._usages[dataset].record_job(ranges):
+                self._save_usages()
+            self._waiting_counts[dataset] += self._is_updating(dataset)
+            is_starved = self._waiting_counts[dataset] == _BUILD_JOB_COUNT - 1
+            if (
+                is_starved
+                or is_changed
+                or time.monotonic() > self._next_check_times.get(dataset, 0)
+            ):
+                self._submit_update(dataset, is_starved)
+
+    def list_committed_blocks(self) -> set[str]:
+        """Return the blocks that a commit has packed, if no job has read the dataset since."""
+        return set[str]().union(*(usage.committed_ids for usage in self._usages.values()))
 
     async def refresh_catalog(self) -> None:
         self.catalog.set_records(await self._queue.engine.list_segments())
@@ -181,6 +199,7 @@ class SegmentPlanner:
         """Remove the rows of other blocks from `segment_ids`, which preceded `block_ids`."""
         for usage in self._usages.values():
             usage.owned_ids &= block_ids
+            usage.committed_ids &= block_ids
         for record in self.catalog.records:
             held_count = sum(rows[0] in block_ids for rows in record.sources)
             if record.id not in segment_ids or held_count == len(record.sources):
@@ -194,20 +213,19 @@ class SegmentPlanner:
 
     def _record_task(self, task: Task, hints: SegmentHints) -> None:
         """A job's own rows are those of its largest task."""
-        dataset, usage, job_id = task.dataset, self._usages[task.dataset], task.token.job_id
-        is_changed = usage.record_hints(hints, self._list_names(dataset, SPARSE_ROLES))
-        latest_id, latest_count = self._latest_jobs.get(dataset, ("", 0))
-        borrowed_ids, is_new_job = set(task.borrowed_block_ids), job_id != latest_id
+        dataset, job_id = task.dataset, task.token.job_id
+        if self._usages[dataset].record_hints(hints, self._list_names(dataset, SPARSE_ROLES)):
+            self._next_check_times[dataset] = 0.0
+            self._save_usages()
+        borrowed_ids = set(task.borrowed_block_ids)
         ranges = tuple(rows for rows in task.ranges if rows[0] not in borrowed_ids)
-        if count_rows(ranges) > (0 if is_new_job else latest_count):
-            self._latest_jobs[dataset] = job_id, count_rows(ranges)
-            is_changed |= usage.record_job(ranges, replaces_latest=not is_new_job)
-        self._waiting_counts[dataset] += is_new_job and self._is_updating(dataset)
-        if is_changed:
-            self._writer.submit(_save_usages, self._path, encode(self._usages))
-        is_starved = self._waiting_counts[dataset] == _BUILD_JOB_COUNT - 1
-        if is_starved or is_changed or time.monotonic() > self._next_check_times.get(dataset, 0):
-            self._submit_update(dataset, is_starved)
+        if count_rows(ranges) > count_rows(self._job_ranges.get(job_id, ("", ()))[1]):
+            self._job_ranges[job_id] = dataset, ranges
+
+    def _save_usages(self) -> None:
+        self._writer.submit(
+            save_cached_value, self._path, PROTOCOL_VERSION, Raw(encode(self._usages))
+        )
 
     def _record_borrowed_rows(self, task: Task, missing: Ranges) -> None:
         """Pack the borrowed rows that several jobs have decoded, even if the cores are not idle."""
@@ -243,8 +261,7 @@ class SegmentPlanner:
             if replica_call := self._calls.pop((dataset, True), None):
                 replica_call.cancel()
             self._waiting_counts[dataset] = _BUILD_JOB_COUNT * is_starved
-            delay_seconds = 0.0 if is_starved else _DELAY_SECONDS
-            call = self._queue.submit_work(object(), update_segments, delay_seconds, is_starved)
+            call = self._queue.submit_work(object(), update_segments, is_concurrent=is_starved)
             self._calls[dataset, False] = call
 
     def _is_updating(self, dataset: str) -> bool:
@@ -360,8 +377,10 @@ class SegmentPlanner:
             await self.refresh_catalog()
             held = self._list_held_ranges(record.dataset, record.sources)
             if record.id in {item.id for item in self.catalog.records} and held != record.sources:
-                owned_ids = self._usages[record.dataset].owned_ids
-                is_replica = owned_ids.isdisjoint(rows[0] for rows in held)
+                usage = self._usages[record.dataset]
+                is_replica = (usage.owned_ids | usage.committed_ids).isdisjoint(
+                    rows[0] for rows in held
+                )
                 _, missing = self.catalog.choose_segments(held, lambda item: item.id > record.id)
                 if missing:
                     self._cancel_updates()
@@ -432,7 +451,3 @@ class SegmentPlanner:
 
 def _create_task(dataset: str, ranges: Ranges = (), request: Request[Any] | None = None) -> Task:
     return Task(_TOKEN, 0, IDLE_RANK, dataset, ranges, Raw(encode_value(request)))
-
-
-def _save_usages(path: Path, content: bytes) -> None:
-    save_cached_value(path, PROTOCOL_VERSION, Raw(content))

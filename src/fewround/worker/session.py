@@ -146,6 +146,7 @@ class Session:
                 await self._send_heartbeat(sent_at)
             case RegistrationRequest():
                 block_ids = await worker.engine.list_cached_blocks()
+                block_ids |= worker.tasks.segments.list_committed_blocks()
                 reported = (rows[0] for x in self._reported_ranges.values() for rows in x)
                 await self._send_message(
                     Registration(
@@ -172,6 +173,7 @@ class Session:
         worker.leader_session = self
         worker.retained_tasks.retain_jobs(leader_state.active_job_ids)
         worker.engine.retain_jobs(leader_state.active_job_ids)
+        worker.tasks.segments.retain_jobs(leader_state.active_job_ids)
         worker.preparation.retain_jobs(leader_state.active_job_ids)
 
     async def _start_task(self, task: Task) -> None:
@@ -206,7 +208,7 @@ class Session:
     async def _compute_reply(self, task: Task) -> Contribution | TaskFailure:
         worker = self._worker
         if isinstance(inspect_request(task.request), HashRequest):
-            return await worker.samples.run_task(task)
+            return await worker.samples.run_task(task, not worker.attempts.has_ended(task))
         worker.preparation.record_task(task)
         return await worker.tasks.run_task(task)
 

@@ -27,6 +27,7 @@ class DatasetUsage(Struct):
     # The held blocks that any job has assigned to this worker. They are not packed as replicas,
     # since the worker cannot tell whether they have left the snapshot.
     owned_ids: set[str] = field(default_factory=set)
+    committed_ids: set[str] = field(default_factory=set)  # packed by a commit since the last job
     columns: dict[str, ColumnUse] = field(default_factory=dict)
     has_new_blocks: bool = False  # whether the latest job's rows were the first with some block
 
@@ -39,19 +40,21 @@ class DatasetUsage(Struct):
         """Whether later jobs will probably have `own_ranges`, unlike an earlier snapshot's rows."""
         return self.has_new_blocks or all(item == self.own_ranges for item in self.job_ranges)
 
-    def record_job(self, ranges: Ranges, replaces_latest: bool) -> bool:
-        """Return whether `ranges` differ from those of any recent job."""
+    def record_job(self, ranges: Ranges) -> bool:
+        """Return whether that changes the record."""
+        is_changed = bool(self.committed_ids) or any(
+            item != ranges for item in self.job_ranges or [()]
+        )
         if ranges == self.own_ranges:
             ranges = self.own_ranges  # so that equal ranges share their memory
         else:
             block_ids = {rows[0] for rows in ranges}
-            is_new = not block_ids <= self.owned_ids
-            self.has_new_blocks = is_new or (replaces_latest and self.has_new_blocks)
+            self.has_new_blocks = not block_ids <= self.owned_ids
             self.owned_ids |= block_ids
-        previous = self.job_ranges
-        kept = previous[:-1] if replaces_latest else previous
-        self.job_ranges = [*kept, ranges][-_RECENT_JOB_COUNT:]
-        return not previous or any(item != ranges for item in previous)
+        self.owned_ids |= self.committed_ids
+        self.committed_ids = set()
+        self.job_ranges = [*self.job_ranges, ranges][-_RECENT_JOB_COUNT:]
+        return is_changed
 
     def record_hints(self, hints: SegmentHints, sparse_names: Collection[str] = ()) -> bool:
         """Return whether that changes the record. `sparse_names` count only as responses."""
