@@ -18,6 +18,7 @@ from fewround.model.design.design import Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.passes.contract import SegmentSelection, split_rows
 from fewround.passes.segment_hints import is_zero, iterate_requirements, list_required_names
+from fewround.passes.shared_cache import compute_key
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import MERGED_ID_PREFIX, Batch, RowSource
 from fewround.segments.codes import repeat_row
@@ -54,6 +55,14 @@ def clear_sparse_columns(segment: Segment, batch: Batch) -> Batch:
 
 def find_required_names(segment: Segment, roles: Roles) -> list[str]:
     """Return sparse columns such that `roles` read no row with the default value in all of them."""
+    key = (
+        "required names",
+        compute_key(roles.where, roles.multipliers, roles.exposure, roles.column_types),
+    )
+    return load_derived(segment, key, partial(_find_required_names, segment, roles))
+
+
+def _find_required_names(segment: Segment, roles: Roles) -> list[str]:
     for requirement in iterate_requirements(roles):
         names = list_columns(requirement)
         if names and list_role_names(segment, names, *SPARSE_ROLES) == names:

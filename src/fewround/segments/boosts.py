@@ -25,7 +25,7 @@ Boosts = NDArray[np.uint8]
 _MAXIMUM_BOOST = 30
 _TARGET_SHARE = 1 / 256  # of the sample, for each value that is rarer
 _ADDED_SHARE = 1 / 4  # the most that the rare values of one column add to the sample
-_UNSEEN_COUNT = 0.25  # the count that is assumed for a value that the sample lacks
+_UNSEEN_COUNT = 1 / 16  # the count that is assumed for a value that the sample lacks
 _MAXIMUM_VALUE_COUNT = 2**12  # a column with more has no value that is rarer than the others
 # In standard deviations. A column has a heavy tail if a value is beyond the first, and the rate is
 # proportional to the square of a distance beyond the second.

@@ -26,7 +26,7 @@ from fewround.segments.reader import find_sparse_rows, read_sparse_column
 from fewround.segments.statistics import Mask, find_first_steps, list_key_values
 
 # The uniform sample has one row in this many, but stays within these row counts.
-_UNIFORM_INTERVAL, _MINIMUM_UNIFORM_COUNT, _MAXIMUM_UNIFORM_COUNT = 256, 2**13, 2**16
+_UNIFORM_INTERVAL, _MINIMUM_UNIFORM_COUNT, _MAXIMUM_UNIFORM_COUNT = 1024, 2**13, 2**14
 _CANDIDATE_FACTOR = 2  # candidate slots for each drawn row, so that few give more than one
 
 
@@ -116,7 +116,7 @@ def sample_sparse_rows(
 def gather_sparse_column(segment: Segment, rows: Sequence[RowIndices], name: str) -> Column:
     """Return a column of the sparse table. `rows` has the indices in each chunk."""
     pairs = zip(segment.sparse_chunks, rows, strict=True)
-    return join_columns([read_sparse_column(segment, x, name, y) for x, y in pairs if len(y)])
+    return _join_parts([read_sparse_column(segment, x, name, y) for x, y in pairs if len(y)])
 
 
 def _create_rows(
@@ -257,7 +257,11 @@ def _gather_slots(segment: Segment, draw: _SlotDraw, name: str) -> Column:
             if name in group and len(slots):
                 columns.append(select_rows(group[name], codes))
                 break
-    return join_columns(columns)
+    return _join_parts(columns)
+
+
+def _join_parts(columns: Sequence[Column]) -> Column:
+    return columns[0] if len(columns) == 1 else join_columns(columns)
 
 
 def _draw_sparse_rows(

@@ -15,9 +15,11 @@ from fewround.columns.row_loops import find_true_indices, find_used_entries, gat
 from fewround.protocol.rows import Column
 from fewround.segments.codes import join_columns, replace_rows
 from fewround.segments.derived import hash_mask, load_derived
-from fewround.segments.format import INNER_CODE_COUNT, LANE_COUNT, Part, Segment
+from fewround.segments.format import LANE_COUNT, Part, Segment
 
 Mask = NDArray[np.bool_]
+
+_PREFIX_LENGTH = 2**14
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,8 +69,8 @@ def _list_part_values(
         lane_codes = [codes[is_lane_live.reshape(-1, LANE_COUNT)] for codes in lane_codes]
     groups: list[tuple[dict[str, Column], NDArray[Any]]] = [(part.outer_group, outer_codes)]
     for group, codes in zip(part.inner_groups, lane_codes, strict=False):
-        is_used = find_used_entries(codes.ravel(), INNER_CODE_COUNT)
-        groups.append((group, find_true_indices(is_used)))
+        code_count = len(next(iter(group.values())).values)
+        groups.append((group, _list_used_codes(codes, code_count)))
     values = {
         name: ColumnValues(_list_distinct(index_column(select_rows(column, codes))), True)
         for group, codes in groups
@@ -78,6 +80,14 @@ def _list_part_values(
         if name not in values:
             values[name] = _list_slot_values(part.columns[name], is_live)
     return values
+
+
+def _list_used_codes(codes: NDArray[np.uint8], code_count: int) -> NDArray[np.uint32]:
+    """The first rows of `codes` usually have all, which saves a copy of the others."""
+    is_used = find_used_entries(codes[:_PREFIX_LENGTH].ravel(), code_count)
+    return find_true_indices(
+        is_used if is_used.all() else find_used_entries(codes.ravel(), code_count)
+    )
 
 
 def _mark_live_slots(part: Part, is_entry_selected: Mask) -> Mask | None:

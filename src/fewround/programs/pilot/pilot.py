@@ -65,6 +65,7 @@ def find_pilot(objective: Objective, summary: Summary, settings: Settings) -> St
     if objective.penalty is not None:
         return (yield from _find_penalized_pilot(objective, objective.penalty, summary))
     sampling, tail_sampling = summary.sampling, None
+    bias_limit = _choose_bias_limit(objective, summary)
     local, bias, noise = solve_summary_fits(objective, summary), math.inf, PilotNoise()
     estimate = local.estimate if local else summary.compute_anchor(objective)
     names = ["refinement"] * settings.refinement_limit
@@ -74,7 +75,7 @@ def find_pilot(objective: Objective, summary: Summary, settings: Settings) -> St
         local = local or (yield from run_local_fits(objective, sampling, settings, estimate))
         noise = PilotNoise(local.sums.row_count / sampling.pooled_row_count, anchor_count)
         estimate, bias = local.estimate, local.bias
-        names = names if local.is_sparse and bias >= BIAS_LIMIT else []
+        names = names if local.is_sparse and bias >= bias_limit else []
         entry.method, entry.pairs = "local_fits", local.pairs
         entry.sample_row_count = local.sums.sample_row_count
         entry.evaluated_row_count = local.sums.evaluated_row_count
@@ -89,9 +90,18 @@ def find_pilot(objective: Objective, summary: Summary, settings: Settings) -> St
     entry.evaluated_row_count = (entry.evaluated_row_count or 0) + steps.evaluated_row_count
     entry.refinement_count = names[: steps.exchange_count].count("refinement")
     entry.score_share, entry.is_first_hessian_sampled = 0.0, False
-    is_unbiased = min(bias, steps.bias) < BIAS_LIMIT
+    is_unbiased = min(bias, steps.bias) < bias_limit
     noise = PilotNoise() if steps.exchange_count else noise
     return Pilot(objective, steps.estimate, entry, is_unbiased, noise, tail_sampling=tail_sampling)
+
+
+def _choose_bias_limit(objective: Objective, summary: Summary) -> float:
+    """A sample of segments is so sparse that a refinement could not get closer than its noise."""
+    if not (summary.segment_share and objective.bounds.has_constant):
+        return BIAS_LIMIT
+    event_share = objective.totals.event_count / summary.sampling.pooled_row_count
+    variance = (summary.measure_interval(objective.bounds) - 1) * event_share
+    return max(BIAS_LIMIT, math.sqrt(variance))
 
 
 def _find_penalized_pilot(objective: Objective, penalty: Penalty, summary: Summary) -> Steps[Pilot]:

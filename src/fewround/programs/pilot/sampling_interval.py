@@ -23,8 +23,9 @@ from fewround.protocol.exchange import QUORUM_SHARE
 # row in this many costs more than the second round that it can save.
 BREAK_EVEN_INTERVAL = 16
 _MAXIMUM_INTERVAL = 128
-# The rows, and the events, that a task draws of its segments if their exact score follows.
-_SEGMENT_ROW_COUNT = 2**17
+# The rows, and the events, that a task draws of its segments if their exact score follows: at
+# least this many, and for each parameter.
+_SEGMENT_ROW_COUNT, _SEGMENT_ROWS_PER_PARAMETER = 2**16, 512
 # A pooled sample of this many rows is enough to certify in the second round.
 _TWO_ROUND_SAMPLE_ROW_COUNT = 200_000
 # The variance of an unsampled pilot around the pooled estimate, in squared standard errors.
@@ -64,7 +65,12 @@ def limit_segment_rows(sampling: Sampling, design: Design) -> Sampling:
     """Return `sampling` with a smaller sample of segments, if a score will remove its noise."""
     has_score = not is_penalized(design) and design.specification.shape != "auto"
     if has_score and sampling.interval >= BREAK_EVEN_INTERVAL:
-        return structs.replace(sampling, segment_row_count=_SEGMENT_ROW_COUNT)
+        row_count = max(
+            _SEGMENT_ROWS_PER_PARAMETER * len(design.parameter_names), _SEGMENT_ROW_COUNT
+        )
+        return structs.replace(
+            sampling, segment_row_count=min(row_count, sampling.segment_row_count)
+        )
     return sampling
 
 
@@ -120,9 +126,7 @@ class RoundForecast:
         summary, bounds = self.summary, self.objective.bounds
         if self.objective.family.curvature_rate == 0 or not bounds.has_constant:
             return None
-        # A large task's memory, or its stored rows, can make its sample sparser than requested.
-        interval = int(1 + summary.interval_sums @ bounds.constant / summary.weight_total)
-        interval = max(summary.sampling.interval, interval)
+        interval = summary.measure_interval(bounds)
         sampling = structs.replace(summary.sampling, interval=interval)
         if interval < BREAK_EVEN_INTERVAL or not summary.event_decomposition.is_well_conditioned:
             return None

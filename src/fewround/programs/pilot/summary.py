@@ -10,6 +10,7 @@ from fewround.errors import RefusalError
 from fewround.model.design.aliases import create_indicator_design
 from fewround.model.design.design import Design
 from fewround.model.design.penalty import create_penalty, is_penalized, select_free_terms
+from fewround.model.design.predictor_bounds import PredictorBounds
 from fewround.model.families.families import Family, get_family
 from fewround.model.matrices import Decomposition, unpack_triangle
 from fewround.passes.binding.levels import RowTotals
@@ -44,6 +45,11 @@ class Summary(SampleSums):
 
     def compute_anchor(self, objective: Objective, ridge: FloatArray | None = None) -> FloatArray:
         return compute_anchor(objective.design, objective.bounds, self, self.offset_center, ridge)
+
+    def measure_interval(self, bounds: PredictorBounds) -> int:
+        """Return the mean interval, which segments or a task's memory may have raised."""
+        interval = int(1 + self.interval_sums @ bounds.constant / self.weight_total)
+        return max(self.sampling.interval, interval)
 
     def describe_responses(self, family: Family, totals: RowTotals) -> ResponseTotals:
         mean = self.response_total / self.prior_weight_total
