@@ -57,6 +57,12 @@ SCANNED_MODELS = [
     {"formula": "score ~ brand", "family": "gaussian", "weights": "I(power > 20)"},
     {"formula": "count_0 ~ bs(score, df=5) + bs(power, df=4)", "where": "power > 0"},
     {"formula": "count_0 ~ bs(score, df=7) + s(power) + s(fee)", "exposure": "days"},
+    {
+        "formula": "count_0 ~ bs(score, df=5)",
+        "exposure": "exposure",
+        "where": "fillna(exposure, 0) > 0",
+    },
+    {"formula": "count_0 ~ bs(score, df=5) + abs(score)", "weights": "I(days > 0.05)"},
     {"formula": "count_0 ~ poly(score, 3) + poly(days, 2)"},
     {"formula": "count_0 ~ C(brand, Treatment(reference=most_exposure))", "exposure": "days"},
     {"formula": "count_0 ~ C(brand, fallback='B0')", "exposure": "days"},
@@ -147,7 +153,7 @@ SELECTIONS = pytest.mark.parametrize(
 @SELECTIONS
 @pytest.mark.parametrize("options", STATISTICS_MODELS, ids=str)
 def test_plain_model_reads_no_merged_row(options, is_shuffled, months, monkeypatch):
-    monkeypatch.delattr(segment_levels, "iterate_merged_batches")
+    monkeypatch.delattr(segment_levels, "iterate_entry_rows")
     source, is_bound = compare_bindings(options, is_shuffled, months)
     assert is_bound
     assert not source.file_row_count

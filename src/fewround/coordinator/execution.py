@@ -12,11 +12,10 @@ from fewround.coordinator import metrics
 from fewround.coordinator.core.events import ExchangeRequested, JobOpened, ResumeProgram
 from fewround.coordinator.documents import ExchangeRecord
 from fewround.coordinator.driver import Driver
-from fewround.coordinator.levels_cache import LevelsCache
+from fewround.coordinator.levels_cache import LevelsCache, get_cached_request
 from fewround.coordinator.resumption.exchange_log import ExchangeLog
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
-from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.registry import AnyRequest
 from fewround.programs.execution import complete_result, resume_program
 from fewround.programs.refit.preparation import list_next_requests
@@ -209,7 +208,7 @@ class Execution:
                 return step
 
     def _find_reply(self, exchange: Exchange) -> Aggregate | None:
-        levels = _get_levels_request(exchange)
+        levels = get_cached_request(exchange)
         if self._log.has_replayable_exchanges:
             digest = self._compute_digest(exchange, encode_value(exchange.request))
             if replayed := self._log.replay_exchange(exchange, digest):
@@ -234,7 +233,7 @@ class Execution:
         reply, content = await asyncio.to_thread(_merge_replies, record.result)
         if not reply.errors:
             self._log.add_exchange(exchange, record.result.token.digest, content, record)
-        if levels := _get_levels_request(exchange):
+        if levels := get_cached_request(exchange):
             self._levels.add_reply(self.snapshot, levels, reply)
         return reply
 
@@ -291,9 +290,3 @@ def _merge_replies(result: ResumeProgram) -> tuple[Aggregate, bytes]:
     for entry in result.contributions:
         entry.aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
     return reply, encode_value(reply)
-
-
-def _get_levels_request(step: Exchange | Result) -> LevelsRequest | None:
-    """Without a specification, an unreported error in one input may affect other summaries."""
-    request = step.request if isinstance(step, Exchange) and step.block_ids is None else None
-    return request if isinstance(request, LevelsRequest) and request.specification else None

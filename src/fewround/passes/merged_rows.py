@@ -18,6 +18,7 @@ from fewround.model.design.selection import (
     restrict_column_types,
 )
 from fewround.passes.contract import DesignRequest, SegmentSelection
+from fewround.passes.entry_conditions import apply_entry_conditions
 from fewround.passes.segment_hints import create_design_hints, list_expressions
 from fewround.passes.shared_cache import compute_key
 from fewround.passes.sparse_rows import (
@@ -32,7 +33,7 @@ from fewround.protocol.aggregate import Aggregate, FloatArray, Result, merge_agg
 from fewround.protocol.rows import Batch
 from fewround.segments.derived import hash_mask, load_derived
 from fewround.segments.format import SPARSE_ROLES, Segment, SegmentHints
-from fewround.segments.reader import iterate_merged_batches
+from fewround.segments.reader import iterate_entry_rows
 
 CountedBatch = tuple[Batch, FloatArray]
 _Counts = TypeVar("_Counts", NDArray[Any], NDArray[Any] | None)
@@ -127,9 +128,11 @@ class MergedRowsRequest(DesignRequest[Result], frozen=True):
     def _sum_merged_rows(
         self, selection: SegmentSelection, check_interrupt: Callable[[], None]
     ) -> Aggregate:
-        names = [name for name in self.list_columns() if name in selection.segment.roles]
-        batches = iterate_merged_batches(selection.segment, selection.is_selected, names)
-        return self._sum_batches(batches, check_interrupt)
+        is_entry_selected, roles = apply_entry_conditions(selection, self.design.roles)
+        request = replace(self, design=replace(self.design, roles=roles))
+        names = [name for name in request.list_columns() if name in selection.segment.roles]
+        batches = iterate_entry_rows(selection.segment, is_entry_selected, names)
+        return request._sum_batches(batches, check_interrupt)
 
     def _sum_batches(
         self, batches: Iterable[CountedBatch], check_interrupt: Callable[[], None]

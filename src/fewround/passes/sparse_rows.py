@@ -7,8 +7,10 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import pairwise
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fewround.columns.construction import slice_column
 from fewround.columns.operations import RowIndices
@@ -19,7 +21,6 @@ from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.passes.contract import SegmentSelection, split_rows
 from fewround.passes.segment_hints import is_zero, iterate_requirements, list_required_names
 from fewround.passes.shared_cache import compute_key
-from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import MERGED_ID_PREFIX, Batch, RowSource
 from fewround.segments.codes import repeat_row
 from fewround.segments.derived import hash_mask, load_derived
@@ -40,7 +41,7 @@ def has_columns(segment: Segment, names: Iterable[str]) -> bool:
     return segment.roles.keys() >= set(names).intersection(segment.column_names)
 
 
-def select_counts(counts: FloatArray, selection: Selection) -> FloatArray:
+def select_counts(counts: NDArray[Any], selection: Selection) -> NDArray[Any]:
     """Return the entries of `counts` for the rows that `selection` has kept of its batch."""
     indices = selection.row_indices
     return counts[: selection.row_count] if indices is None else gather_entries(counts, indices)

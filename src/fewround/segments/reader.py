@@ -29,7 +29,13 @@ def iterate_merged_batches(
     A slot yields separate rows where the named entry columns change. Sparse columns are zero or
     null; `iterate_sparse_batches` has the rows in which they are not.
     """
-    is_entry_selected = segment.select_entries(is_selected)
+    return iterate_entry_rows(segment, segment.select_entries(is_selected), names)
+
+
+def iterate_entry_rows(
+    segment: Segment, is_entry_selected: NDArray[np.bool_], names: Sequence[str]
+) -> Iterator[tuple[Batch, FloatArray]]:
+    """Like `iterate_merged_batches`, for the rows of any selected entries."""
     for part in segment.parts:
         multiplicities = part.histories.sum_by_node(is_entry_selected.astype(np.float64))
         if not multiplicities.any():

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.columns.construction import slice_column
 from fewround.columns.operations import get_entries, index_column, select_rows
 from fewround.columns.row_loops import find_true_indices, find_used_entries, gather_entries
 from fewround.protocol.rows import Column
@@ -103,13 +104,18 @@ def _mark_live_slots(part: Part, is_entry_selected: Mask) -> Mask | None:
 
 def _list_slot_values(column: Column, is_live: Mask | None) -> ColumnValues:
     if column.dictionary is not None:
-        return ColumnValues(_list_distinct(_select_live_rows(column, is_live)), True)
-    if column.nulls is None and is_live is None and column.bounds:
+        if is_live is None:
+            return ColumnValues(_list_distinct(column), True)
+        # The first rows usually have every value, which saves a copy of the others.
+        prefix = slice_column(column, 0, min(_PREFIX_LENGTH * LANE_COUNT, len(column.values)))
+        found = _list_distinct(_select_live_rows(prefix, is_live[: len(prefix.values)]))
+        if len(found.values) < len(column.dictionary) + (column.nulls is not None):
+            found = _list_distinct(_select_live_rows(column, is_live))
+        return ColumnValues(found, True)
+    if column.nulls is None and column.bounds:
         extremes = np.array(column.bounds, column.values.dtype)
-        return ColumnValues(replace_rows(column, extremes), False)
-    rows = np.array([column.values.argmin(), column.values.argmax()])  # of a NaN, if there is one
-    if column.nulls is None and (is_live is None or is_live[rows].all()):
-        return ColumnValues(select_rows(column, rows), False)
+        if is_live is None or all(is_live[column.values == value].any() for value in extremes):
+            return ColumnValues(replace_rows(column, extremes), False)
     column = _select_live_rows(column, is_live)
     values = column.values if column.nulls is None else column.values[~column.nulls]
     extremes = np.array([values.min(), values.max()]) if len(values) else values

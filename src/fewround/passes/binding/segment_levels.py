@@ -18,7 +18,7 @@ from fewround.expressions.monotonicity import is_monotonic
 from fewround.expressions.nodes import list_columns, resolve_alternatives
 from fewround.model.design.design import Input, Roles
 from fewround.model.design.encoding import check_data_errors
-from fewround.model.design.selection import ColumnPlan, Selection, create_selection_roles
+from fewround.model.design.selection import ColumnPlan, create_selection_roles
 from fewround.passes.binding.level_entries import join_entries, list_entry_keys, split_result
 from fewround.passes.binding.levels import (
     InputQuery,
@@ -28,6 +28,7 @@ from fewround.passes.binding.levels import (
     resolve_roles,
 )
 from fewround.passes.contract import SegmentSelection
+from fewround.passes.entry_conditions import apply_entry_conditions
 from fewround.passes.segment_hints import create_hints
 from fewround.passes.sparse_rows import (
     clear_sparse_columns,
@@ -46,7 +47,7 @@ from fewround.protocol.rows import Batch
 from fewround.segments.codes import repeat_row
 from fewround.segments.derived import hash_mask, load_derived
 from fewround.segments.format import SPARSE_ROLES, SegmentHints
-from fewround.segments.reader import iterate_merged_batches
+from fewround.segments.reader import iterate_entry_rows
 from fewround.segments.sampling import sample_uniformly
 from fewround.segments.statistics import Mask, list_key_values
 
@@ -94,12 +95,12 @@ class _SegmentBinder:
         # The summaries do not depend on the response, so the models of all perils share them.
         inputs = structs.replace(self.request, roles=create_selection_roles(self.request.roles))
         keys, mask = list_entry_keys(inputs)[1:], hash_mask(self.selection.is_selected)
-        computations = [(list_entry_keys(self.request)[0], self._summarize_roles)]
-        computations += [
-            (key, partial(self._summarize_query, query))
-            for key, query in zip(keys, self.request.queries, strict=True)
-        ]
-        return join_entries([load_derived(self._segment, (x, mask), y) for x, y in computations])
+        key = list_entry_keys(self.request)[0], mask
+        entries = [roles_entry := load_derived(self._segment, key, self._summarize_roles)]
+        for query_key, query in zip(keys, self.request.queries, strict=True):
+            compute = partial(self._summarize_query, query, roles_entry.selected_row_count)
+            entries.append(load_derived(self._segment, (query_key, mask), compute))
+        return join_entries(entries)
 
     def _summarize_required_rows(self, required_names: Sequence[str]) -> LevelsResult:
         """The other rows are excluded or have no weight, but their conditions must be valid."""
@@ -126,7 +127,9 @@ class _SegmentBinder:
     def _summarize_roles(self) -> LevelsResult:
         """The merged rows have a response of zero, and the sparse table has all others."""
         request = structs.replace(self.request, queries=())
-        result = self._read_merged_rows(structs.replace(request, roles=self._reduced_roles))
+        result = self._read_merged_rows(
+            structs.replace(request, roles=self._reduced_roles), self._has_entry
+        )
         names = request.list_columns()
         if sparse_names := list_role_names(self._segment, names, *SPARSE_ROLES):
             arguments = self.selection, sparse_names, names, self.check_interrupt
@@ -142,20 +145,19 @@ class _SegmentBinder:
                 events.totals.saturated_log_likelihood - defaults.saturated_log_likelihood
             )
         if result.selected_row_count:
-            result.present_columns.update(set(names).intersection(self._segment.column_names))
-            result.absent_columns.update(set(names).difference(self._segment.column_names))
+            self._add_columns(result, names)
         return result
 
-    def _summarize_query(self, query: InputQuery) -> LevelsResult:
-        roles = create_selection_roles(self._reduced_roles)
+    def _summarize_query(self, query: InputQuery, selected_row_count: int) -> LevelsResult:
+        is_read, roles = self._conditions
         request = structs.replace(self.request, roles=roles, queries=(query,))
-        result = None
-        if (is_observed := self._observed_entries) is not None and is_observed.any():
-            result = self._summarize_values(query, is_observed)
-        elif is_observed is not None:
-            values = self._list_values(request.list_columns(), self._has_entry)
-            check_data_errors((result := request.summarize_batches([values])).errors)
-        return split_result(request, result or self._read_merged_rows(request))[1]
+        result = None if is_read.any() else request.create_result()
+        if not (result or roles.where or roles.multipliers):
+            result = self._summarize_values(query, is_read)
+        result = result or self._read_merged_rows(request, is_read)
+        if selected_row_count:  # also if all of them have a zero multiplier
+            self._add_columns(result, list_columns(query.input.expression))
+        return split_result(request, result)[1]
 
     def _summarize_values(self, query: InputQuery, is_entry_selected: Mask) -> LevelsResult | None:
         """Return the summary of `query` in the selected entries, or None if it needs their rows."""
@@ -184,11 +186,11 @@ class _SegmentBinder:
 
     @cached_property
     def _reduced_roles(self) -> Roles:
-        """The roles without those inputs of key columns that are valid, and remove no row."""
+        """The roles without each exposure, offset and multiplier that is valid in every row."""
         roles = resolve_roles(self.request.roles, self._segment.column_names)
 
         def keep_input(item: Input | None, limit: float = 0.0) -> Input | None:
-            if item and list_role_names(self._segment, list_columns(item.expression), "key"):
+            if item:
                 with suppress(RefusalError):  # `where` may exclude the invalid rows
                     result = self._summarize_values(InputQuery(item, "number"), self._has_entry)
                     if result and result.summaries[0].extremes.minimum > limit:
@@ -203,26 +205,20 @@ class _SegmentBinder:
         )
 
     @cached_property
-    def _observed_entries(self) -> Mask | None:
-        """The entries whose rows the model reads, or None if that depends on their keys."""
-        plan = ColumnPlan(create_selection_roles(self._reduced_roles), ())
-        if list_role_names(self._segment, plan.names, "key"):
-            return None
-        selection = Selection(self._list_values(plan.names, self._has_entry), plan)
-        check_data_errors(selection.errors)
-        indices, is_observed = np.flatnonzero(self._has_entry), np.zeros_like(self._has_entry)
-        if selection.row_count:
-            indices = indices if selection.row_indices is None else indices[selection.row_indices]
-            is_observed[indices] = True
-        return is_observed
+    def _conditions(self) -> tuple[Mask, Roles]:
+        return apply_entry_conditions(self.selection, create_selection_roles(self._reduced_roles))
 
-    def _read_merged_rows(self, request: LevelsRequest) -> LevelsResult:
+    def _add_columns(self, result: LevelsResult, names: Sequence[str]) -> None:
+        result.present_columns.update(set(names).intersection(self._segment.column_names))
+        result.absent_columns.update(set(names).difference(self._segment.column_names))
+
+    def _read_merged_rows(self, request: LevelsRequest, is_entry_selected: Mask) -> LevelsResult:
         names = [name for name in request.list_columns() if name in self._segment.roles]
         if list_role_names(self._segment, names, "key"):
-            batches = iterate_merged_batches(self._segment, self.selection.is_selected, names)
+            batches = iterate_entry_rows(self._segment, is_entry_selected, names)
         else:
-            counts = self._segment.entries.row_counts[self._has_entry].astype(np.float64)
-            batches = iter([(self._list_values(names, self._has_entry), counts)])
+            counts = self._segment.entries.row_counts[is_entry_selected].astype(np.float64)
+            batches = iter([(self._list_values(names, is_entry_selected), counts)])
 
         def iterate_batches() -> Iterator[tuple[Batch, FloatArray]]:
             for item in batches:

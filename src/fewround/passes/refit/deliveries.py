@@ -11,13 +11,14 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from fewround.columns.operations import get_float_values, get_values, select_rows
+from fewround.columns.operations import get_float_values, get_values
 from fewround.expressions.nodes import list_columns
 from fewround.model.design.design import Design, EncodedBatch, Roles
 from fewround.model.design.encoding import Encoder, check_data_errors, limit_batch_rows, slice_batch
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import Family, get_family
 from fewround.passes.contract import ColumnRequest, SegmentSelection
+from fewround.passes.entry_conditions import create_entry_batch
 from fewround.passes.inference.likelihood import MAXIMUM_MEAN
 from fewround.passes.merged_rows import has_sparse_input
 from fewround.passes.refit.entry_sums import list_entry_classes, sum_by_entry
@@ -245,11 +246,10 @@ def _evaluate_exposures(
     """Return each entry's, or 0 if it is not selected. An invalid one raises `RefusalError`."""
     assert roles.exposure is not None
     plan = ColumnPlan(Roles(exposure=roles.exposure, column_types=roles.column_types), ())
-    entries, exposures = np.flatnonzero(is_selected), np.zeros(len(is_selected))
-    columns = {name: select_rows(segment.entries.columns[name], entries) for name in plan.names}
-    selection = Selection(Batch("", 0, len(entries), columns, segment.column_names), plan)
+    selection = Selection(create_entry_batch(segment, is_selected, plan.names), plan)
     column = selection.evaluate_number(roles.exposure)
     check_data_errors(selection.errors)
     assert column is not None
-    exposures[entries] = get_values(column)
+    exposures = np.zeros(len(is_selected))
+    exposures[is_selected] = get_values(column)
     return np.maximum(exposures, 0.0)  # only `where` can have made a negative one valid

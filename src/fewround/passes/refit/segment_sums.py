@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 import numpy as np
 from msgspec.structs import replace
 
-from fewround.columns.operations import get_values, select_rows
+from fewround.columns.operations import get_values
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns
 from fewround.kernels.fused.accumulator import SegmentAccumulator
@@ -15,10 +15,10 @@ from fewround.model.design.encoding import Encoder
 from fewround.model.design.strata import SumsBasis
 from fewround.model.families.families import get_family
 from fewround.passes.contract import SegmentSelection
+from fewround.passes.entry_conditions import create_entry_batch
 from fewround.passes.refit.stratum_sums import StratumAccumulator
 from fewround.passes.sparse_rows import clear_sparse_columns, iterate_sparse_rows, list_role_names
 from fewround.protocol.aggregate import Label
-from fewround.protocol.rows import Batch
 from fewround.segments.format import SPARSE_ROLES
 from fewround.segments.reader import iterate_merged_batches
 from fewround.segments.statistics import Mask
@@ -75,16 +75,15 @@ def _find_other_sources(
     names = list_columns(*(factor.expression for factor in factors))
     if list_role_names(segment, names, "entry") != names:
         return is_selected
-    entries = np.flatnonzero(segment.select_entries(is_selected))
-    columns = {name: select_rows(segment.entries.columns[name], entries) for name in names}
+    is_entry_selected = segment.select_entries(is_selected)
     roles = Roles(column_types=design.roles.column_types)
     # An entry that `where` excludes may have any label, and counts as common.
     factors = tuple(replace(factor, fallback_index=0) for factor in factors)
     encoder = Encoder(replace(design, factors=factors, variables=(), roles=roles), False)
-    rows, errors = encoder.encode_batch(Batch("", 0, len(entries), columns, segment.column_names))
+    rows, errors = encoder.encode_batch(create_entry_batch(segment, is_entry_selected, names))
     if errors:
         return is_selected
     for index, column in zip(others, rows.factors, strict=True):
         is_other = get_values(column) >= len(basis.design.factors[index].levels)
-        has_label[segment.entries.source_indices[entries[is_other]]] = True
+        has_label[segment.entries.source_indices[is_entry_selected][is_other]] = True
     return has_label

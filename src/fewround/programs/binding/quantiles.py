@@ -93,13 +93,14 @@ def find_quantiles(design: Design, queries: Sequence[QuantileQuery]) -> Steps[li
     """Answer all `queries` in shared exchanges, for the rows that `design` selects."""
     design = replace(design, roles=create_selection_roles(design.roles))
     answers: dict[QuantileQuery, FloatArray] = {}
-    if listed := [item for item in queries if item.ignores_repeats and not item.has_bin_per_value]:
+    ordered = sorted(queries, key=lambda x: repr((x.variable.expression, x.count)))  # for caches
+    if listed := [item for item in ordered if item.ignores_repeats and not item.has_bin_per_value]:
         variables = tuple(query.variable for query in listed)
         request = DistinctValuesRequest(replace(design, variables=variables))
         for query, result in zip(listed, (yield from run_exchange("knots", request)), strict=True):
             if not result.overflow_count and len(result.values) <= MAXIMUM_DISTINCT_COUNT:
                 answers[query] = query.select_quantiles(np.sort(np.array([*result.values], float)))
-    if counted := [query for query in queries if query not in answers]:
+    if counted := [query for query in ordered if query not in answers]:
         design = replace(design, variables=tuple(query.variable for query in counted))
         answers |= yield from _search_ranks(design, counted)
     return [answers[query] for query in queries]
