@@ -12,7 +12,7 @@ import pytest
 
 from fewround import jit
 from fewround.errors import RefusalError
-from fewround.kernels.fused import accumulator, chunks, compiler, plain_runs, plan
+from fewround.kernels.fused import accumulator, chunks, compiler, plain_runs, plan, tables
 from fewround.kernels.fused.accumulator import SegmentAccumulator, can_sum_segment
 from fewround.kernels.fused.compiler import get_kernel
 from fewround.kernels.sums import SumsOptions, compute_sums
@@ -103,6 +103,7 @@ def expansions(monkeypatch):
     calls = Mock()
     monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", 0)
     monkeypatch.setattr(chunks, "_CHUNK_STEP_COUNT", 1000)
+    monkeypatch.setattr(tables, "_BLOCK_PARTITION_COUNT", 2)
     for module, name in ((accumulator, "expand_part"), (plain_runs, "iterate_chunks")):
         calls.attach_mock(Mock(wraps=getattr(module, name)), name)
         monkeypatch.setattr(module, name, getattr(calls, name))

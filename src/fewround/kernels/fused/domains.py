@@ -82,7 +82,8 @@ class Terms(NamedTuple):
     is_invalid: NDArray[np.bool_]  # by code; a row with such a code has an unknown label
 
     def select_terms(self, terms: slice, codes: slice = slice(None)) -> "Terms":
-        parameters, values = self.parameters[codes, terms].copy(), self.values[codes, terms].copy()
+        parameters = np.ascontiguousarray(self.parameters[codes, terms])
+        values = np.ascontiguousarray(self.values[codes, terms])
         return Terms(parameters, values, self.variables[terms], self.is_invalid[codes])
 
     def compute_effects(self, estimate: FloatArray, variables: Any) -> FloatArray:

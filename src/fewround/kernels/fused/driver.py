@@ -1,8 +1,8 @@
 """The loop that calls a fused kernel for each partition, and empties its tables in between.
 
-No sum gets more than `ADDEND_LIMIT` addends in all of its levels. A *call* has at most
-`_CALL_STEP_COUNT` steps. The tables of the groups start at zero in each call, and those of the
-pairs after `_PAIR_ADDEND_COUNT` addends. Both are then added to totals.
+No sum gets more than twice the plain kernel's addends, in all of its levels together. The sums of
+the outer group start at zero in each *call*, which has at most `_CALL_STEP_COUNT` steps, and the
+other tables after `_ADDEND_COUNT` addends. `MAXIMUM_SLOT_COUNT` limits the second level.
 """
 
 from typing import Any, NamedTuple
@@ -19,33 +19,28 @@ from fewround.kernels.intrinsics import (
     get_pointer,
 )
 from fewround.protocol.aggregate import FloatArray
-from fewround.segments.format import LANE_COUNT, MAXIMUM_HEIGHT, Part
+from fewround.segments.format import LANE_COUNT, MAXIMUM_HEIGHT
 
 _CALL_STEP_COUNT = 1536
-_PAIR_ADDEND_COUNT = 26624
-_MAXIMUM_CALL_COUNT = 16384
+_ADDEND_COUNT = 26624
+MAXIMUM_SLOT_COUNT = 2**25  # of a part
 # The columns of `Tables.crossings`.
-SOURCE, STRIDE, CODE_COUNT, VARIABLE, OUTPUT = range(5)
+SOURCE, STRIDE, CODE_COUNT, VARIABLE, OUTPUT, IS_LAST = CROSSING_COLUMNS = range(6)
 
 
 class Tables(NamedTuple):
-    partials: FloatArray  # the tables of the groups, then those of the pairs
+    partials: FloatArray  # the tables of the groups, those of the pairs, and `cross_sums`
     totals: FloatArray
-    first_pair: int  # its offset in both
     lane_sums: FloatArray  # by outer moment and lane
     outer_sums: FloatArray  # by partition and outer moment
     # A *crossing* is a moment of a group's table, which the outer terms of `VARIABLE` multiply.
+    # The last crossing of a moment moves it to the last row of `cross_sums`.
     crossings: NDArray[np.intp]
     cross_sums: FloatArray  # by parameter of `outer_terms`, then by crossing and code
     outer_terms: Terms
     buffer: FloatArray  # for the codes of one crossing
-    has_slot_pairs: bool  # whether a slot, and not only a cell, is an addend of a pair
-    pair_addend_counts: NDArray[np.int64]  # one element
-
-
-def is_within_addend_limit(part: Part) -> bool:
-    call_count = 2 * len(part.partition_codes) + part.slot_count // (LANE_COUNT * 1500)
-    return call_count <= _MAXIMUM_CALL_COUNT and part.slot_count <= 2**25
+    has_slot_tables: bool  # whether a slot, and not only a cell, is an addend of a table
+    addend_counts: NDArray[np.int64]  # one element
 
 
 @define_kernel
@@ -68,11 +63,11 @@ def add_slices(
         limit = min(stop_slice, slice_starts[partition + 1])
         while stop < limit and step <= first_step + _CALL_STEP_COUNT - MAXIMUM_HEIGHT:
             step, stop = step + heights[stop], stop + 1
-        count = LANE_COUNT * (step - first_step if tables.has_slot_pairs else stop - first_slice)
-        if tables.pair_addend_counts[0] + count > _PAIR_ADDEND_COUNT:
-            _move_sums(tables, tables.first_pair, len(tables.partials))
-            tables.pair_addend_counts[0] = 0
-        tables.pair_addend_counts[0] += count
+        count = LANE_COUNT * (step - first_step if tables.has_slot_tables else stop - first_slice)
+        if tables.addend_counts[0] + count > _ADDEND_COUNT:
+            _move_sums(tables)
+            tables.addend_counts[0] = 0
+        tables.addend_counts[0] += count
         arguments = get_pointer(operands), get_pointer(buffers), partition
         call_address(address, (*arguments, first_slice, stop, first_step))
         _end_call(tables, partition)
@@ -80,10 +75,9 @@ def add_slices(
 
 
 @define_inline
-def _move_sums(tables: Tables, start: int, stop: int) -> None:
-    partials = advance_pointer(get_pointer(tables.partials), start)
-    totals = advance_pointer(get_pointer(tables.totals), start)
-    for index in range(stop - start):
+def _move_sums(tables: Tables) -> None:
+    partials, totals = get_pointer(tables.partials), get_pointer(tables.totals)
+    for index in range(len(tables.partials)):
         totals[index] += partials[index]
         partials[index] = 0.0
 
@@ -109,18 +103,22 @@ def _end_call(tables: Tables, partition: int) -> None:
         count, stride = crossing[CODE_COUNT], crossing[STRIDE]
         for code in range(count):
             buffer[code] = source[code * stride]
+        if crossing[IS_LAST]:
+            for code in range(count):
+                source[code * stride] = 0.0
+            row = get_pointer(tables.cross_sums[len(tables.cross_sums) - 1])
+            add_multiple(advance_pointer(row, crossing[OUTPUT]), 1.0, buffer, count)
         for term in range(len(terms.variables)):
             value = terms.values[partition, term]
             if value != 0.0 and terms.variables[term] == crossing[VARIABLE]:
                 row = get_pointer(tables.cross_sums[terms.parameters[partition, term]])
                 add_multiple(advance_pointer(row, crossing[OUTPUT]), value, buffer, count)
-    _move_sums(tables, 0, tables.first_pair)
 
 
 def compile_driver() -> None:
     vector, matrix, indices = np.zeros(0), np.zeros((0, 0)), np.zeros((0, 0), np.intp)
     terms, words = create_empty_terms(), np.zeros(0, np.int64)
-    tables = Tables(vector, vector, 0, matrix, matrix, indices, matrix, terms, vector, False, words)
+    tables = Tables(vector, vector, matrix, matrix, indices, matrix, terms, vector, False, words)
     starts, heights = freeze_array(words), freeze_array(words.view(np.uint8))
     add_slices(0, words, words, tables, starts, heights, 0, 0, 0)
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from fewround.expressions.nodes import Expression
 from fewround.kernels.fused.domains import BoundTerm, Terms, tabulate_terms
-from fewround.kernels.fused.driver import is_within_addend_limit
+from fewround.kernels.fused.driver import MAXIMUM_SLOT_COUNT
 from fewround.kernels.fused.inputs import OUTER, PartInputs
 from fewround.kernels.fused.shape import (
     EXPECTED,
@@ -83,7 +83,7 @@ def create_plan(
     model: SlotModel, part: Part, constants: Mapping[str, Column], weights: NodeWeights
 ) -> Plan | None:
     """Return None if the conditions of `model` exclude every slot."""
-    if part.slot_count < MINIMUM_FUSED_SLOT_COUNT or not is_within_addend_limit(part):
+    if not MINIMUM_FUSED_SLOT_COUNT <= part.slot_count <= MAXIMUM_SLOT_COUNT:
         raise UnsupportedModelError
     design, inputs = model.design, PartInputs(model.design, part, constants)
     conditions = [inputs.create_condition(item) for item in model.conditions]
