@@ -1,5 +1,6 @@
 """Builds one core's segments: from a commit's batches, from files, and from other segments."""
 
+import gc
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -9,6 +10,7 @@ from itertools import chain, groupby
 
 import structlog
 
+from fewround.columns.memory import POOL
 from fewround.passes.pack_request import PackRequest
 from fewround.passes.row_hashes import HashResult
 from fewround.passes.segment_selection import RemainingRows
@@ -94,6 +96,7 @@ class SegmentPacker:
             if error.__cause__:
                 raise error.__cause__ from None
             return None
+        gc.collect()  # a builder has reference cycles, which keep its large arrays
         self._scratch, self._scratch_time = scratch, time.monotonic()
         return result
 
@@ -101,6 +104,7 @@ class SegmentPacker:
         """Free the builders' memory, if the last build ended about `SCRATCH_SECONDS` ago."""
         if time.monotonic() - self._scratch_time > SCRATCH_SECONDS / 2:
             self._scratch = None
+            POOL.release_memory(0)  # that of the decoded batches
 
 
 class _GroupWriter:
