@@ -29,7 +29,6 @@ from fewround.storage.derived_store import compute_code_version
 from fewround.storage.registered_sums import list_registered_directories
 
 _MINIMUM_FREE_BYTES = 2**28  # no segment is saved on a disk with less free space
-_MAXIMUM_PREFETCH_BYTES = 2**27  # that `prefetch_store` reads at a worker's start
 # The limits on the directories beside a new one. Those that jobs have used and those that are only
 # prepared are counted apart, so that exploratory fits do not evict the sums of a nightly refit.
 # Those of registered models count toward no limit.
@@ -174,15 +173,6 @@ class BlockResults:
         with suppress(FileExistsError):
             self._directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True)
             _evict_directories(self._root, self._directory)
-
-
-def prefetch_store(root: Path) -> None:
-    """Have the kernel read the most recently used segments, so that no refit has to wait."""
-    byte_count = 0
-    for directory in sorted(root.glob("*"), key=_get_age):
-        for path in sorted(directory.glob("*"), reverse=True):  # the highest level first
-            if (byte_count := byte_count + prefetch_file(path)) > _MAXIMUM_PREFETCH_BYTES:
-                return
 
 
 def _evict_directories(root: Path, new_directory: Path) -> None:

@@ -21,7 +21,7 @@ from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.stored_results import BlockRequest, split_ranges
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import PreparationRequest, RowRange, Task, Token
-from fewround.storage.block_results import BlockResults, prefetch_store
+from fewround.storage.block_results import BlockResults
 from fewround.storage.registered_sums import register_directories, retain_models
 from fewround.storage.scanner import Scanner
 from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID
@@ -76,8 +76,6 @@ class Preparation:
             load_cached_value(self._own_path, _OWN_RANGES_KEY, dict[str, list[RowRange]]) or {}
         )
         self.own_ranges_replaced = asyncio.Event()  # it is replaced with them
-        prefetch = partial(asyncio.to_thread, prefetch_store, results_directory)
-        queue.submit_work("prefetch", prefetch, is_concurrent=True)
 
     def record_task(self, task: Task) -> None:
         job = self._jobs.setdefault(task.token.job_id, _Job(task.dataset))
