@@ -62,3 +62,28 @@ def test_registered_model_is_refitted_each_night(tmp_path):
     pooled = check_against_pooled_fit(second, pd.concat(nights))
     scored = pd.read_parquet(tmp_path / "scored.parquet")
     np.testing.assert_allclose(scored.prediction, pooled.means[-4000:], rtol=1e-3)
+
+
+def test_frozen_nights_read_only_their_new_files(tmp_path):
+    directory = tmp_path / "data" / "north" / "policies"
+    directory.mkdir(parents=True)
+    create_territory(200_000, 46, 300).to_parquet(directory / "first.parquet")
+    formula, fits = "claims ~ fuel + age + C(postcode, credibility=auto)", []
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        options = ["--dataset", "policies", "--formula", formula, "--frozen-refits", "3"]
+        cluster.run_command("model", "create", "frequency", *options)
+        for night in range(5):
+            if night:
+                create_territory(800, 46, 300, seed=night).to_parquet(
+                    directory / f"{night}.parquet"
+                )
+                cluster.client.commit_dataset("policies")
+            output = tmp_path / f"night-{night}"
+            cluster.run_command("run", "policies", "--snapshot", "latest", "--output-dir", output)
+            path = next(output.glob("frequency/*.json"))
+            cluster.run_command("verify", path, "--recompute")
+            fits.append(Fit.load(path))
+    frozen = [fit.result.wide.frozen for fit in fits]
+    assert [item and item.refit_count for item in frozen] == [None, 1, 2, 3, None]
+    assert fits[3].result.manifest.rounds[-1].read_row_count <= 2400
+    assert f"frozen at those of job {fits[0].job_id}" in fits[3].render_report()

@@ -117,6 +117,7 @@ MODEL_OPTIONS: Options = {
         "a refit exits with 3 if a column's mean in a new file is beyond its bounds",
     ),
     "graphs": (parse_graph_files, "NAME=FILE[,...]", "the CSV files of adjacent pairs for mrf()"),
+    "frozen_refits": (int, "NUMBER", "so many refits after each full fit keep its wide effects"),
 }
 MODEL_PARSERS = {key: option[0] for key, option in MODEL_OPTIONS.items()}
 LIMIT_OPTIONS: Options = {

@@ -184,7 +184,7 @@ def create_term_tests(
 def create_recomputation(fit: FitResult) -> Document:
     import msgspec
 
-    keys = ("job_id", "model", "design", "coefficients", "penalty")
+    keys = ("job_id", "model", "design", "coefficients", "penalty", "wide")
     return {
         "kind": "recompute",
         "dataset": fit.manifest.dataset,

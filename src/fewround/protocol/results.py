@@ -422,6 +422,11 @@ class WideFactor(Record, kw_only=True):
     level_count: Count  # of the levels that have rows
 
 
+class FrozenEffects(Record, kw_only=True):
+    job_id: str  # of the full fit that estimated them
+    refit_count: Count  # since then, with this one
+
+
 class WideSummary(Record, kw_only=True):
     """See docs/wide-factors.md."""
 
@@ -431,6 +436,7 @@ class WideSummary(Record, kw_only=True):
     has_estimated_errors: bool  # True if the standard errors are not proven to be within 1%
     certificate: Literal["exact", "ridge", "hubs"]
     heavy_cell_count: Count
+    frozen: FrozenEffects | None = None  # the other fields are then those of that fit
 
 
 class HoldoutFigures(Record, kw_only=True):

@@ -2,9 +2,10 @@
 
 from typing import Annotated, Any
 
-from msgspec import Meta, Struct, structs
+from msgspec import Meta, Struct, field, structs
 
 from fewround.protocol.results import (
+    CredibilityEntry,
     Delivery,
     ExpectedJump,
     FitManifest,
@@ -13,6 +14,7 @@ from fewround.protocol.results import (
     Record,
     SavedBasis,
     SparsePeriod,
+    WideSummary,
 )
 from fewround.protocol.schema import DatasetName
 from fewround.protocol.specification import FitOptions, ModelSpecification
@@ -23,6 +25,15 @@ Identifier = Annotated[str, Meta(max_length=200)]  # of a job or a snapshot
 class SavedCoefficient(Record):
     name: str
     estimate: float
+
+
+class SavedWideFactors(Record, kw_only=True):
+    """What a refit with frozen effects copies to its result."""
+
+    summary: WideSummary
+    standard_errors: list[Annotated[float, Meta(ge=0)]]  # of the coefficients after the dense ones
+    credibility: list[CredibilityEntry] = field(default_factory=list)  # of the wide terms
+    weight_total: Annotated[float, Meta(gt=0)] = 1.0
 
 
 class DataIdentity(Struct, frozen=True):
@@ -53,6 +64,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     pearson_dispersion: float | None = None
     operand_ranges: list[dict[str, Any]] = []  # see `FitResult`
     frame_digests: dict[str, str] = {}  # see `_collect_frame_digests`; empty for a snapshot
+    wide: SavedWideFactors | None = None  # only with `model.frozen_refits`
 
     @property
     def data_identity(self) -> DataIdentity:
@@ -80,7 +92,20 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         pearson_dispersion=fit.pearson_dispersion,
         operand_ranges=fit.operand_ranges,
         frame_digests=_collect_frame_digests(manifest),
+        wide=_extract_wide_factors(fit, fit.wide) if fit.wide and model.frozen_refits else None,
     )
+
+
+def _extract_wide_factors(fit: FitResult, wide: WideSummary) -> SavedWideFactors:
+    entries = fit.coefficients[wide.dense_coefficient_count :]
+    saved = SavedWideFactors(
+        summary=wide, standard_errors=[item.standard_error or 0.0 for item in entries]
+    )
+    if fit.penalty:
+        names = {name for factor in wide.factors for name in factor.terms}
+        saved.credibility = [entry for entry in fit.penalty.credibility if entry.term in names]
+        saved.weight_total = fit.penalty.weight_total
+    return saved
 
 
 def _collect_frame_digests(manifest: FitManifest) -> dict[str, str]:

@@ -39,6 +39,8 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     # By column, the lower and the upper bound of its mean in each file that a refit finds new.
     mean_bounds: dict[str, tuple[float, float]] | None = None
     graphs: dict[str, Graph] | None = None  # by the name that `mrf` gives
+    # So many refits keep the wide effects of each full fit.
+    frozen_refits: Annotated[int, Meta(ge=1, le=10_000)] | None = None
 
     def __post_init__(self) -> None:
         for name, (lower, upper) in (self.mean_bounds or {}).items():

@@ -52,6 +52,12 @@ def describe_inference(fit: FitResult) -> list[str]:
             "With two wide factors, standard errors are estimates: the fit infers the factors'"
             " cross table, so they are not proven to be within 1%."
         )
+    if fit.wide and (frozen := fit.wide.frozen):
+        names = abbreviate_names(name for factor in fit.wide.factors for name in factor.terms)
+        sentences.append(
+            f"The effects of {names} are frozen at those of job {frozen.job_id}, in refit"
+            f" {frozen.refit_count} of {model.frozen_refits}. Other figures treat them as known."
+        )
     withheld = [entry.name for entry in fit.coefficients if entry.standard_error is None]
     if withheld and model.covariance == "robust":
         unit = "row" if model.cluster is None else "cluster"

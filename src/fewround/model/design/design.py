@@ -41,6 +41,7 @@ class Roles(Struct, frozen=True, kw_only=True):
     # A row in which one of these is zero is read as if `where` excluded it, but counts as selected.
     multipliers: tuple[Input, ...] = ()
     column_types: tuple[tuple[str, ColumnType], ...] = ()  # by name, of the columns that it reads
+    has_frozen_offset: bool = False  # the formula lacks a part of it; see `frozen_effects`
 
 
 class Factor(Struct, frozen=True, kw_only=True):

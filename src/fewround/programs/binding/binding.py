@@ -60,7 +60,11 @@ from fewround.programs.binding.variables import (
     factorize_expression,
     plan_variables,
 )
-from fewround.programs.binding.wide_terms import add_graph_levels, choose_wide_terms
+from fewround.programs.binding.wide_terms import (
+    add_graph_levels,
+    check_frozen_refits,
+    choose_wide_terms,
+)
 from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
 from fewround.protocol.results import MergedLevel
 from fewround.protocol.specification import ModelSpecification
@@ -116,6 +120,7 @@ def bind_design(
         yield from check_saved_zones(operands.design)
     counts = count_columns(model.terms, operands.design.factors, *_list_basis_columns(operands))
     wide = choose_wide_terms(specification, model, operands.design.factors, counts)
+    check_frozen_refits(specification, model.terms, wide, follows_data)
     coded_terms, parameter_names, plans = code_operands(model.terms, operands, wide_names=wide)
     design, statistics = operands.design, operands.statistics
     design = replace(design, parameter_names=tuple(parameter_names))
@@ -230,7 +235,10 @@ def _list_inputs(model: ParsedModel, frozen: Design | None) -> tuple[Roles, list
         InputQuery(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
         for name in model.removed_columns
     ]
-    return copy_column_types(model.roles, frozen.roles) if frozen else model.roles, queries
+    roles = model.roles
+    if frozen and frozen.roles.has_frozen_offset:
+        roles = replace(roles, offset=frozen.roles.offset, has_frozen_offset=True)
+    return copy_column_types(roles, frozen.roles) if frozen else roles, queries
 
 
 def code_operands(

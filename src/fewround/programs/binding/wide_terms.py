@@ -112,6 +112,26 @@ def choose_wide_terms(
     return wide
 
 
+def check_frozen_refits(
+    specification: ModelSpecification,
+    terms: Sequence[FormulaTerm],
+    wide: Mapping[str, WideTerm],
+    is_refit: bool,
+) -> None:
+    """Refuse `frozen_refits` for a model whose wide effects cannot become an offset."""
+    if specification.frozen_refits is None or is_refit:
+        return
+    if not wide:
+        message = "`frozen_refits` has no effect, because the model has no wide factor. Omit it."
+        raise RefusalError("invalid_model", message, ["frozen_refits"])
+    for term in terms:
+        if term.name not in wide and any(item.name in wide for item in term.components):
+            message = (
+                f"`frozen_refits` cannot be combined with the interaction {term.name}. Omit it."
+            )
+            raise RefusalError("invalid_model", message, ["frozen_refits", term.name])
+
+
 def _group_main_effects(
     terms: Sequence[FormulaTerm], level_counts: Mapping[str, int]
 ) -> list[list[FormulaTerm]]:

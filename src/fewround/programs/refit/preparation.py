@@ -2,7 +2,8 @@
 
 from typing import Any
 
-from fewround.model.design.saved import convert_to_working, load_model
+from fewround.model.design.frozen_effects import load_refitted_model
+from fewround.model.design.saved import convert_to_working
 from fewround.model.design.strata import load_basis
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import StoredRoundRequest
@@ -13,7 +14,9 @@ from fewround.protocol.results import FitResult
 
 def list_next_requests(fit: FitResult) -> list[Request[Any]]:
     """Return requests with the keys of the next refit's. `fit` is as its program returned it."""
-    design, coefficients = load_model(fit)
+    if not (fit.manifest.next_basis or fit.manifest.expected_jump):
+        return []
+    design, coefficients = load_refitted_model(fit)
     estimate, jump = convert_to_working(design, coefficients), fit.manifest.expected_jump
     requests: list[Request[Any]] = []
     for saved in (fit.manifest.next_basis, jump and jump.basis):

@@ -24,6 +24,7 @@ from fewround.programs.fit import fit_design
 from fewround.programs.refit.changes import NO_BOUNDS, Bounds, describe_changes
 from fewround.programs.refit.stored_refit import StoredRefit
 from fewround.programs.stored_basis import supports_stored_sums
+from fewround.programs.wide.freezing import freeze_fit, is_next_refit_frozen, thaw_result
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Program, Steps, run_exchange
@@ -40,6 +41,10 @@ def refit_model(
     previous: SavedFit, new_blocks: Sequence[Block] | None, bounds: Bounds = NO_BOUNDS
 ) -> Program:
     """`new_blocks` are those that the snapshot of `previous` lacks; None if that is unknown."""
+    if is_next_refit_frozen(previous):
+        dense = yield from refit_model(freeze_fit(previous), new_blocks, bounds)
+        assert isinstance(dense, FitResult)
+        return thaw_result(dense, previous)
     design = load_model(previous)[0]
     frozen = restore_levels(design, previous.approved_levels)
     start = _add_defaults(previous, design)

@@ -9,11 +9,13 @@ from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
+import msgspec
 import numpy as np
 from msgspec import structs
 
 from fewround.errors import RefusalError
 from fewround.model.design.design import Design
+from fewround.model.design.frozen_effects import freeze_design
 from fewround.model.design.penalty import create_penalty, is_penalized
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.wide_terms import convert_to_coefficients, has_wide_terms, split_design
@@ -49,9 +51,40 @@ def recompute_any_fit(fit: dict[str, Any]) -> Program:
     design, reported = load_model(fit)
     if not has_wide_terms(design):
         return (yield from recompute_fit(fit))
+    if isinstance(wide := fit.get("wide"), dict) and wide.get("frozen"):
+        return (yield from _recompute_frozen_fit(fit, design, reported))
     check_family_is_supported(design.specification)
     strengths = read_strengths(fit)[1] if is_penalized(design) else {}
     return (yield from _recompute_wide_fit(design, reported, strengths))
+
+
+def _recompute_frozen_fit(fit: dict[str, Any], design: Design, reported: FloatArray) -> Program:
+    """Recompute the dense coefficients. The frozen ones are given, so they have no drift."""
+    frozen, names = (
+        freeze_design(design, reported),
+        {term.name for term in design.terms if term.wide},
+    )
+    count, penalty = len(frozen.parameter_names), None
+    if is_penalized(frozen):
+        read_strengths(fit)  # refuses a damaged one
+        entries = [entry for entry in fit["penalty"]["credibility"] if entry["term"] not in names]
+        penalty = fit["penalty"] | {"credibility": entries}
+    result = yield from recompute_fit(
+        {
+            "design": msgspec.to_builtins(frozen),
+            "coefficients": fit["coefficients"][:count],
+            "penalty": penalty,
+        }
+    )
+    assert isinstance(result, RecomputationResult)
+    try:
+        result.coefficients += msgspec.convert(
+            [entry | {"drift": 0.0} for entry in fit["coefficients"][count:]],
+            list[RecomputedCoefficient],
+        )
+    except msgspec.ValidationError as error:
+        raise RefusalError("invalid_model", f"The saved fit is damaged: {error}.") from None
+    return result
 
 
 def _recompute_wide_fit(
