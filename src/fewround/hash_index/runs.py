@@ -4,7 +4,6 @@ import secrets
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain
-from posixpath import dirname
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -117,14 +116,21 @@ class HashRun:
         """Index the sample of each block, up to the lowest of their maxima and `maximum_hash`."""
         maximum_hash = min([maximum_hash, *(part.maximum_hash for part in parts)])
         blocks = np.zeros(len(parts), BLOCK_RECORD)
-        for name in ("id", "row_count"):
-            blocks[name] = [getattr(block, name) for block in sampled]
-        for name in ("digest", "content_digest", "residue_mask"):
-            blocks[name] = [getattr(part, name) for part in parts]
-        directories = (dirname(block.path).encode() for block in sampled)
-        blocks["directory"] = list(map(xxhash.xxh3_64_intdigest, directories))
-        blocks["lowest_hash"] = [(*part.lowest_hashes, 0)[0] for part in parts]
-        blocks["lowest_count"] = [len(part.lowest_hashes) for part in parts]
+        rows = [  # one pass, since the objects of an exchange exceed the processor's cache
+            (
+                block.id,
+                block.row_count,
+                part.digest,
+                part.content_digest,
+                xxhash.xxh3_64_intdigest(block.path.rpartition("/")[0].encode()),
+                part.residue_mask,
+                part.lowest_hashes[0] if part.lowest_hashes else 0,
+                0,
+                len(part.lowest_hashes),
+            )
+            for block, part in zip(sampled, parts, strict=True)
+        ]
+        blocks[:] = rows
         lowest = list_entries([part.lowest_hashes for part in parts])
         return cls.from_entries(maximum_hash, merge_samples(parts, 0, maximum_hash), lowest, blocks)
 

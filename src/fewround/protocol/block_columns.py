@@ -25,6 +25,7 @@ from fewround.block_ids import (
 )
 
 _REMOVED = -1  # the row count of a row that stands for a removal
+_MAXIMUM_CACHED_DETAIL_COUNT = 2**14  # each takes about 300 bytes when decoded
 _encode = msgspec.msgpack.Encoder().encode
 
 Projection = Callable[[Any], Hashable]  # of a block, what a comparison regards
@@ -176,19 +177,29 @@ class BlockColumns(BlockRows):
         return np.fromiter(values, np.bool_)[self.detail_indices]
 
     def _list_blocks(self, positions: Positions, identities: Sequence[str]) -> list[Any]:
-        numbers, inverse = np.unique(self.detail_indices[positions], return_inverse=True)
-        details = [astuple(self._decode(item)) for item in _list_values(self.details.take(numbers))]
-        columns = [
-            np.fromiter(field, object, len(details))[inverse].tolist()
-            for field in zip(*details, strict=True)
-        ]
-        if not columns:
+        if not len(positions):
             return []
-        ids = identities
-        if any(fields[0] for fields in details):
-            ids = [block_id or key for block_id, key in zip(columns[0], ids, strict=True)]
-        paths, row_counts = self.list_paths(positions), self.row_counts[positions].tolist()
-        return list(map(self.block_type, ids, paths, row_counts, *columns[3:]))
+        numbers = self.detail_indices[positions]
+        if len(self.details) <= _MAXIMUM_CACHED_DETAIL_COUNT:
+            block_ids, _, _, *others = self._all_fields
+        else:
+            distinct, numbers = np.unique(numbers, return_inverse=True)
+            block_ids, _, _, *others = self._decode_fields(self.details.take(distinct))
+        row_counts = self.row_counts[positions]
+        if any(own_ids := block_ids[numbers].tolist()):
+            identities = [own or key for own, key in zip(own_ids, identities, strict=True)]
+        fields = (field[numbers].tolist() for field in others)
+        paths = self.list_paths(positions)
+        return list(map(self.block_type, identities, paths, row_counts.tolist(), *fields))
+
+    def _decode_fields(self, details: pa.LargeBinaryArray) -> list[NDArray[np.object_]]:
+        """Return an array for each field of `block_type`."""
+        blocks = map(astuple, map(self._decode, _list_values(details)))
+        return [np.fromiter(field, object, len(details)) for field in zip(*blocks, strict=True)]
+
+    @cached_property
+    def _all_fields(self) -> list[NDArray[np.object_]]:
+        return self._decode_fields(self.details)
 
     def list_paths(self, positions: Positions) -> list[str]:
         return _list_values(self.paths.take(positions))

@@ -1,8 +1,10 @@
 """One exchange in progress: its tasks, their hedges and its coverage."""
 
 import math
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Sequence, Set
+from itertools import accumulate
 from typing import cast
 
 from msgspec import Raw
@@ -22,6 +24,7 @@ from fewround.coordinator.core.parts import Part, borrow_ranges, create_part
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
 from fewround.coordinator.core.scheduler import Candidate, divide_rows
 from fewround.coordinator.core.stragglers import StragglerPolicy
+from fewround.coordinator.core.takeovers import lend_parts
 from fewround.coordinator.core.work_budget import WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.aggregate import NO_SUMS, Aggregate, FloatArray
@@ -39,6 +42,7 @@ from fewround.protocol.messages import (
 )
 
 _RETRY_SECONDS = 1.0
+_LENT_RANGES_PER_BLOCK = 16  # they take as long as the assignment of one block
 _MAXIMUM_FAILURE_COUNT = 3  # of one worker in one exchange, without unreadable blocks
 # Beyond this size, sums are added as they arrive, so their last bits depend on that order.
 _MAXIMUM_HELD_BYTES = 2**28
@@ -81,6 +85,7 @@ class ExchangeRun:
         # By worker and block id of an exclusion, the failed task's ranges of that block.
         self._failed_ranges: dict[tuple[str, str | None], list[RowRange]] = {}
         self._failure_counts: Counter[str] = Counter()
+        self._rests: dict[int, Part] = {}  # by id, the ranges that `lend_parts` could not lend
         self._has_overlaps = False  # a reply may invalidate another task
         self._has_deferred_rows = False  # `_schedule_rows` has left some to its next call
         # Only tasks with a lower index measure speed; the others also decode.
@@ -370,6 +375,7 @@ class ExchangeRun:
         """Once many ranges are unreachable, the other rows wait with them for a change."""
         self._scheduled_version, self._has_deferred_rows = self._registry.version, False
         ready = set(self._registry.list_workers(Liveness.READY))
+        instructions = self._lend_unstarted_parts(ready)
         running_parts: dict[int, Part] = {}  # by id
         for entry in self.outstanding.values():
             if entry.original:
@@ -404,7 +410,28 @@ class ExchangeRun:
                 candidates.append(candidate)
         if self._has_deferred_rows and len(self.unreachable) <= _get_range_limit():
             self._scheduled_version = None
-        return self._divide_rows(candidates)
+        return instructions + self._divide_rows(candidates)
+
+    def _lend_unstarted_parts(self, ready: Set[str]) -> list[Send]:
+        """Give the parts without a task to other holders in arrays, if they have many ranges."""
+        skipped_ids = {id(entry.part) for entry in self.outstanding.values()} | self._rests.keys()
+        parts = [
+            cast(Part, part) for part in self.coverage.list_parts() if id(part) not in skipped_ids
+        ]
+        sizes = list(accumulate(map(len, parts), initial=0))
+        if self._exclusions or sizes[-1] <= work_budget.BLOCKS_PER_TICK:
+            return []
+        count = min(
+            bisect_left(sizes, _LENT_RANGES_PER_BLOCK * self._budget.block_count), len(parts)
+        )
+        if not self._budget.reserve_blocks(-(-sizes[count] // _LENT_RANGES_PER_BLOCK)):
+            return []
+        preferred = set(self._registry.list_plannable_workers())
+        lent = lend_parts(parts[:count], self._locations, ready, preferred)
+        self.coverage.replace_parts(parts[:count], lent.values())
+        if rest := lent.pop("", None):
+            self._rests[id(rest)] = rest
+        return [self._create_task(name, part) for name, part in lent.items()]
 
     def _divide_rows(self, candidates: list[Candidate]) -> list[Send]:
         """Speeds are ignored, so that each exchange gives the rows to those that decoded them."""

@@ -92,8 +92,16 @@ class RowCoverage:
 
     def divide_part(self, part: Sequence[RowRange], pieces: Iterable[Sequence[RowRange]]) -> None:
         """Replace `part`, if it is one, by `pieces`, which must tile it."""
-        if self._parts.pop(id(part), None) is not None:
-            self._parts |= {id(piece): piece for piece in pieces if piece}
+        if self.has_part(part):
+            self.replace_parts([part], pieces)
+
+    def replace_parts(
+        self, parts: Iterable[Sequence[RowRange]], pieces: Iterable[Sequence[RowRange]]
+    ) -> None:
+        """Replace some of `list_parts` by `pieces`, which must tile them."""
+        for part in parts:
+            del self._parts[id(part)]
+        self._parts |= {id(piece): piece for piece in pieces if piece}
 
     def dissolve_part(self, part: Sequence[RowRange]) -> None:
         """Let the rows of `part`, if it is one, be accepted in any pieces."""
