@@ -8,17 +8,21 @@ import argparse
 import math
 import sys
 import tempfile
+import time
 from collections import Counter
 from pathlib import Path
 
 import pyarrow as pa
 from deltalake import DeltaTable
+from deltalake.exceptions import DeltaError
 
 from fewround.columns.definitions import infer_definition
+from fewround.locations.objects import StorageError
 from fewround.model.design.column_types import convert_to_type
 from fewround.protocol.schema import decode_schema
+from fewround.protocol.shares import ListingQuery, ShareItem, unpack_sources
+from fewround.shared.scanner import SharedScanner
 from fewround.storage.reader import BlockReader
-from fewround.storage.scanner import Scanner
 
 
 def normalize_value(value):
@@ -42,16 +46,35 @@ def list_expected_values(array):
     return [x.decode() if isinstance(x, bytes) else x for x in array.to_pylist()]
 
 
-def compare_table(directory, scratch_directory):
+def load_share(scanner, uri):
+    """Give the worker all files of the table, as a leader would."""
+    listing = scanner.lister.list_location("table", ListingQuery(uri, ""))
+    share, items = scanner.get_share("table"), unpack_sources(listing.sources)
+    schemas = {listing.schema.compute_key(): listing.schema}
+    share.update_items(dict.fromkeys(items, ShareItem(is_listed=True)), schemas)
+    while share.is_loading:
+        time.sleep(0.01)
+
+
+def compare_table(directory, scratch_directory, is_shared):
     """Return the outcome and its description."""
     (scratch_directory / "table").symlink_to(directory.resolve())
-    scanner = Scanner(scratch_directory, scratch_directory / ".state")
+    uri = f"file://{directory.resolve()}"
+    scanner = SharedScanner(scratch_directory, scratch_directory / ".state", [uri])
+    try:
+        if is_shared:
+            load_share(scanner, uri)
+    except StorageError as error:
+        return "refused", error.message
     inventory = scanner.scan_dataset("table")
     if inventory.problems:
         return "refused", inventory.problems[0].message
-    files = [file for file in inventory.files if file.is_live and file.row_count]
+    files = [file for file in inventory.files if file.is_live is not False and file.row_count]
     schemas = [decode_schema(inventory.schemas[file.schema_index]) for file in files]
-    table = pa.table(DeltaTable(directory).scan())
+    try:
+        table = pa.table(DeltaTable(directory).scan())
+    except DeltaError as error:
+        return "unknown", f"deltalake cannot read it: {error}"
     names = sorted(set().union(*schemas).intersection(table.column_names))
     types = {x: infer_definition([s[x] for s in schemas if x in s]).type for x in names}
     reader, rows = BlockReader(scanner, 2**28), Counter()
@@ -73,10 +96,13 @@ def compare_table(directory, scratch_directory):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    outcomes = Counter()
-    for log_directory in sorted(parser.parse_args().directory.rglob("_delta_log")):
-        with tempfile.TemporaryDirectory() as scratch_directory:
-            outcome, description = compare_table(log_directory.parent, Path(scratch_directory))
+    parser.add_argument("--shared", action="store_true", help="read each as a file:// location")
+    arguments, outcomes = parser.parse_args(), Counter()
+    for log_directory in sorted(arguments.directory.rglob("_delta_log")):
+        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
+            outcome, description = compare_table(
+                log_directory.parent, Path(scratch), arguments.shared
+            )
         outcomes[outcome] += 1
         print(f"{outcome:8}{log_directory.parent.name}: {description}", flush=True)
     print(dict(outcomes))
