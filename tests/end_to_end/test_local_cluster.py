@@ -82,6 +82,7 @@ def test_every_worker_gets_as_many_threads_as_its_share_has_cores(tmp_path, monk
     )
     nodes = [LocalNode(tmp_path, "worker", name) for name in ("w0", "w1")]
     layout = Mock(worker_names=["w0", "w1"], coordinator_urls=["http://localhost:1"], data_root=".")
+    layout.allowed_locations = []
     launcher.launch_workers(Mock(layout=layout, root=tmp_path), nodes)
     assert thread_counts == [4, 4]
 

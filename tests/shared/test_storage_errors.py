@@ -1,11 +1,13 @@
 """A store's errors delay or refuse a request with their cause, and show no credential."""
 
+import math
 import subprocess
 
 import pytest
 
 from fewround import RefusalError
 from fewround.cluster.formats import format_toml
+from fewround.resources import count_usable_cores
 from tests.support.cluster import COMMAND, create_environment, wait_until
 from tests.support.object_store import ACCESS_KEY, StoreProxy, create_error_response
 from tests.support.shared_clusters import (
@@ -42,7 +44,8 @@ def start_worker(cluster, name, variables, **settings):
     """Replace the worker `name` with one that has further `variables` and `settings`."""
     cluster.kill(name)
     path = cluster.state_directory / f"{name}.toml"
-    defaults = {"allowed_locations": ["s3://lake"], "thread_count": 1}
+    thread_count = math.ceil(count_usable_cores() / len(cluster.worker_names))  # as the others
+    defaults = {"allowed_locations": ["s3://lake"], "thread_count": thread_count}
     path.write_bytes(format_toml(cluster.create_worker_settings(name, **defaults | settings)))
     command, environment = [*COMMAND, "worker", "--config", path], create_environment() | variables
     process = subprocess.Popen(command, env=environment, stderr=subprocess.DEVNULL)

@@ -167,6 +167,6 @@ def _parse_column_type(text: str) -> tuple[str, str]:
 
 def _parse_table_version(text: str) -> tuple[str, int | str]:
     table, _, version = text.rpartition("=")
-    if not version or version.startswith("-"):
+    if version in ("", "latest") or version.startswith("-"):  # the default is the latest
         raise ArgumentTypeError(f"{text!r} does not have the form [TABLE=]N, such as 12")
     return table, int(version) if version.isdecimal() else version

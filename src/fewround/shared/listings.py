@@ -1,5 +1,6 @@
 """Lists a shared location in whichever format it has."""
 
+import shutil
 import threading
 from collections import defaultdict
 from pathlib import Path
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
 
 _METADATA_SUFFIXES = (".metadata.json", ".metadata.json.gz")
 _VERSION_HINT_PATH = "metadata/version-hint.text"
+_LOG_COPY_NAME = "table"
 _PARENT_MARKERS = ("_delta_log", ".hoodie", "_spark_metadata", "metadata")
 
 
@@ -28,6 +30,7 @@ class Lister:
         self._locks = defaultdict[str, threading.Lock](threading.Lock)
         self._delta_readers: dict[str, tuple[str, DeltaTableReader]] = {}  # with the URI
         self._iceberg_readers: dict[str, IcebergTableReader] = {}
+        self._checked_digests: dict[str, str] = {}  # of the last plain files outside any table
 
     def list_location(self, dataset: str, query: ListingQuery) -> Listing:
         """Raise `StorageError` if the location cannot be read, or has an unsupported feature."""
@@ -41,12 +44,22 @@ class Lister:
                 hinted = ListingQuery(metadata_uri, "", query.version, query.committed)
                 return self._get_iceberg_reader(dataset).list_files(hinted)
             listing = list_plain_files(uri, self._storage.list_objects(uri))
-            self._check_parents(uri)
+            if self._checked_digests.get(dataset) != listing.digest:
+                self._check_parents(uri)
+                self._checked_digests[dataset] = listing.digest
             return listing
+
+    def remove_metadata(self, dataset: str) -> None:
+        """Delete the copy of a Delta log too, whose statistics have values of rows."""
+        self._iceberg_readers.pop(dataset, None)
+        self._delta_readers.pop(dataset, None)
+        shutil.rmtree(self._directory / dataset / _LOG_COPY_NAME, ignore_errors=True)
 
     def _get_delta_reader(self, dataset: str, uri: str) -> DeltaTableReader:
         if dataset not in self._delta_readers or self._delta_readers[dataset][0] != uri:
-            reader = DeltaTableReader(self._storage, uri, self._directory / dataset / "table")
+            reader = DeltaTableReader(
+                self._storage, uri, self._directory / dataset / _LOG_COPY_NAME
+            )
             self._delta_readers[dataset] = uri, reader
         return self._delta_readers[dataset][1]
 

@@ -47,6 +47,7 @@ class SharedScanner(Scanner):
         if share := self._shares.pop(dataset, None):
             self._released_shares[dataset] = share
             share.drop_items()
+            self.lister.remove_metadata(dataset)
 
     def list_shared_datasets(self) -> tuple[str, ...]:
         return tuple(self._shares)

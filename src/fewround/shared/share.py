@@ -76,6 +76,7 @@ class Share:
         self._progress_at = self._saved_at = time.monotonic()
         self._inventory, self._is_inventory_current = Inventory(), False
         self._is_saved = True
+        self._logged_causes: set[str] = set()  # since the last update that retries failures
         self._changed_keys: set[bytes] = set()  # since the last `take_changes`
         self._load_record()
 
@@ -109,6 +110,7 @@ class Share:
                 if entry.failure and not (entry.failure.cause == "invalid" and entry.source.etag):
                     self._set_file(key, None)
             if retries_failures:
+                self._logged_causes.clear()
                 self._retry_at, self._retry_seconds = 0.0, _MINIMUM_RETRY_SECONDS
             self._start_threads()
 
@@ -237,7 +239,8 @@ class Share:
             if self._entries.get(key) is entry and (
                 entry.item == item or (file and entry.item.block_id in ("", file.block_id))
             ):
-                if failure and failure != entry.failure:
+                if failure and failure.cause not in self._logged_causes:
+                    self._logged_causes.add(failure.cause)
                     logger.warning("source_not_loaded", cause=failure.cause, error=failure.message)
                 self._set_file(key, file, failure)
                 self._record_outcome(failure)
