@@ -119,6 +119,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Probes, suspects and hedges](probes.md) | Current |
 | [Busy clusters and slow machines](stragglers.md) | Current |
 | [Brief absences, restarts and failovers on a busy cluster](restarts.md) | Current |
+| [Equal jobs, the rank of a run, and results without a quorum](equal-jobs.md) | Current |
 | [Relay processes](relays.md) | Current |
 | [A standby that is ready to lead, and a lease that long work cannot lose](standby.md) | Current |
 | [The coordinator's time with 1,000 workers and 40,000 files](coordinator-speed.md) | Current |

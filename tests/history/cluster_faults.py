@@ -28,14 +28,14 @@ class ClusterFaultInjector(FaultInjector):
                 raise TimeoutError(f"{description} took over {RECOVERY_TIMEOUT} s")
             time.sleep(0.1)
 
-    def wait_for_progress(self, action, job_count=PROGRESS_JOB_COUNT):
+    def wait_for_progress(self, action, job_count=None):
         """The producer knows no zones, so its new blocks are spread meanwhile."""
 
         def has_progress():
             self.disks.spread_blocks(ZONE_COUNT)
-            return len(self.workload.complete_job_ids) >= first_count + job_count
+            return len(self.workload.complete_job_ids) >= stop_count
 
-        first_count = len(self.workload.complete_job_ids)
+        stop_count = len(self.workload.complete_job_ids) + (job_count or PROGRESS_JOB_COUNT)
         self.wait_until(has_progress, f"Jobs during {action}")
 
     def read_status(self):

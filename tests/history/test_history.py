@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.history import cluster_faults
 from tests.history.checker import find_violations, summarize_history
 from tests.history.history import History
 from tests.history.runs import MINIMUM_FIT_COUNT, run_local
@@ -36,15 +37,17 @@ def test_promises_hold_under_faults(
     assert not has_nightly_dataset or summary["nightly"]["checked_refits"] > 0
 
 
-def test_promises_hold_and_jobs_end_without_a_zone_and_beside_slow_nodes(tmp_path):
+def test_promises_hold_and_jobs_end_without_a_zone_and_beside_slow_nodes(tmp_path, monkeypatch):
+    monkeypatch.setattr(cluster_faults, "LEADER_KILL_COUNT", 1)  # other tests have a long series
+    monkeypatch.setattr(cluster_faults, "PROGRESS_JOB_COUNT", 6)
     events = run_local(
         tmp_path,
         5,
         0,
         3,
-        worker_count=6,
+        worker_count=3,
         base_row_count=50_000,
-        job_client_count=6,
+        job_client_count=2,
         has_zones=True,
     )
     history = History(events)

@@ -55,9 +55,8 @@ class EqualJobs:
             group.executions.remove(execution)
             if not (group.executions or group.outcome.done()):
                 del self._groups[key]
-            if not own.done():
-                own.cancel()
-                await asyncio.gather(own, return_exceptions=True)
+            own.cancel()
+            await asyncio.gather(own, return_exceptions=True)
         return execution.adopt_result(*group.outcome.result())
 
 

@@ -202,7 +202,7 @@ class Execution:
     async def _resume_program(self, reply: Aggregate | None) -> Exchange | Result:
         """Return the next step for which neither an earlier leader nor job has left a reply."""
         while True:
-            replies = None if reply is None else [reply]
+            replies = None if reply is None else [reply]  # the program gets a copy
             step = await asyncio.to_thread(resume_program, self._program, replies, self.snapshot)
             if not isinstance(step, Exchange) or (reply := self._find_reply(step)) is None:
                 return step
@@ -225,14 +225,14 @@ class Execution:
             return None
         # The next leader has no such cache, and its workers would round their sums otherwise.
         digest = self._compute_digest(exchange, encode_value(levels))
-        self._log.add_exchange(exchange, digest, encode_value(cached), None)
+        self._log.add_exchange(exchange, digest, cached, None)
         return cached
 
     async def _collect_reply(self, exchange: Exchange) -> Aggregate:
         self.records.append(record := await self._run_exchange(exchange))
-        reply, content = await asyncio.to_thread(_merge_replies, record.result)
+        reply = await asyncio.to_thread(_merge_replies, record.result)
         if not reply.errors:
-            self._log.add_exchange(exchange, record.result.token.digest, content, record)
+            self._log.add_exchange(exchange, record.result.token.digest, reply, record)
         if levels := get_cached_request(exchange):
             self._levels.add_reply(self.snapshot, levels, reply)
         return reply
@@ -284,9 +284,8 @@ class Execution:
         return ExchangeRecord(exchange, result, seconds, byte_count)
 
 
-def _merge_replies(result: ResumeProgram) -> tuple[Aggregate, bytes]:
-    """Return the sum of the contributions, and its encoding, before a program can change it."""
+def _merge_replies(result: ResumeProgram) -> Aggregate:
     reply = merge_aggregates([entry.aggregate for entry in result.contributions])
     for entry in result.contributions:
         entry.aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
-    return reply, encode_value(reply)
+    return reply

@@ -30,6 +30,7 @@ Result = TypeVar("Result")
 
 NO_SUMS = np.zeros(0)
 _SEQUENTIAL_ADDEND_LIMIT = 16
+_LABEL_BYTES = 128
 _NO_MAXIMUM = -sys.float_info.max  # messages have no infinities
 
 
@@ -74,6 +75,10 @@ class Aggregate(Struct, array_like=True):
     @property
     def shape(self) -> tuple[int, int]:
         return self.sums.size if self.sums.ndim == 1 else -1, len(self.maxima)
+
+    def estimate_bytes(self) -> int:
+        """Return about the memory of its sums and labels."""
+        return self.sums.nbytes + _LABEL_BYTES * sum(map(len, self.labels.values()))
 
     def is_finite(self) -> bool:
         return bool(np.isfinite(self.sums).all()) and all(map(math.isfinite, self.maxima))

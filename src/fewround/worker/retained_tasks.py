@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from fewround.protocol.messages import Contribution, Task, TaskFailure, TaskProgress, Token
 
 MAXIMUM_REPLY_BYTES = 2**25  # of all retained replies, with their tasks
-_OBJECT_BYTES = 128  # of a row range or a label
+_RANGE_BYTES = 128
 # It exceeds the magnitude of any leader's ranks, and a float still resolves one row beside it.
 _RANK_MARGIN = 2.0**46
 
@@ -161,5 +161,4 @@ def _is_equal(first: Task, second: Task) -> bool:
 
 
 def _estimate_bytes(task: Task, reply: Contribution) -> int:
-    object_count = len(task.ranges) + sum(map(len, reply.aggregate.labels.values()))
-    return len(task.request) + reply.aggregate.sums.nbytes + _OBJECT_BYTES * object_count
+    return len(task.request) + _RANGE_BYTES * len(task.ranges) + reply.aggregate.estimate_bytes()

@@ -19,7 +19,6 @@ from fewround.coordinator.resumption import entries, exchange_log
 from fewround.coordinator.resumption.exchange_log import ExchangeLog, LogBudget
 from fewround.coordinator.resumption.parts import PartsEncoder, restore_parts
 from fewround.protocol.aggregate import Aggregate
-from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.exchange import ROUND_NAME, Exchange, Request
 from fewround.protocol.messages import Token
@@ -62,7 +61,7 @@ def add_round(log, index, value_count=4, seconds=0.0):
     contributions = draw_contributions(random.Random(index), token, seconds)
     result = ResumeProgram("job", token, contributions, SNAPSHOT.row_count, {}, ["w0"])
     reply = Aggregate(np.random.default_rng(index).random(value_count))
-    log.add_exchange(ROUND, token.digest, encode_value(reply), ExchangeRecord(ROUND, result, 1, 2))
+    log.add_exchange(ROUND, token.digest, reply, ExchangeRecord(ROUND, result, 1, 2))
 
 
 def replay_rounds(log):

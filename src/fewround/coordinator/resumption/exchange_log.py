@@ -33,7 +33,7 @@ from fewround.coordinator.resumption.entries import (
 )
 from fewround.coordinator.resumption.parts import PartsEncoder, restore_parts
 from fewround.protocol.aggregate import Aggregate
-from fewround.protocol.codec import create_decoder
+from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange
 from fewround.store.interface import StoreError, StoreFormatError
@@ -65,7 +65,8 @@ class LogBudget:
 class _UnsavedExchange:
     exchange: Exchange
     token_digest: str
-    reply: bytes
+    reply: Aggregate
+    byte_count: int
     record: ExchangeRecord | None
 
 
@@ -159,14 +160,17 @@ class ExchangeLog:
             ]
 
     def add_exchange(
-        self, exchange: Exchange, token_digest: str, reply: bytes, record: ExchangeRecord | None
+        self, exchange: Exchange, token_digest: str, reply: Aggregate, record: ExchangeRecord | None
     ) -> None:
-        """Append the encoded `reply`, and start to save it if the unsaved work is worth that."""
+        """Append `reply`, which must not change, and save it if the unsaved work is worth that."""
+        reply.sums.flags.writeable, byte_count = False, reply.estimate_bytes()
         free_bytes = min(self._budget.free_bytes, MAXIMUM_JOB_BYTES - self._byte_count)
-        self._is_accepting &= len(reply) <= free_bytes
+        self._is_accepting &= byte_count <= free_bytes
         if self._is_accepting:
-            self._count_bytes(len(reply))
-            self._unsaved.append(_UnsavedExchange(exchange, token_digest, reply, record))
+            self._count_bytes(byte_count)
+            self._unsaved.append(
+                _UnsavedExchange(exchange, token_digest, reply, byte_count, record)
+            )
         if (self._writer is None or self._writer.done()) and self._is_worth_saving():
             self._writer = asyncio.create_task(self._save_while_worthwhile())
 
@@ -203,7 +207,7 @@ class ExchangeLog:
         records = [item.record for item in self._unsaved if item.record]
         if not records or self._job_id not in self._repository.jobs:
             return False
-        write_seconds = _WRITE_SECONDS_PER_BYTE * sum(len(item.reply) for item in self._unsaved)
+        write_seconds = _WRITE_SECONDS_PER_BYTE * sum(item.byte_count for item in self._unsaved)
         if not self._encoder.has_checkpoint:
             write_seconds += _CHECKPOINT_SECONDS_PER_BLOCK * self._snapshot.block_count
         work_seconds = sum(map(_measure_work, records))
@@ -213,7 +217,7 @@ class ExchangeLog:
     async def _write_batch(self, unsaved: Sequence[_UnsavedExchange]) -> bool:
         chunks = await asyncio.to_thread(lambda: list(split_batch(self._create_batch(unsaved))))
         if self._byte_count:  # otherwise it was closed meanwhile
-            self._count_bytes(sum(map(len, chunks)) - sum(len(item.reply) for item in unsaved))
+            self._count_bytes(sum(map(len, chunks)) - sum(item.byte_count for item in unsaved))
         for chunk in chunks:  # other writes can pass between them
             if not await self._repository.extend_exchange_log(
                 self._job_id, self._chunk_count, chunk
@@ -227,7 +231,7 @@ class ExchangeLog:
         for item in unsaved:
             record = self._describe_record(item.record, batch.assignments) if item.record else None
             digest = compute_exchange_digest(item.exchange, item.token_digest)
-            batch.exchanges.append(SavedExchange(digest, Raw(item.reply), record))
+            batch.exchanges.append(SavedExchange(digest, Raw(encode_value(item.reply)), record))
         return batch
 
     def _describe_record(self, record: ExchangeRecord, assignments: list[Entry]) -> SavedRecord:
