@@ -16,7 +16,7 @@ from fewround.protocol.exchange import Exchange
 
 _MAXIMUM_ENTRY_COUNT = 1024
 _MAXIMUM_REPLY_BYTES = 2**25
-_LABEL_BYTES = 64
+_KEY_BYTES = 64
 
 CachedRequest = LevelsRequest | MergedRowsRequest[Any]
 
@@ -65,4 +65,4 @@ class LevelsCache:
 
 
 def _count_bytes(reply: Aggregate) -> int:
-    return reply.sums.nbytes + _LABEL_BYTES * (1 + sum(map(len, reply.labels.values())))
+    return _KEY_BYTES + reply.estimate_bytes()

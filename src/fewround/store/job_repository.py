@@ -42,8 +42,9 @@ class JobRepository(RecordRepository):
         self._jobs: dict[str, JobStatus] = {}
         self._request_ids: dict[str, set[str]] = {}  # by job id, besides that of its status
         self._marked_job_ids: set[str] = set()  # given `_UNSAVED_REQUEST_ID` in this leadership
-        # By job id, the store's `log_eviction_count` when its exchange log was read or begun.
-        self._log_versions: dict[str, int] = {}
+        # By job id, the store's `log_eviction_count` when its log was last seen, and its length.
+        self._log_states: dict[str, tuple[int, int]] = {}
+        self._pending_chunks: dict[str, tuple[int, bytes]] = {}  # by job id, with their indices
         # Entries of assignment logs by key, so that a new job's full manifest needs no read.
         self._assignments = LruCache[str, bytes](_CACHED_ASSIGNMENT_BYTES, len)
 
@@ -106,21 +107,33 @@ class JobRepository(RecordRepository):
     async def load_exchange_log(self, job_id: str) -> list[bytes]:
         """Return the chunks of the job's log."""
         prefix = f"{EXCHANGE_LOG_PREFIX}{job_id}/"
-        self._log_versions[job_id] = self._store.log_eviction_count
-        return await self._store.read_blobs(prefix, prefix)
+        eviction_count = self._store.log_eviction_count
+        chunks = await self._store.read_blobs(prefix, prefix)
+        self._log_states[job_id] = eviction_count, len(chunks)
+        return chunks
+
+    async def extend_exchange_log(self, job_id: str, index: int, chunk: bytes) -> bool:
+        """Write the next chunk. Return False if the job is final, or its log was evicted.
+
+        Concurrent calls share a write, so that a leader with many jobs stops quickly.
+        """
+        self._pending_chunks[job_id] = index, await compress_blob(chunk, 1)
+        await self._write_pending_chunks()
+        return self._log_states.get(job_id) == (self._store.log_eviction_count, index + 1)
 
     @serialize_write
-    async def extend_exchange_log(self, job_id: str, index: int, chunk: bytes) -> bool:
-        """Write the next chunk. Return False if the job is final, or its log was evicted."""
-        if job_id not in self._jobs or self._is_final(job_id):
-            return False
-        if not index:
-            self._log_versions[job_id] = self._store.log_eviction_count
-        if self._log_versions.get(job_id) != self._store.log_eviction_count:
-            return False
-        key = format_sequence_key(EXCHANGE_LOG_PREFIX, job_id, index)
-        await self._store.write({}, {key: await compress_blob(chunk, 1)})
-        return True
+    async def _write_pending_chunks(self) -> None:
+        pending, self._pending_chunks = self._pending_chunks, {}
+        blobs, states, eviction_count = {}, {}, self._store.log_eviction_count
+        for job_id, (index, blob) in pending.items():
+            is_next = not index or self._log_states.get(job_id) == (eviction_count, index)
+            self._log_states.pop(job_id, None)
+            if is_next and job_id in self._jobs and not self._is_final(job_id):
+                blobs[format_sequence_key(EXCHANGE_LOG_PREFIX, job_id, index)] = blob
+                states[job_id] = eviction_count, index + 1
+        if blobs:
+            await self._store.write({}, blobs)
+            self._log_states |= states
 
     @serialize_write
     async def delete_exchange_log(self, job_id: str) -> None:
@@ -152,7 +165,7 @@ class JobRepository(RecordRepository):
         blobs |= {key: await compress_blob(entry) for key, entry in entries.items()}
         unused = (f"{prefix}{job_id}/" for prefix in (SUBMISSION_PREFIX, EXCHANGE_LOG_PREFIX))
         await self._save_status(status, blobs, *unused)
-        self._log_versions.pop(job_id, None)
+        self._log_states.pop(job_id, None)
         for key, entry in entries.items():
             self._assignments.put_value(key, entry)
 
