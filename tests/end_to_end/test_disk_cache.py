@@ -6,7 +6,7 @@ import shutil
 import pyarrow as pa
 import pytest
 
-from fewround.worker.segment_planner import MINIMUM_ROW_COUNT
+from fewround.worker.segment_builds import MINIMUM_ROW_COUNT
 from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, create_table, write_table
 from tests.support.cluster import run_cluster, wait_until
 

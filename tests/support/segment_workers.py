@@ -18,7 +18,7 @@ from fewround.protocol.hash_samples import HASH_LIMIT, HashSettings
 from fewround.protocol.messages import Task, Token, count_rows
 from fewround.storage import reader as reader_module
 from fewround.storage.reader import BlockReader
-from fewround.worker import runner, segment_planner, tasks
+from fewround.worker import runner, segment_builds, segment_planner, tasks
 from fewround.worker.child import spawn_replacement
 from fewround.worker.engine import EngineSettings
 from fewround.worker.hash_samples import HashSampleService
@@ -51,7 +51,7 @@ class SegmentWorker:
     def __init__(self, directory, monkeypatch, core_count=1, **settings):
         for module, name, value in (
             (tasks, "_MINIMUM_STEP_ROWS_PER_CORE", ROW_COUNT),
-            (segment_planner, "MINIMUM_ROW_COUNT", 1),
+            (segment_builds, "MINIMUM_ROW_COUNT", 1),
             (segment_planner, "ERASURE_DELAY_SECONDS", 0.0),
             (segment_planner, "_CHECK_INTERVAL_SECONDS", 0.0),
             (groups, "_MINIMUM_CORE_ROW_COUNT", 1),
@@ -120,7 +120,7 @@ class SegmentWorker:
         )
 
     def create_request(self, formula=FORMULA, **options):
-        columns = draw_month(0, 0) | {"late": np.arange(ROW_COUNT) % 3}
+        columns = draw_month(0, 0) | {"earned": np.arange(ROW_COUNT) / ROW_COUNT}
         design = bind_tables(formula, pa.table(columns), **options).design
         estimate = np.linspace(-0.5, 0.2, len(design.parameter_names))
         return SumsRequest(design, None, (Query(estimate),))

@@ -4,6 +4,7 @@ import asyncio
 import os
 import random
 import signal
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -11,7 +12,7 @@ import pytest
 from fewround.passes.newton.sums import SumsRequest
 from fewround.protocol.messages import ReleaseRequest, TaskFailure, count_rows
 from fewround.segments.builder import SegmentBuilder
-from fewround.worker.segments import groups
+from fewround.worker.segments import groups, usage
 from tests.support.segment_workers import FORMULA, ROW_COUNT, SegmentWorker, draw_month, get_path
 from tests.support.stores import run_in_event_loop
 
@@ -331,7 +332,7 @@ async def test_wide_table_packs_the_columns_of_recent_jobs(create_worker):
 
 
 @run_in_event_loop
-async def test_unused_column_that_prevents_merging_is_omitted(create_worker):
+async def test_column_that_prevents_merging_affects_only_its_jobs(create_worker, monkeypatch):
     worker, generator = create_worker(), np.random.default_rng(0)
     files = {
         get_path(0, month): draw_month(0, month) | {"earned": generator.random(ROW_COUNT)}
@@ -339,6 +340,19 @@ async def test_unused_column_that_prevents_merging_is_omitted(create_worker):
     }
     await worker.commit_rows(ranges := worker.write_files(files))
     assert await worker.run_job(ranges) == 0
+    assert count_merged_rows(worker) <= 1.01 * ROW_COUNT
+    request = worker.create_request(f"{FORMULA} + earned")
+    assert await worker.run_job(ranges, request) == count_rows(ranges)
+    ranges += worker.write_files(
+        {get_path(0, 6): draw_month(0, 6) | {"earned": np.ones(ROW_COUNT)}}
+    )
+    await worker.run_job(ranges)
+    assert await worker.run_job(ranges, request) == 0
+    assert await worker.run_job(ranges) == 0
+    assert worker.reply.saved_row_count > 0.9 * count_rows(ranges)
+    monkeypatch.setattr(usage, "_get_day", Mock(return_value=usage._get_day() + 3))
+    await worker.run_job(ranges)
+    assert [set(record.sources) for record in worker.records] == [set(ranges)]
     assert count_merged_rows(worker) <= 1.01 * ROW_COUNT
 
 

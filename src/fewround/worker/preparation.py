@@ -164,11 +164,13 @@ class Preparation:
         ):
             async with self._model_lock:  # the own rows of other waiting models precede replicas
                 is_replica = prepare == self._prepare_replicas
-                ranges = self._segments.list_replica_ranges(dataset) if is_replica else own
-                template = Task(_TOKEN, 0, _REGISTERED_RANK, dataset, (), Raw())
-                await self._segments.pack_rows_now(
-                    template, self._list_held_ranges(dataset, ranges), is_replica
+                ranges = (
+                    self._segments.get_dataset(dataset).list_replica_ranges()
+                    if is_replica
+                    else tuple(own)
                 )
+                template = Task(_TOKEN, 0, _REGISTERED_RANK, dataset, (), Raw())
+                await self._segments.pack_rows_now(dataset, ranges, template, is_replica=is_replica)
                 for request in requests:
                     await prepare(dataset, request, own, _REGISTERED_RANK)
 
@@ -208,7 +210,7 @@ class Preparation:
         is_fit: bool = False,
     ) -> None:
         """Most fits are never refitted, so their packed rows are left to a pass of the refit."""
-        held = self._list_held_ranges(dataset, own)
+        held = self._segments.get_dataset(dataset).list_held_ranges(own)
         if await self._prepare_entries(dataset, request, held, rank, omits_packed_rows=is_fit):
             await asyncio.to_thread(self._open_results(dataset, request).mark_prepared)
 
@@ -242,12 +244,9 @@ class Preparation:
                 return False
         return True
 
-    def _list_held_ranges(self, dataset: str, ranges: Sequence[RowRange]) -> tuple[RowRange, ...]:
-        return tuple(rows for rows in ranges if self._scanner.find_files(dataset, rows[0]))
-
     def _list_other_ranges(self, dataset: str, own_ranges: Sequence[RowRange]) -> list[RowRange]:
         block_ids = {file.block_id for file in self._scanner.list_current_files()}
-        block_ids -= self._segments.list_former_blocks(dataset)
+        block_ids -= self._segments.get_dataset(dataset).list_former_blocks()
         files = [file for key in block_ids for file in self._scanner.find_files(dataset, key)]
         files.sort(key=lambda file: file.path)
         ranges = split_ranges(dict.fromkeys((x.block_id, x.start, x.stop) for x in files))

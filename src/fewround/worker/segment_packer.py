@@ -125,7 +125,12 @@ class _GroupWriter:
         self._remaining_count = count_rows(ranges)
         with rows.guard_disk():
             records = [item for item in packer.cache.list_records() if item.dataset == rows.dataset]
-        self._records = [item for item in records if serves_hints(item, request.hints)]
+        self._records = [
+            item
+            for item in records
+            if serves_hints(item, request.hints)
+            if request.names is None or item.roles.keys() <= request.names
+        ]
         self._names = request.names
         if self._names is None and self._records:  # of an earlier step of this build
             self._names = request.hints.list_names().union(*(item.roles for item in self._records))
@@ -163,7 +168,7 @@ class _GroupWriter:
             return
         with self._handle_failure():
             rewriter = SparseRewriter(
-                cache, rows.dataset, self._request, rows.guard_disk, self._stack
+                cache, self._records, rows.dataset, self._request, rows.guard_disk, self._stack
             )
             for source, items in groupby(map(self._select_columns, batches), find_source):
                 if source is None:

@@ -19,7 +19,6 @@ from fewround.segments.sparse import SparseTableWriter
 from fewround.worker.segments.cache import NewSegment, SegmentCache
 from fewround.worker.segments.files import DiskGuard
 from fewround.worker.segments.records import SegmentRecord, SourceDigest
-from fewround.worker.segments.usage import serves_hints
 
 ColumnDigests = dict[str, bytes]  # of one batch, by name
 
@@ -69,6 +68,7 @@ class SparseRewriter:
     def __init__(
         self,
         cache: SegmentCache,
+        records: Iterable[SegmentRecord],
         dataset: str,
         request: PackRequest,
         guard: DiskGuard,
@@ -76,16 +76,9 @@ class SparseRewriter:
     ) -> None:
         self._cache, self._dataset, self._request = cache, dataset, request
         self._guard, self._stack = guard, stack
-        with guard():
-            records = sorted(cache.list_records(), key=lambda record: record.id)
-        records = [
-            item
-            for item in records
-            if item.dataset == dataset and serves_hints(item, request.hints)
-        ]
         # By digested columns, and then by the first batch's digest: the latest such source.
         self._sources: dict[tuple[str, ...], dict[bytes, tuple[SegmentRecord, int]]] = {}
-        for record in records:
+        for record in sorted(records, key=lambda record: record.id):
             sources = self._sources.setdefault(record.digested_names, {})
             for index, digest in enumerate(record.digests):
                 if digest:

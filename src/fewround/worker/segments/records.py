@@ -51,6 +51,10 @@ class SegmentRecord(Struct, frozen=True):
         return sum(buffer.byte_count for buffer in self.buffers)
 
     @property
+    def merged_share(self) -> float:
+        return self.merged_row_count / count_rows(self.sources)
+
+    @property
     def digested_names(self) -> tuple[str, ...]:
         return tuple(sorted(name for name, role in self.roles.items() if role not in SPARSE_ROLES))
 
@@ -75,7 +79,8 @@ def choose_segments(
 ) -> tuple[list[Choice], Ranges]:
     """Return disjoint choices among `ranges`, and the other rows.
 
-    Segments with more selected rows for each merged row are offered first, and then later ones.
+    Segments with more selected rows for each merged row are offered first, then those with fewer
+    columns, and then later ones.
     """
     block_ids = {rows[0] for rows in ranges}
     records = [item for item in records if any(rows[0] in block_ids for rows in item.sources)]
@@ -89,7 +94,10 @@ def choose_segments(
     def compute_gain(choice: Choice) -> float:
         return count_rows(choice.ranges) / max(choice.record.merged_row_count, 1)
 
-    records.sort(key=lambda record: (compute_gain(select_rows(record)), record.id), reverse=True)
+    records.sort(
+        key=lambda record: (compute_gain(select_rows(record)), -len(record.roles), record.id),
+        reverse=True,
+    )
     for choice in map(select_rows, records):
         if compute_gain(choice) >= _MINIMUM_ROWS_PER_MERGED_ROW and accept_choice(choice):
             choices.append(choice)

@@ -1,7 +1,7 @@
 """Which rows and columns of a dataset a worker's recent jobs have used. It outlives a restart."""
 
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Set
 
 from msgspec import Struct, field
 
@@ -10,6 +10,7 @@ from fewround.worker.segments.records import Ranges, SegmentRecord
 
 _DAY_SECONDS = 86400
 _RECENT_DAY_COUNT = 40  # so that a monthly model keeps its columns
+_COSTLY_DAY_COUNT = 2
 _RECENT_JOB_COUNT = 4
 
 
@@ -29,6 +30,8 @@ class DatasetUsage(Struct):
     owned_ids: set[str] = field(default_factory=set)
     committed_ids: set[str] = field(default_factory=set)  # packed by a commit since the last job
     columns: dict[str, ColumnUse] = field(default_factory=dict)
+    # They prevent merging, so only the jobs that use them get segments with them, for a short time.
+    costly_names: set[str] = field(default_factory=set)
     has_new_blocks: bool = False  # whether the latest job's rows were the first with some block
 
     @property
@@ -39,6 +42,13 @@ class DatasetUsage(Struct):
     def is_settled(self) -> bool:
         """Whether later jobs will probably have `own_ranges`, unlike an earlier snapshot's rows."""
         return self.has_new_blocks or all(item == self.own_ranges for item in self.job_ranges)
+
+    def list_assigned_ids(self) -> set[str]:
+        return self.owned_ids | self.committed_ids
+
+    def retain_blocks(self, block_ids: Set[str]) -> None:
+        self.owned_ids &= block_ids
+        self.committed_ids &= block_ids
 
     def record_job(self, ranges: Ranges) -> bool:
         """Return whether that changes the record."""
@@ -71,13 +81,15 @@ class DatasetUsage(Struct):
             setattr(use, role, day)
         return is_changed
 
-    def get_hints(self) -> SegmentHints:
-        first_day = _get_day() - _RECENT_DAY_COUNT
+    def get_hints(self, has_costly_columns: bool = False) -> SegmentHints:
+        def is_recent(name: str, day: int) -> bool:
+            if name in self.costly_names:
+                return has_costly_columns and _get_day() - day <= _COSTLY_DAY_COUNT
+            return _get_day() - day <= _RECENT_DAY_COUNT
 
         def list_names(role: str) -> frozenset[str]:
-            return frozenset(
-                name for name, use in self.columns.items() if getattr(use, role) >= first_day
-            )
+            items = self.columns.items()
+            return frozenset(name for name, use in items if is_recent(name, getattr(use, role)))
 
         factors, variables = list_names("factor"), list_names("variable")
         return SegmentHints(

@@ -1,0 +1,241 @@
+"""The steps that change one dataset's segments: builds, compactions and removals."""
+
+import time
+from collections.abc import Hashable, Iterable, Sequence
+from functools import partial
+from typing import Any
+
+import structlog
+from msgspec import Raw
+from msgspec.structs import replace
+
+from fewround.passes.pack_request import LoadRequest, PackRequest
+from fewround.protocol.codec import encode_value
+from fewround.protocol.exchange import Request
+from fewround.protocol.messages import RowRange, Task, TaskFailure, Token, count_rows
+from fewround.storage.scanner import Scanner
+from fewround.worker.engine import IDLE_RANK
+from fewround.worker.idle import IdleQueue
+from fewround.worker.segments.catalog import Division, SegmentCatalog
+from fewround.worker.segments.compaction import list_fragmented_ranges
+from fewround.worker.segments.groups import divide_among_cores, group_ranges
+from fewround.worker.segments.records import Choice, Ranges, SegmentRecord
+from fewround.worker.segments.usage import DatasetUsage, serves_hints
+
+MINIMUM_ROW_COUNT = 500_000  # a round over fewer takes less than 5 ms
+
+_TOKEN = Token(0, "segments", 0, "")
+_RETRY_SECONDS = 3600.0  # after a failed build
+_MAXIMUM_GROWTH = 2.5  # of the merged rows through new columns, beyond which those are costly
+
+logger = structlog.get_logger()
+
+
+class DatasetSegments:
+    """Each step is safe to cancel. A build is idle work, or has the rank of a `template`."""
+
+    def __init__(
+        self,
+        dataset: str,
+        usage: DatasetUsage,
+        queue: IdleQueue,
+        scanner: Scanner,
+        catalog: SegmentCatalog,
+    ) -> None:
+        self.usage = usage
+        self._dataset, self._queue, self._scanner, self._catalog = dataset, queue, scanner, catalog
+        self._find_files = partial(scanner.find_files, dataset)
+        self._retry_times: dict[tuple[RowRange, Hashable], float] = {}  # by range and purpose
+
+    def list_records(self) -> list[SegmentRecord]:
+        return [record for record in self._catalog.records if record.dataset == self._dataset]
+
+    def list_held_ranges(self, ranges: Iterable[RowRange]) -> Ranges:
+        return tuple(rows for rows in ranges if self._find_files(rows[0]))
+
+    def list_replica_ranges(self) -> Ranges:
+        """Return the rows of the local files that no job or commit has assigned to this worker."""
+        block_ids = {file.block_id for file in self._scanner.list_current_files()}
+        copies = map(self._find_files, sorted(block_ids - self.usage.list_assigned_ids()))
+        files = (items[0] for items in copies if items and not items[0].remote)
+        return tuple((file.block_id, file.start, file.stop) for file in files)
+
+    def list_former_blocks(self) -> set[str]:
+        """Return the blocks that have left this worker's own rows, if the dataset is packed."""
+        own_ids = {rows[0] for rows in self.usage.own_ranges}
+        return self.usage.owned_ids - own_ids if self.list_records() else set()
+
+    def create_request(self, has_costly_columns: bool = False, **options: Any) -> PackRequest:
+        """New segments have the columns of the others, and those that recent jobs have used."""
+        hints = self.usage.get_hints(has_costly_columns)
+        names = frozenset(name for record in self.list_records() for name in record.roles)
+        names = names.difference(self.usage.costly_names) | hints.list_names() if names else names
+        return PackRequest(hints, names or None, **options)
+
+    def divide_build(self, ranges: Ranges, request: PackRequest) -> Division:
+        parts, core_count = [ranges], self._catalog.core_count
+        if core_count > 1:
+            parts = divide_among_cores(ranges, self._find_files, core_count)
+        return Division(
+            [group_ranges(item, self._find_files, request.is_replica) for item in parts]
+        )
+
+    def list_missing_ranges(self, ranges: Ranges, request: PackRequest) -> Ranges:
+        """Return the rows that no segment serves, or none if they are too few for a build."""
+        missing = self._choose_segments(ranges, request)[1]
+        missing = self._omit_failed_ranges(missing, (request.hints, request.is_replica))
+        return missing if count_rows(missing) >= MINIMUM_ROW_COUNT else ()
+
+    async def load_segments(self) -> None:
+        """Verify and map the segments of the latest job's rows, and pack those without one."""
+        ranges = self.list_held_ranges(self.usage.own_ranges)
+        request = LoadRequest(self.usage.get_hints().list_names())
+        division = self._catalog.divide_ranges(ranges, request.names)._replace(other_ranges=())
+        if any(division.groups_by_core):
+            await self._queue.run_task(division.apply_to_task(self._create_task(request)))
+        await self.pack_missing_rows(ranges, self.create_request())
+
+    async def update_own_segments(self, is_concurrent: bool) -> None:
+        await self._refresh_catalog()
+        ranges = self.list_held_ranges(self.usage.own_ranges)
+        create_request = partial(self.create_request, is_concurrent=is_concurrent)
+        await self.pack_missing_rows(ranges, create_request())
+        if self.usage.is_settled:
+            await self.compact_rows(ranges, create_request())
+        if self.usage.costly_names:
+            await self.pack_missing_rows(ranges, create_request(has_costly_columns=True))
+        await self._remove_unneeded_segments()
+
+    async def pack_missing_rows(
+        self, ranges: Ranges, request: PackRequest, template: Task | None = None
+    ) -> None:
+        if missing := self.list_missing_ranges(ranges, request):
+            await self._pack_rows(missing, request, template)
+            missing = self._choose_segments(missing, request)[1]
+            self._record_failure(missing, (request.hints, request.is_replica))
+
+    async def compact_rows(self, ranges: Ranges, request: PackRequest) -> None:
+        """The second pass packs what the first has left of segments that had several series."""
+        for _ in range(2):
+            choices, _ = self._choose_segments(ranges, request)
+            fragmented = list_fragmented_ranges(choices, self._find_files, self._catalog.core_count)
+            if not (fragmented := self._omit_failed_ranges(fragmented, "compaction")):
+                return
+            known_ids = {record.id for record in self._catalog.records}
+            group_count = await self._pack_rows(fragmented, request)
+            choices, _ = self._choose_segments(fragmented, request)
+            if len(choices) > group_count or any(item.record.id in known_ids for item in choices):
+                self._record_failure(fragmented, "compaction")  # or each job would repeat it
+
+    async def erase_rows(self, record: SegmentRecord) -> None:
+        """Replace `record` by a segment without the rows of removed files."""
+        await self._refresh_catalog()
+        held = self.list_held_ranges(record.sources)
+        if record.id in {item.id for item in self.list_records()} and held != record.sources:
+            is_replica = self.usage.list_assigned_ids().isdisjoint(rows[0] for rows in held)
+            request = self.create_request(is_replica=is_replica, is_concurrent=True)
+            _, missing = self._catalog.choose_segments(held, lambda item: item.id > record.id)
+            if missing and not self._is_costly(record):
+                await self._pack_rows(missing, request)
+            await self.remove_segments([record.id])
+
+    async def remove_segments(self, segment_ids: Sequence[str]) -> None:
+        if segment_ids:
+            await self._queue.engine.remove_segments(segment_ids)
+            await self._refresh_catalog()
+
+    async def _pack_rows(
+        self, ranges: Ranges, request: PackRequest, template: Task | None = None
+    ) -> int:
+        """Return the number of groups."""
+        division, start_time = self.divide_build(ranges, request), time.monotonic()
+        task = division.apply_to_task(self._create_task(request, template))
+        former_records = self.list_records()
+        known_ids = {record.id for record in former_records}
+        for step in division.list_steps():
+            reply = await self._queue.run_task(replace(task, ranges=step), task.rank)
+            while isinstance(reply, TaskFailure) and reply.block_id in {rows[0] for rows in step}:
+                step = tuple(rows for rows in step if rows[0] != reply.block_id)  # it has changed
+                reply = await self._queue.run_task(replace(task, ranges=step), task.rank)
+            await self._refresh_catalog()
+            for record in self.list_records():
+                if record.id not in known_ids:
+                    self._detect_costly_columns(record, former_records)
+            await self._remove_unneeded_segments()
+        choices, missing = self._choose_segments(ranges, request)
+        new = [choice.record for choice in choices if choice.record.id not in known_ids]
+        logger.info(
+            "segments_built",
+            dataset=self._dataset,
+            is_replica=request.is_replica,
+            row_count=count_rows(ranges) - count_rows(missing),
+            omitted_row_count=count_rows(missing),
+            merged_row_count=sum(record.merged_row_count for record in new),
+            byte_count=sum(record.byte_count for record in new),
+            seconds=round(time.monotonic() - start_time, 2),
+        )
+        return sum(map(len, division.groups_by_core))
+
+    def _detect_costly_columns(self, new: SegmentRecord, former: Iterable[SegmentRecord]) -> None:
+        """Note the columns with which the same rows merge much less, so other jobs avoid them."""
+        sources = set(new.sources)
+        for record in former:
+            names = new.roles.keys() - record.roles.keys()
+            shared_count = count_rows(sources.intersection(record.sources))
+            if (
+                4 * shared_count >= max(count_rows(new.sources), count_rows(record.sources))
+                and new.merged_share > _MAXIMUM_GROWTH * record.merged_share
+            ):
+                self.usage.costly_names |= names
+
+    def _is_costly(self, record: SegmentRecord) -> bool:
+        return not self.usage.costly_names.isdisjoint(record.roles)
+
+    async def _remove_unneeded_segments(self) -> None:
+        """Keep those that recent jobs would choose, and those that mostly have other held rows."""
+        records, job_ranges = self.list_records(), set(self.usage.job_ranges)
+        recent_ids = {rows[0] for ranges in job_ranges for rows in ranges}
+        others = {rows for item in records for rows in item.sources if rows[0] not in recent_ids}
+        needed_ids = set[str]()
+        for request in map(self.create_request, {False, bool(self.usage.costly_names)}):
+            for ranges in job_ranges:
+                needed_ids.update(item.record.id for item in self._list_useful(ranges, request))
+            for choice in self._list_useful(sorted(others), request):
+                if 2 * count_rows(choice.ranges) >= count_rows(choice.record.sources):
+                    needed_ids.add(choice.record.id)
+        if not self.usage.get_hints(True).list_names() & self.usage.costly_names:
+            needed_ids -= {record.id for record in records if self._is_costly(record)}
+        await self.remove_segments([item.id for item in records if item.id not in needed_ids])
+
+    def _list_useful(self, ranges: Iterable[RowRange], request: PackRequest) -> list[Choice]:
+        """Return the segments that serve `request`, and any for the remaining held `ranges`."""
+        choices, others = self._choose_segments(self.list_held_ranges(ranges), request)
+        return choices + self._catalog.choose_segments(others)[0]
+
+    def _choose_segments(self, ranges: Ranges, request: PackRequest) -> tuple[list[Choice], Ranges]:
+        """A segment with costly columns counts only for a request that has them."""
+        allows_costly = not self.usage.costly_names.isdisjoint(request.hints.list_names())
+
+        def is_usable(record: SegmentRecord) -> bool:
+            return serves_hints(record, request.hints) and (
+                allows_costly or not self._is_costly(record)
+            )
+
+        return self._catalog.choose_segments(ranges, is_usable)
+
+    async def _refresh_catalog(self) -> None:
+        self._catalog.set_records(await self._queue.engine.list_segments())
+
+    def _create_task(self, request: Request[Any], template: Task | None = None) -> Task:
+        token, rank = (template.token, template.rank) if template else (_TOKEN, IDLE_RANK)
+        return Task(token, 0, rank, self._dataset, (), Raw(encode_value(request)))
+
+    def _record_failure(self, ranges: Ranges, purpose: Hashable) -> None:
+        now = time.monotonic()
+        self._retry_times = {key: value for key, value in self._retry_times.items() if value > now}
+        for rows in ranges:
+            self._retry_times[rows, purpose] = now + _RETRY_SECONDS
+
+    def _omit_failed_ranges(self, ranges: Ranges, purpose: Hashable) -> Ranges:
+        now = time.monotonic()
+        return tuple(rows for rows in ranges if self._retry_times.get((rows, purpose), 0.0) < now)
