@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.columns.construction import slice_column
-from fewround.columns.operations import get_entries, index_column, select_rows
+from fewround.columns.operations import RowIndices, get_entries, index_column, select_rows
 from fewround.columns.row_loops import find_true_indices, find_used_entries, gather_entries
 from fewround.protocol.rows import Column
 from fewround.segments.codes import join_columns, replace_rows
@@ -20,7 +20,7 @@ from fewround.segments.format import LANE_COUNT, Part, Segment
 
 Mask = NDArray[np.bool_]
 
-_PREFIX_LENGTH = 2**14
+_PREFIX_LENGTH = 2**17
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,19 +59,29 @@ def _list_part_values(
     part: Part, is_entry_selected: Mask, names: list[str]
 ) -> dict[str, ColumnValues]:
     """Return no column if `part` has no selected row."""
-    is_live = _mark_live_slots(part, is_entry_selected)
-    if not part.slot_count or not (is_live is None or is_live.any()):
+    is_node_live = part.histories.sum_by_node(is_entry_selected.astype(np.float64)) > 0
+    if not is_node_live.any():
         return {}
-    outer_codes, lane_codes = part.partition_codes, list(part.lane_codes.swapaxes(0, 1))
-    if is_live is not None:
+    outer_codes = part.partition_codes
+    lane_codes = part.lane_codes.view(f"u{LANE_COUNT}")[..., 0].T  # a word for each slice
+    is_live, dead_slots = None, _list_dead_slots(part, is_node_live)
+    if len(dead_slots):
+        is_live = part.histories.codes[0] != 0
+        is_live[dead_slots] = False
         words = is_live.view(f"u{LANE_COUNT}")  # one for each step
-        outer_codes = outer_codes[np.bitwise_or.reduceat(words, part.step_starts[:-1]) != 0]
-        is_lane_live = np.bitwise_or.reduceat(words, find_first_steps(part)).view(np.bool_)
-        lane_codes = [codes[is_lane_live.reshape(-1, LANE_COUNT)] for codes in lane_codes]
+        lanes = np.bitwise_or.reduceat(words, find_first_steps(part))
+        if not lanes.any():
+            return {}
+        outer_codes = outer_codes[np.bitwise_or.reduceat(lanes, part.slice_starts[:-1]) != 0]
+        index, lane = divmod(int(lanes.view(np.bool_).argmax()), LANE_COUNT)
+        fills = part.lane_codes[index, :, lane].repeat(LANE_COUNT).view(lanes.dtype)
+        mask = lanes * 255  # each other lane gets the codes of that live one
+        lane_codes = (lane_codes & mask) | (fills[:, np.newaxis] & ~mask)
     groups: list[tuple[dict[str, Column], NDArray[Any]]] = [(part.outer_group, outer_codes)]
     for group, codes in zip(part.inner_groups, lane_codes, strict=False):
         code_count = len(next(iter(group.values())).values)
-        groups.append((group, _list_used_codes(codes, code_count)))
+        is_used = find_used_entries(np.ascontiguousarray(codes).view(np.uint8), code_count)
+        groups.append((group, find_true_indices(is_used)))
     values = {
         name: ColumnValues(_list_distinct(index_column(select_rows(column, codes))), True)
         for group, codes in groups
@@ -79,42 +89,36 @@ def _list_part_values(
     }
     for name in names:
         if name not in values:
-            values[name] = _list_slot_values(part.columns[name], is_live)
+            values[name] = _list_slot_values(part.columns[name], is_live, dead_slots)
     return values
 
 
-def _list_used_codes(codes: NDArray[np.uint8], code_count: int) -> NDArray[np.uint32]:
-    """The first rows of `codes` usually have all, which saves a copy of the others."""
-    is_used = find_used_entries(codes[:_PREFIX_LENGTH].ravel(), code_count)
-    return find_true_indices(
-        is_used if is_used.all() else find_used_entries(codes.ravel(), code_count)
-    )
-
-
-def _mark_live_slots(part: Part, is_entry_selected: Mask) -> Mask | None:
-    """Return which slots have a selected row, or None if only the padding has none."""
-    is_node_live = part.histories.sum_by_node(is_entry_selected.astype(np.float64)) > 0
-    if is_node_live[1:].all():
-        return None
-    is_live = gather_entries(is_node_live, part.histories.codes[0])
+def _list_dead_slots(part: Part, is_node_live: Mask) -> RowIndices:
+    """Return the slots that have rows, but no selected one."""
+    is_node_dead = ~is_node_live
+    is_node_dead[0] = False
+    if not is_node_dead.any():
+        return np.zeros(0, np.uint32)
+    slots = find_true_indices(gather_entries(is_node_dead, part.histories.codes[0]))
     for codes in part.histories.codes[1:]:
-        is_live |= gather_entries(is_node_live, codes)
-    return is_live
+        slots = slots[~is_node_live[gather_entries(codes, slots)]]
+    return slots
 
 
-def _list_slot_values(column: Column, is_live: Mask | None) -> ColumnValues:
+def _list_slot_values(column: Column, is_live: Mask | None, dead_slots: RowIndices) -> ColumnValues:
+    """`is_live` is None if there are no `dead_slots`."""
     if column.dictionary is not None:
         if is_live is None:
             return ColumnValues(_list_distinct(column), True)
         # The first rows usually have every value, which saves a copy of the others.
-        prefix = slice_column(column, 0, min(_PREFIX_LENGTH * LANE_COUNT, len(column.values)))
+        prefix = slice_column(column, 0, min(_PREFIX_LENGTH, len(column.values)))
         found = _list_distinct(_select_live_rows(prefix, is_live[: len(prefix.values)]))
         if len(found.values) < len(column.dictionary) + (column.nulls is not None):
             found = _list_distinct(_select_live_rows(column, is_live))
         return ColumnValues(found, True)
     if column.nulls is None and column.bounds:
         extremes = np.array(column.bounds, column.values.dtype)
-        if is_live is None or all(is_live[column.values == value].any() for value in extremes):
+        if not np.isin(gather_entries(column.values, dead_slots), extremes).any():
             return ColumnValues(replace_rows(column, extremes), False)
     column = _select_live_rows(column, is_live)
     values = column.values if column.nulls is None else column.values[~column.nulls]
