@@ -89,12 +89,14 @@ The straight line is better by 6.0 under the documented penalty, so the search i
 
 ## Open
 
-The same tester found two refusals of `te` with one outlier. Both name `clip()`, and each has an `xfail` test.
+The same tester found two refusals of `te` with one outlier. Both name `clip()`. The first is fixed, and the second has an
+`xfail` test.
 
-- `te(z, x)` with one x at 1,000 among values from 0 to 1 is refused as collinear, at a condition number of 1.6e13. Its
-  margins are centred over the knots, one of which is the outlier, so the unpenalized straight column is nearly constant
-  on the other rows. `ti`, whose margins are centred over the rows, fits. Centring those of `te` in that way would make
-  its penalty non-diagonal, so a fix needs a change of the working parameters.
+- `te(z, x)` with one x at 1,000 among values from 0 to 1 was refused as collinear, at a condition number of 1.6e13. Its
+  margins are centred over the knots, one of which is the outlier, so the straight column is nearly constant on the other
+  rows. Centring every column over the rows would make the penalty non-diagonal. But the refusal named only the
+  unpenalized columns, whose span no shift changes, so these alone are now zero at the median knot. An outlier at 10⁵
+  is still refused.
 - With a mileage of 99,999,999 in a row without claims, 1 of 6 seeds has no certificate after 200 rounds. The log
   strength of mileage is stationary at −1.1 until the outlier's predictor has nearly converged. It then falls to −32.6,
   with 20.7 degrees of freedom instead of 6.8, where the bound on a step's change of a predictor stays near 10⁶. The

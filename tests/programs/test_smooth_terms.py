@@ -220,7 +220,6 @@ def test_surface_of_a_number_with_a_distant_outlier_needs_a_cap(outlier):
     assert fewround.fit(rows, "claims ~ te(age, clip(value, 0, 5))").verify() == []
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="te() has uncentred margins")
 def test_surface_of_a_number_with_one_outlier_fits():
     generator = np.random.default_rng(1)
     value, age = generator.uniform(size=(2, 4000))

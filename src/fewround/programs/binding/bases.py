@@ -79,13 +79,29 @@ def create_smooth_basis(
     margins = [design.splines[margin.name] for margin in component.list_margins()]
     columns, summaries, smoothings = [], {}, []
     for numbers, factors, roughness in list_products(margins, smooth.has_main_effects):
-        name, product = f"{component.name}[{','.join(map(str, numbers))}]", create_product(factors)
         ranges = [(statistics.numbers[x].minimum, statistics.numbers[x].maximum) for x in factors]
+        if smooth.has_main_effects and len(margins) > 1 and not any(roughness):
+            lines = [margin for margin, number in zip(margins, numbers, strict=True) if number]
+            factors, shifts = map(list, zip(*map(_center_line, lines), strict=True))
+            ranges = [(low - x, high - x) for (low, high), x in zip(ranges, shifts, strict=True)]
+        name, product = f"{component.name}[{','.join(map(str, numbers))}]", create_product(factors)
         corners = list(map(math.prod, itertools.product(*ranges)))
         columns.append(Input(name, product))
         summaries[product] = NumberSummary(min(corners), max(corners), mean=0.0, deviation=1.0)
         smoothings.append(Smoothing(roughness, smooth.strengths))
     return Basis(columns, False, summaries, smoothings)
+
+
+def _center_line(margin: Spline) -> tuple[Expression, float]:
+    """Return the straight column of `margin` less its value at the median knot, and that value.
+
+    The column is centred over the knots, so an outlier makes it nearly constant on all other rows.
+    The unpenalized columns of a surface span the same functions after the shift.
+    """
+    line = margin.columns[0]
+    shift, pieces = float(evaluate_spline(line, np.median(margin.knots))), get_pieces(line)
+    pieces[:, 1] -= shift
+    return create_spline_expression(line.arguments[0], pieces), shift
 
 
 def _narrow_ranges(design: Design, bases: Sequence[Basis]) -> Steps[None]:
