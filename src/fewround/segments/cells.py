@@ -9,7 +9,12 @@ from numpy.typing import NDArray
 
 from fewround.columns.row_loops import prefetch_entry
 from fewround.jit import define_kernel
-from fewround.segments.format import INNER_CODE_COUNT, LANE_COUNT, MAXIMUM_HEIGHT, OUTER_CODE_COUNT
+from fewround.segments.format import (
+    INNER_CODE_COUNT,
+    LANE_COUNT,
+    MAXIMUM_HEIGHT,
+    MAXIMUM_PARTITION_COUNT,
+)
 from fewround.segments.records import RecordLayout, Words
 from fewround.segments.staging import Staging
 
@@ -39,7 +44,7 @@ class Slices(NamedTuple):
 
 def choose_groups(code_counts: Mapping[str, int], record_count: int) -> list[Group]:
     """Return the outer and the inner groups, with as many of the first columns as fit."""
-    limit = min(max(record_count // _MINIMUM_PARTITION_SIZE, 1), OUTER_CODE_COUNT)
+    limit = min(max(record_count // _MINIMUM_PARTITION_SIZE, 1), MAXIMUM_PARTITION_COUNT)
     accepted: Group = {}
     for name, count in code_counts.items():
         if math.prod(_divide_columns(accepted | {name: count})[0].values()) <= limit:
