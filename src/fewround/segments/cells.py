@@ -13,7 +13,7 @@ from fewround.segments.format import (
     INNER_CODE_COUNT,
     LANE_COUNT,
     MAXIMUM_HEIGHT,
-    MAXIMUM_PARTITION_COUNT,
+    OUTER_CODE_COUNT,
 )
 from fewround.segments.records import RecordLayout, Words
 from fewround.segments.staging import Staging
@@ -44,7 +44,7 @@ class Slices(NamedTuple):
 
 def choose_groups(code_counts: Mapping[str, int], record_count: int) -> list[Group]:
     """Return the outer and the inner groups, with as many of the first columns as fit."""
-    limit = min(max(record_count // _MINIMUM_PARTITION_SIZE, 1), MAXIMUM_PARTITION_COUNT)
+    limit = min(max(record_count // _MINIMUM_PARTITION_SIZE, 1), OUTER_CODE_COUNT)
     accepted: Group = {}
     for name, count in code_counts.items():
         if math.prod(_divide_columns(accepted | {name: count})[0].values()) <= limit:

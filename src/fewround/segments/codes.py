@@ -53,7 +53,7 @@ def check_types(
 
 
 def is_packable(column: Column) -> bool:
-    return column.kind != "unsupported" and not column.is_digest
+    return column.kind != "unsupported" and not column.is_digest and column.exact_texts is None
 
 
 def _describe_type(column: Column) -> tuple[object, ...]:

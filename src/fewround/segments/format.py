@@ -28,7 +28,7 @@ MAXIMUM_HEIGHT = 32
 MAXIMUM_INNER_GROUP_COUNT = 3
 MAXIMUM_NODE_DEPTH = 1024  # the entries of one node
 INNER_CODE_COUNT = 2**8
-MAXIMUM_PARTITION_COUNT = 6750  # of a part; each adds a term to the bound on its sums' rounding
+OUTER_CODE_COUNT = 2**16
 
 # Outside the sparse table, a "sparse" column is zero and a "sparse_null" column is null.
 Role = Literal["key", "entry", "sparse", "sparse_null"]

@@ -126,6 +126,7 @@ class RecordFlow:
             return
         tile, stop = create_tile(len(self.tile)), staging.record_count
         for start in range(stop - count, stop, TILE_ROW_COUNT):
+            self._check_interrupt()
             size = min(stop - start, TILE_ROW_COUNT)
             staging.read_records(start, start + size, tile)
             table.append_rows(tile, size, stop - start + logged_count)

@@ -104,7 +104,7 @@ def choose_roles(
                 plan.roles[name] = "entry"
             elif name in hinted:
                 plan.roles[name] = "key"
-        elif is_constant and name not in hinted:
+        elif is_constant and name not in hinted and not sample.column.is_partition:
             plan.roles[name] = "entry"
             plan.measure_names.add(name)
         else:
