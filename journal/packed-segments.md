@@ -113,6 +113,23 @@ packing. That is 3.5 ns at 37 GB/s. I estimate 130 instructions and 0.4 mispredi
 quiet core. The builder's best runs took 29 ns, of which the merge had 9 and the prediction 5. Decoding and hashing the
 same rows takes longer than building, so I stopped there.
 
+## Layouts that gained too little
+
+Rounds over 50 million rows with the same kernel, in ns per slot: medians of at least 13 alternating runs.
+
+| Change | Monthly | Independent | Verdict |
+|---|---|---|---|
+| None | 7.9 | 4.5 | |
+| Three inner groups of about 40 codes instead of two of 256 | 8.7 | 5.1 | The tables are smaller, but a cell updates six instead of three |
+| Cells in the order of their codes | 7.9 | 5.1 | Neighbouring lanes wait for each other's updates |
+| … and dealt to the lanes in eight runs | 7.8 | 4.8 | No gain |
+| An unused factor of two levels left out of the cells | | 4.2 | Kept in: a model that uses it would lose far more |
+| One node for each history | 7.2 | | See the format above |
+
+A second history for the passes that read no period and omit no file, with one node for each multiset of exposures, made
+a monthly round 7% to 10% faster in three runs. It cost 9% more bytes, and `synth` is its best case, with 680 nodes. It is
+in `experiments/measure_histories.patch`.
+
 ## What was not built
 
 - An exposure with over 4,096 distinct values is a key. If whole months also differ in length, such rows do not merge.

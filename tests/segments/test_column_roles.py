@@ -1,10 +1,14 @@
 """The roles that columns get, and the rows that need another segment."""
 
+import itertools
+from dataclasses import replace
+
 import numpy as np
 import pyarrow as pa
 import pytest
 
 from fewround.segments.format import SegmentHints, SegmentMismatchError
+from fewround.storage.partitions import create_partition_column
 from fewround.synthetic.generator import generate_table
 from tests.support.segments import MemoryBuilder, build_segment, check_subsets, create_batches
 
@@ -47,6 +51,19 @@ def test_a_rare_flag_is_a_key_and_a_capped_discount_is_no_exposure():
     }
     roles = build_segment(create_batches(create_table(0, **columns), "block")).roles
     assert [roles[name] for name in columns] == ["key", "sparse", "key", "entry"]
+
+
+def test_a_partition_that_is_no_period_joins_the_cells():
+    batches = []
+    for index, (state, month) in enumerate(itertools.product(["CA", "NY"], ["2023-01", "2023-02"])):
+        (batch,) = create_batches(create_table(index // 2), str(index))
+        texts = {"state": state, "month": month}
+        columns = {name: create_partition_column(text, ROW_COUNT) for name, text in texts.items()}
+        batches.append(replace(batch, columns=batch.columns | columns))
+    segment = build_segment(batches)
+    assert (segment.roles["state"], segment.roles["month"]) == ("key", "entry")
+    assert "state" not in segment.parts[0].columns
+    assert segment.merged_row_count < 2.02 * ROW_COUNT
 
 
 @pytest.mark.parametrize("first_row_count", [100, ROW_COUNT])
