@@ -170,7 +170,9 @@ def test_damaged_smooth_is_refused(damage):
 @pytest.mark.parametrize(
     ("terms", "problem", "remedy"),
     [
-        ("s(age, value)", "for two, use te(x, z)", "te(age, value)"),
+        ("s(age, value, hour)", "use te()", "te(age, value, hour, k=3)"),
+        ("s(age, value, bs='cc')", "one basis and one strength", "s(age, value, k=16)"),
+        ("s(age, value, k=5)", "from 9 to 1936", "s(age, value, k=9, strength=2)"),
         ("s(age, 5)", "as in s(x, k=10)", "s(age, k=5)"),
         ("s(age, bs='tp')", "bs must be 'cr' (cubic) or 'cc'", "s(age, bs='cr')"),
         ("s(district, bs='re')", "C(x, credibility=auto)", "C(district, credibility=auto)"),

@@ -24,6 +24,7 @@ SMOOTH_FUNCTIONS = ("s", "te", "ti")
 MAXIMUM_MARGIN_COUNT = 4
 
 _PARAMETERS = ("k", "bs", "lower_bound", "upper_bound", "strength")
+_SURFACE_SIZE = 49  # the default k of s(x, z)
 _MINIMUM_KNOT_COUNTS = {"cr": 3, "cc": 4}
 _REMEDIES = {  # for the parameters of mgcv that have another form here
     "sp": "write strength=, whose unit is that of the result's `penalty.smooths`",
@@ -45,6 +46,7 @@ class Margin:
 class Smooth:
     margins: tuple[Margin, ...]
     strengths: tuple[float, ...] | None  # of each margin; None estimates them
+    is_isotropic: bool = False  # a surface with one strength, whose margins have the same unit
 
     @property
     def has_main_effects(self) -> bool:
@@ -60,8 +62,12 @@ def parse_smooth(call: ast.Call) -> Smooth:
         raise UnsupportedSyntaxError(f"{function}() has no parameter {unknown[0]}; {remedy}")
     if len(keywords) < len(call.keywords):
         raise UnsupportedSyntaxError("a parameter is repeated")
-    if function == "s" and count != 1:
-        raise UnsupportedSyntaxError("expected one number, as in s(x, k=10); for two, use te(x, z)")
+    if function == "s" and count not in (1, 2):
+        raise UnsupportedSyntaxError("expected s(x) or s(x, z); for more numbers, use te()")
+    if function == "s" and isinstance(call.args[-1], ast.Constant) and count == 2:
+        raise UnsupportedSyntaxError("name the number of knots, as in s(x, k=10)")
+    if is_isotropic := function == "s" and count == 2:
+        function, keywords = "te", _convert_surface_options(keywords)
     if not 1 <= count <= MAXIMUM_MARGIN_COUNT:
         raise UnsupportedSyntaxError(f"{function}() takes 1 to {MAXIMUM_MARGIN_COUNT} numbers")
 
@@ -90,7 +96,18 @@ def parse_smooth(call: ast.Call) -> Smooth:
     strengths = tuple(filter(None, read_values("strength", _read_strength)))
     if len(strengths) not in (0, count):
         raise UnsupportedSyntaxError("give a strength for every number of the term, or for none")
-    return Smooth(margins, strengths or None)
+    return Smooth(margins, strengths[: 1 if is_isotropic else count] or None, is_isotropic)
+
+
+def _convert_surface_options(keywords: dict[str, ast.expr]) -> dict[str, ast.expr]:
+    """Return those of `s(x, z)` as `te` takes them. As in mgcv, its k is that of both numbers."""
+    if "bs" in keywords or isinstance(keywords.get("strength"), ast.List | ast.Tuple):
+        raise UnsupportedSyntaxError("s(x, z) has one basis and one strength; use te(x, z)")
+    size = read_number(keywords["k"]) if "k" in keywords else _SURFACE_SIZE
+    limit = math.isqrt(MAXIMUM_PARAMETER_COUNT) ** 2
+    if type(size) is not int or not 9 <= size <= limit:
+        raise UnsupportedSyntaxError(f"k must be an integer from 9 to {limit}")
+    return keywords | {"k": ast.Constant(math.isqrt(size - 1) + 1)}
 
 
 def _create_options(

@@ -27,6 +27,7 @@ from fewround.programs.binding.column_statistics import (
 )
 from fewround.programs.binding.quantiles import QuantileQuery, find_quantiles
 from fewround.programs.binding.smooth_bases import (
+    combine_roughness,
     diagonalize_roughness,
     list_products,
     wrap_argument,
@@ -88,6 +89,8 @@ def create_smooth_basis(
         corners = list(map(math.prod, itertools.product(*ranges)))
         columns.append(Input(name, product))
         summaries[product] = NumberSummary(min(corners), max(corners), mean=0.0, deviation=1.0)
+        if smooth.is_isotropic:
+            roughness = (combine_roughness(margins, numbers, roughness),)
         smoothings.append(Smoothing(roughness, smooth.strengths))
     return Basis(columns, False, summaries, smoothings)
 

@@ -15,6 +15,7 @@ from fewround.expressions.nodes import Expression, create_constant
 from fewround.model.design.design import Spline
 from fewround.protocol.aggregate import FloatArray
 
+_LINE_SQUARED_SLOPE = 12.0  # of a straight line with a mean square of 1 on a range of 1
 _GAUSS_POINTS = np.array([[0.5 - 0.5 / math.sqrt(3)], [0.5 + 0.5 / math.sqrt(3)]])
 
 
@@ -61,3 +62,20 @@ def list_products(
             [margin.columns[number - 1] for margin, number in pairs if number],
             tuple((0.0, *(margin.roughness or ()))[number] for margin, number in pairs),
         )
+
+
+def combine_roughness(
+    margins: Sequence[Spline], numbers: Sequence[int], roughness: Sequence[float]
+) -> float:
+    """Return the thin plate roughness of a column of `list_products`, over an area taken as 1.
+
+    That is the integral of f_xx² + 2 f_xz² + f_zz², with both numbers in one unit. The squared
+    slope of a margin's curve is taken as the root of its roughness, as it is for a sine.
+    """
+    first, second = (margin.knots[-1] - margin.knots[0] for margin in margins)
+    slopes = [
+        math.sqrt(value) or _LINE_SQUARED_SLOPE * bool(number)
+        for number, value in zip(numbers, roughness, strict=True)
+    ]
+    ratio = (second / first) ** 2
+    return roughness[0] * ratio + 2 * math.prod(slopes) + roughness[1] / ratio

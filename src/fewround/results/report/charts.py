@@ -91,6 +91,18 @@ class LevelChart:
     has_bars: bool = False  # from `baseline` to each value, instead of points
 
 
+@dataclass(frozen=True)
+class MapChart:
+    """A grid of shades, from -1 for the lowest values to 1 for the highest."""
+
+    x_scale: Scale
+    y_scale: Scale
+    cell_count: int  # along each axis
+    cells: Sequence[tuple[int, int, float, str]]  # column, row from the bottom, shade and value
+    legend: Sequence[tuple[float, str]]
+    aspect_ratio: float
+
+
 def create_scale(title: str, values: Iterable[float], is_logarithmic: bool = False) -> Scale:
     transformed = [_transform_value(value, is_logarithmic) for value in values]
     low, high = min(transformed, default=0.0), max(transformed, default=0.0)

@@ -23,6 +23,7 @@ from fewround.results.report.charts import (
 )
 from fewround.results.report.layout import Card, Section, Table
 from fewround.results.report.level_section import describe_levels, describe_spread
+from fewround.results.report.maps import describe_maps
 
 MAXIMUM_SERIES_COUNT = 4  # per chart; the stylesheet has as many colours
 MAXIMUM_CHART_COUNT = 4  # per interaction
@@ -56,7 +57,12 @@ def describe_relativities(fit: FitResult, model: FittedModel) -> list[Section]:
     for names in tables:
         cards += _describe_interaction(model, [model.axes[x] for x in names]) if names[1:] else []
     unit_tables = list_rating_tables(fit)
-    cards = [_describe_base(model, unit_tables), *cards, *_describe_unit_tables(model, unit_tables)]
+    cards = [
+        _describe_base(model, unit_tables),
+        *describe_maps(model, get_effect_name(model)),
+        *cards,
+        *_describe_unit_tables(model, unit_tables),
+    ]
     note = _RULES.get(str(fit.model.link), _ADDITIVE_RULE)
     if any(len(names) > 1 for names in tables):
         note += " An interaction's chart includes the charts of its inputs: count those only once."

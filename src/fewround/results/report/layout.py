@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from fewround.results.report.charts import LevelChart, LineChart, format_number
+from fewround.results.report.charts import LevelChart, LineChart, MapChart, format_number
 from fewround.results.summary_tables import Column, Columns
 
 MAXIMUM_LABEL_WIDTH = 160  # in pixels; a longer label wraps
@@ -48,6 +48,7 @@ class Card:
     fields: dict[str, str] = field(default_factory=dict)
     note: str = ""
     is_wide: bool = False
+    map_chart: MapChart | None = None
     ranges: Sequence[tuple[str, Table]] = ()  # the collapsed parts of a long table, with titles
 
     @property
