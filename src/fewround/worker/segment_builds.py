@@ -123,7 +123,8 @@ class DatasetSegments:
                 return
             known_ids = {record.id for record in self._catalog.records}
             group_count = await self._pack_rows(fragmented, request)
-            choices, _ = self._choose_segments(fragmented, request)
+            choices, members = self._choose_segments(ranges, request)[0], set(fragmented)
+            choices = [item for item in choices if not members.isdisjoint(item.ranges)]
             if len(choices) > group_count or any(item.record.id in known_ids for item in choices):
                 self._record_failure(fragmented, "compaction")  # or each job would repeat it
 
