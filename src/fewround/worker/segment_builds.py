@@ -10,6 +10,7 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from fewround.passes.pack_request import LoadRequest, PackRequest
+from fewround.passes.segment_selection import RemainingRows
 from fewround.protocol.codec import encode_value
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import RowRange, Task, TaskFailure, Token, count_rows
@@ -111,7 +112,7 @@ class DatasetSegments:
     ) -> None:
         if missing := self.list_missing_ranges(ranges, request):
             await self._pack_rows(missing, request, template)
-            missing = self._choose_segments(missing, request)[1]
+            missing = self._choose_segments(ranges, request)[1]
             self._record_failure(missing, (request.hints, request.is_replica))
 
     async def compact_rows(self, ranges: Ranges, request: PackRequest) -> None:
@@ -163,8 +164,10 @@ class DatasetSegments:
                 if record.id not in known_ids:
                     self._detect_costly_columns(record, former_records)
             await self._remove_unneeded_segments()
-        choices, missing = self._choose_segments(ranges, request)
-        new = [choice.record for choice in choices if choice.record.id not in known_ids]
+        new = [record for record in self.list_records() if record.id not in known_ids]
+        remaining = RemainingRows(ranges)
+        remaining.remove_ranges(rows for record in new for rows in record.sources)
+        missing = remaining.list_ranges()
         logger.info(
             "segments_built",
             dataset=self._dataset,
