@@ -4,6 +4,8 @@ import gzip
 import json
 import subprocess
 import sys
+from datetime import UTC, date, datetime
+from decimal import Decimal
 
 import pyarrow as pa
 import pytest
@@ -224,3 +226,48 @@ def test_no_node_imports_a_storage_library_at_its_start():
         [sys.executable, "-c", script], capture_output=True, text=True, check=True
     )
     assert {"pyiceberg", "botocore", "deltalake", "pyroaring"}.isdisjoint(names.stdout.split())
+
+
+@pytest.mark.parametrize(
+    ("arrow_type", "values", "condition"),
+    [
+        (pa.date32(), [date(2030, 1, 31), date(1969, 1, 1)], "year(group) == 2030"),
+        (pa.timestamp("us", "UTC"), [datetime(2030, 1, 1, tzinfo=UTC), None], "notnull(group)"),
+        (
+            pa.timestamp("us"),
+            [datetime(2030, 12, 31, 23), datetime(2031, 1, 1)],
+            "year(group) < 2031",
+        ),
+        (pa.string(), ["042", "42"], "group == '042'"),
+        (pa.string(), ["", None], "notnull(group)"),
+        (pa.decimal128(5, 2), [Decimal("1.50"), Decimal("2")], "group == 1.5"),
+        (pa.bool_(), [True, False], "group"),
+    ],
+)
+def test_a_partition_gives_the_column_that_a_file_lacks(
+    cluster, store, catalog, name, arrow_type, values, condition
+):
+    months = [create_rows(0), create_rows(1)]
+    table = catalog.create_table(
+        f"motor.{name}", months[0].schema.append(pa.field("group", arrow_type))
+    )
+    table.update_spec().add_identity("group").commit()
+    for rows, value in zip(months, values, strict=True):
+        table.append(rows.append_column("group", pa.array([value] * len(rows), arrow_type)))
+    metadata = json.loads(store.read_object(table.metadata_location))
+    metadata["schemas"][0]["fields"][-1]["id"] = 99  # no file stores that id
+    metadata["partition-specs"][-1]["fields"][0]["source-id"] = 99
+    store.write_object(table.metadata_location, json.dumps(metadata).encode())
+    cluster.client.create_dataset(name, location=table.metadata_location)
+    cluster.client.commit_dataset(name, allow_repeats="*")  # 042 and 42 are distinct values
+    check_fit(cluster, name, months[0], where=condition)
+
+
+def test_format_version_3_gives_a_new_column_its_initial_default(cluster, store, name, table):
+    rows, metadata = table.scan().to_arrow(), json.loads(store.read_object(table.metadata_location))
+    field = {"id": 99, "name": "factor", "type": "double", "required": True, "initial-default": 2.5}
+    metadata["schemas"][0]["fields"].append(field)
+    metadata |= {"format-version": 3, "next-row-id": 0, "last-column-id": 99}
+    store.write_object(table.metadata_location, json.dumps(metadata).encode())
+    cluster.client.commit_dataset(name)
+    check_fit(cluster, name, rows, where="factor == 2.5")

@@ -114,7 +114,7 @@ async def commit_dataset(
                 create_candidate, deliveries, matched.block_tables, changes, paths
             )
     if shared:
-        candidate = await asyncio.to_thread(shared.attach_sources, candidate)
+        candidate = await asyncio.to_thread(shared.attach_sources, candidate, changes.blocks)
     difference = await asyncio.to_thread(
         _create_difference, request, deliveries, resolution, changes, candidate
     )
@@ -145,7 +145,9 @@ async def commit_dataset(
     ]
     members = await asyncio.to_thread(_list_next_members, difference)
     location = (
-        await asyncio.to_thread(shared.update_location, candidate.changes) if shared else None
+        await asyncio.to_thread(shared.update_location, candidate.changes, changes.blocks)
+        if shared
+        else None
     )
     is_typed = change and change.is_changed and outcome.status == "committed"
     dataset = await repository.commit_snapshot(

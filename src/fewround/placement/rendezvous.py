@@ -56,18 +56,22 @@ class Placement:
         holders: Mapping[str, Sequence[str]],
         workers: Iterable[Candidate],
         copy_count: int,
+        other_loads: Mapping[str, int] | None = None,
     ) -> None:
-        """`holders` may have other objects than `sizes`, and other workers than `workers`."""
+        """`holders` may have other objects than `sizes`, and other workers than `workers`.
+
+        `other_loads` has each worker's bytes of the objects that `sizes` omits.
+        """
         self._sizes, self._ranking, self._copy_count = sizes, Ranking(workers), copy_count
         self._workers = {worker.name: worker for worker in self._ranking.workers}
         self._core_count = sum(worker.core_count for worker in self._ranking.workers)
         self.holders = {
             uri: [name for name in holders.get(uri, ()) if name in self._workers] for uri in sizes
         }
-        self._loads = Counter[str]()  # in bytes
+        self.loads = Counter(other_loads)  # in bytes
         for uri, names in self.holders.items():
             for name in names:
-                self._loads[name] += sizes[uri]
+                self.loads[name] += sizes[uri]
 
     def remove_surplus_copies(self, is_loaded: Callable[[str, str], bool]) -> None:
         """Keep the copies that exist, and of those the ones on the least loaded workers."""
@@ -98,7 +102,7 @@ class Placement:
 
     def fill_workers(self, names: Set[str]) -> None:
         """Give each of the new workers `names` its share, from workers that have more."""
-        share = self._loads.total() / max(self._core_count, 1)
+        share = self.loads.total() / max(self._core_count, 1)
         for index, worker in enumerate(self._ranking.workers):
             if worker.name not in names or self._get_load(worker.name) >= _NEW_WORKER_SHARE * share:
                 continue
@@ -135,12 +139,12 @@ class Placement:
         return [worker for worker in free if worker.zone not in zones] or free if zones else free
 
     def _get_load(self, name: str, added_bytes: int = 0) -> float:
-        return (self._loads[name] + added_bytes) / self._workers[name].core_count
+        return (self.loads[name] + added_bytes) / self._workers[name].core_count
 
     def _add_copy(self, uri: str, name: str) -> None:
         self.holders[uri].append(name)
-        self._loads[name] += self._sizes[uri]
+        self.loads[name] += self._sizes[uri]
 
     def _remove_copy(self, uri: str, name: str) -> None:
         self.holders[uri].remove(name)
-        self._loads[name] -= self._sizes[uri]
+        self.loads[name] -= self._sizes[uri]

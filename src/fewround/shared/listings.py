@@ -6,6 +6,8 @@ from collections import defaultdict
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import xxhash
+
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
 from fewround.protocol.shares import Listing, ListingQuery
@@ -30,7 +32,7 @@ class Lister:
         self._locks = defaultdict[str, threading.Lock](threading.Lock)
         self._delta_readers: dict[str, tuple[str, DeltaTableReader]] = {}  # with the URI
         self._iceberg_readers: dict[str, IcebergTableReader] = {}
-        self._checked_digests: dict[str, str] = {}  # of the last plain files outside any table
+        self._plain_listings: dict[str, tuple[bytes, Listing]] = {}  # with the objects' digest
 
     def list_location(self, dataset: str, query: ListingQuery) -> Listing:
         """Raise `StorageError` if the location cannot be read, or has an unsupported feature."""
@@ -43,15 +45,18 @@ class Lister:
             if metadata_uri := self._find_hinted_metadata(uri):
                 hinted = ListingQuery(metadata_uri, "", query.version, query.committed)
                 return self._get_iceberg_reader(dataset).list_files(hinted)
-            listing = list_plain_files(uri, self._storage.list_objects(uri))
-            if self._checked_digests.get(dataset) != listing.digest:
+            objects = list(self._storage.list_objects(uri))
+            digest = xxhash.xxh3_128_digest(repr((uri, objects)).encode())
+            if dataset not in self._plain_listings or self._plain_listings[dataset][0] != digest:
+                listing = list_plain_files(uri, objects)
                 self._check_parents(uri)
-                self._checked_digests[dataset] = listing.digest
-            return listing
+                self._plain_listings[dataset] = digest, listing
+            return self._plain_listings[dataset][1]
 
     def remove_metadata(self, dataset: str) -> None:
         """Delete the copy of a Delta log too, whose statistics have values of rows."""
         self._iceberg_readers.pop(dataset, None)
+        self._plain_listings.pop(dataset, None)
         self._delta_readers.pop(dataset, None)
         shutil.rmtree(self._directory / dataset / _LOG_COPY_NAME, ignore_errors=True)
 

@@ -26,6 +26,9 @@ from fewround.protocol.shares import Failure
 from fewround.protocol.sources import Source
 from fewround.store.repository import Repository
 
+_MAXIMUM_FILE_COUNT = 1_000_000  # a listing is one message
+_MAXIMUM_SHARE_COUNT = 100_000  # so is a worker's share, also after it has doubled
+
 
 async def scan_location(
     service: SharedDatasets,
@@ -44,6 +47,13 @@ async def scan_location(
         return [describe_failure(listed)]
     if obstacles := check_listing(dataset, request, listed.listing):
         return obstacles
+    worker_count = max(len(service.workers.list_responsive()), 1)
+    if len(listed.keys) > (limit := min(_MAXIMUM_SHARE_COUNT * worker_count, _MAXIMUM_FILE_COUNT)):
+        message = (
+            f"The location has {len(listed.keys):,} files, and the limit is {limit:,} with "
+            f"{worker_count} workers. Compact it into fewer files."
+        )
+        return [Obstacle("unsupported_table", message)]
     for delivery in request.deliveries:
         if delivery.reverts in dataset.snapshots and (
             parent := find_parent(dataset, delivery.reverts)

@@ -12,7 +12,7 @@ from fewround.coordinator.core.events import UnreachableRows
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.shared.links import ShareLink
-from fewround.coordinator.shared.plans import PlanInputs, SharePlan, create_plan
+from fewround.coordinator.shared.plans import NeededSources, PlanInputs, SharePlan, create_plan
 from fewround.coordinator.shared.workers import ListedFiles, SharedWorkers
 from fewround.errors import abbreviate_names, create_reason
 from fewround.protocol.datasets import Inventory, RowRange, Snapshot
@@ -42,7 +42,7 @@ class Distributor:
         self.name = name
         self.links: dict[str, ShareLink] = {}  # by worker
         self.plan = SharePlan()
-        self.sources: dict[bytes, Source] = {}  # of `plan`
+        self.sources: Mapping[bytes, Source] = {}  # of `plan`
         self.committed: Items = {}  # of the latest snapshot, as of `plan`
         self.last_listing: ListedFiles | None = None  # for its digest; any request may have made it
         self.is_committing = False  # a commit is waiting for its files
@@ -50,9 +50,12 @@ class Distributor:
         self._listed: ListedFiles | None = None  # the one whose files the workers hold
         self._snapshots: dict[str, Snapshot] = {}  # earlier ones, until the next commit
         self._snapshot_items: dict[str, Items] = {}
-        self._items: Items = {}
+        self._needed = NeededSources()
+        self._schemas: dict[str, TableSchema] = {}  # by key
+        self._reported_keys: set[bytes] = set()  # since the last plan
+        self._planned_setting: object = None  # while it is the same, a plan follows the changes
         self._sequence = -1  # the dataset's, as of `committed`
-        self._item_inputs: object = None
+        self._source_inputs: object = None
         self._planned_inputs: object = None
         self._planned_workers: set[str] = set()
         self._change_count = 0  # of the inputs that `_describe_inputs` does not list
@@ -70,6 +73,7 @@ class Distributor:
     def record_report(self, worker: str, report: ShareReport) -> None:
         if link := self.links.get(worker):
             link.record_report(report)
+            self._reported_keys.update(report.states)
             self._needs_scan |= any(
                 not x or x.block_id or x.failure for x in report.states.values()
             )
@@ -94,6 +98,8 @@ class Distributor:
 
     def require_files(self, listed: ListedFiles) -> None:
         self._listed = listed
+        if schema := listed.listing.schema:
+            self._schemas[schema.compute_key()] = schema
         self.retry_failures()
 
     def require_snapshot(self, snapshot: Snapshot) -> None:
@@ -189,55 +195,60 @@ class Distributor:
 
     async def _update_plan(self) -> None:
         responsive, dataset = self._workers.list_responsive(), self.get_dataset()
+        assert dataset.shared
         links = {worker.name: self.links[worker.name] for worker in responsive}
         states = {name: link.states for name, link in links.items()}
         draining = self._workers.registry.draining_workers
         workers = [worker for worker in responsive if worker.name not in draining] or responsive
-        retrying, listed = self._retrying_workers & links.keys(), self._listed
-        self._retrying_workers &= retrying
-        assert dataset.shared
-        await self._update_items(dataset)
+        self._retrying_workers &= links.keys()
+        retrying, reported_keys = set(self._retrying_workers), self._reported_keys
+        self._reported_keys, setting = set(), (links, workers, dataset.shared.copy_count)
+        changed_keys = reported_keys | await self._update_sources(dataset)
         inputs = PlanInputs(
-            self._items,
-            self.sources,
+            self._needed,
             workers,
             states,
             {worker.name for worker in workers} - self._planned_workers,
-            self.plan.holders,
             dataset.shared.copy_count,
             self._is_in_use(),
+            changed_keys if setting == self._planned_setting else None,
         )
-        plan = await asyncio.to_thread(create_plan, inputs)
-        schemas: dict[str, TableSchema] = dict(dataset.shared.schemas)
-        for files in filter(None, (listed, self._listed)):
-            schemas |= {x.compute_key(): x for x in filter(None, [files.listing.schema])}
+        plan = await asyncio.to_thread(create_plan, inputs, self.plan)
         for name, link in links.items():
             if (name in plan.changes or name in retrying) and self.links.get(name) is link:
-                link.send_changes(plan.changes.get(name, {}), schemas, name in retrying)
+                link.send_changes(plan.changes.get(name, {}), self._schemas, name in retrying)
         if retrying:  # the plan has outdated failures, so the acknowledgements must replace it
             self._retrying_workers -= retrying
             self._record_change()
         elif not self._retrying_workers:
-            self._failed_blocks = self._describe_failures(plan.failures)
-        self.plan, self._planned_workers = plan, {worker.name for worker in workers}
+            items, sources = self._needed.items, self._needed.sources
+            self._failed_blocks = {
+                items[key].block_id: (sources[key].path, failure)
+                for key, failure in plan.failures.items()
+            }
+        self.plan, self.sources, self._planned_setting = plan, self._needed.sources, setting
+        self._planned_workers = {worker.name for worker in workers}
 
-    async def _update_items(self, dataset: DatasetRecord) -> None:
-        """Bring `committed`, `_items` and `sources` up to date."""
+    async def _update_sources(self, dataset: DatasetRecord) -> set[bytes]:
+        """Bring `committed` and `_needed` up to date. Return the sources whose item has changed."""
         if dataset.sequence != self._sequence:
             self.committed = await self.load_committed_items(dataset)
             used_ids = {snapshot.id for snapshot in self._list_open_snapshots()}
             if self._sequence >= 0:
-                self._snapshots = {k: x for k, x in self._snapshots.items() if k in used_ids}
+                self._snapshots = {key: x for key, x in self._snapshots.items() if key in used_ids}
             self._sequence = dataset.sequence
-        earlier = {k: x for k, x in self._snapshots.items() if k != dataset.latest_snapshot}
+            self._schemas |= dataset.shared.schemas if dataset.shared else {}
+        earlier = {key: x for key, x in self._snapshots.items() if key != dataset.latest_snapshot}
         listed = self._listed.keys if self._listed else None
-        if (inputs := (dataset.sequence, listed, set(earlier))) != self._item_inputs:
-            self._items, self.sources = await asyncio.to_thread(self._merge_items, listed, earlier)
-            self._item_inputs = inputs
+        if (inputs := (dataset.sequence, listed, set(earlier))) == self._source_inputs:
+            return set()
+        self._needed, changed_keys = await asyncio.to_thread(self._merge_items, listed, earlier)
+        self._source_inputs = inputs
+        return changed_keys
 
     def _merge_items(
         self, listed: frozenset[bytes] | None, snapshots: Mapping[str, Snapshot]
-    ) -> tuple[Items, dict[bytes, Source]]:
+    ) -> tuple[NeededSources, set[bytes]]:
         self._snapshot_items = {
             key: self._snapshot_items.get(key) or _list_earlier_items(snapshot)
             for key, snapshot in snapshots.items()
@@ -249,13 +260,11 @@ class Distributor:
         current = self.committed.keys() if listed is None else listed
         items |= {key: replace(items[key], is_listed=False) for key in items.keys() - current}
         items |= dict.fromkeys(current - items.keys(), _LISTED_ITEM)
-        return items, {key: self.sources.get(key) or decode_source(key) for key in items}
-
-    def _describe_failures(
-        self, failures: Mapping[bytes, Failure]
-    ) -> dict[str, tuple[str, Failure]]:
-        block_ids = ((key, self._items[key].block_id) for key in failures)
-        return {block_id: (self.sources[key].path, failures[key]) for key, block_id in block_ids}
+        known = self._needed
+        changed_keys = {key for key, _ in items.items() ^ known.items.items()}
+        sources = {key: known.sources.get(key) or decode_source(key) for key in items}
+        uris = {source.uri for source in sources.values()}
+        return NeededSources(items, sources, uris), changed_keys
 
     async def _report_holders(self) -> None:
         with suppress(ApiError):  # the leadership has ended

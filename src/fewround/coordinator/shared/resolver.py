@@ -1,6 +1,6 @@
 """What a listing of a shared location means for a commit. No I/O."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -116,22 +116,27 @@ class SharedCommit:
         )
         return Resolution(delivery)
 
-    def attach_sources(self, candidate: Candidate) -> Candidate:
+    def attach_sources(self, candidate: Candidate, parent: PackedBlocks[HeldBlock]) -> Candidate:
         """Return `candidate` with the source of each new block, and of each that has moved."""
         changes = candidate.changes
-        blocks = changes.blocks.apply_changes(self._pin_blocks(changes.blocks).items())
+        blocks = self._pin_blocks(changes.blocks, self.loaded.keys() - self.committed.keys())
+        differences = blocks.entries.compare_entries(parent.entries)
+        if not all(new.source for _, _, new in differences if new):  # removed, and added again
+            blocks = self._pin_blocks(blocks, self.loaded)
         changes = DiskChanges(changes.replicas, blocks, changes.committed_ids, changes)
         paths = PathIndex(blocks, candidate.paths)
         return Candidate(changes, paths, candidate.obstacles, candidate.added_ids)
 
-    def update_location(self, changes: DiskChanges) -> SharedLocation:
+    def update_location(
+        self, changes: DiskChanges, parent: PackedBlocks[HeldBlock]
+    ) -> SharedLocation:
         """Return the record for the snapshot of `changes`, whose blocks have their sources."""
         shared, listing = changes.replicas.dataset.shared, self.listed.listing
         assert shared
+        differences = changes.blocks.entries.compare_entries(parent.entries)
+        former_keys = {decode_pinned_source(old.source).source for _, old, _ in differences if old}
         ignored, is_complete = [], True
-        for key in self.listed.keys:
-            if key in self.committed and listing.table:
-                continue
+        for key in self.listed.keys - (self.committed.keys() - former_keys):
             found = self._find_block(changes.blocks, key)
             if found and decode_pinned_source(found[1].source).source == key:
                 continue
@@ -164,27 +169,20 @@ class SharedCommit:
         )
         return (identity, blocks[identity]) if identity in blocks else None
 
-    def _pin_blocks(self, blocks: PackedBlocks[HeldBlock]) -> dict[str, HeldBlock]:
-        """Of a block's sources, prefer a listed one, and then the one at the block's path."""
-        best: dict[str, tuple[tuple[bool, bool], HeldBlock]] = {}
-        for key, state in self._iterate_candidates():
+    def _pin_blocks(
+        self, blocks: PackedBlocks[HeldBlock], keys: Iterable[bytes]
+    ) -> PackedBlocks[HeldBlock]:
+        """Give each block the best of its own source and those of `keys`."""
+        best: dict[str, HeldBlock] = {}
+        for key in keys:
             if found := self._find_block(blocks, key):
-                identity, block = found
-                if identity not in best and block.source:
-                    known = decode_pinned_source(block.source).source
-                    best[identity] = self._rank_source(known, block), block
-                rank = self._rank_source(key, block)
-                if identity not in best or rank > best[identity][0]:
-                    pinned = encode_source(PinnedSource(key, state.version_id))
-                    best[identity] = rank, replace(block, source=pinned)
-        return {identity: block for identity, (_, block) in best.items()}
-
-    def _iterate_candidates(self) -> Iterator[tuple[bytes, ItemState]]:
-        """A table's committed source stays with its block, but a plain block may be added again."""
-        is_table = self.listed.listing.table is not None
-        return (
-            item for item in self.loaded.items() if not (is_table and item[0] in self.committed)
-        )
+                block = best.get(*found)
+                known = decode_pinned_source(block.source).source if block.source else None
+                if known is None or self._rank_source(key, block) > self._rank_source(known, block):
+                    pinned = encode_source(PinnedSource(key, self.loaded[key].version_id))
+                    best[found[0]] = replace(block, source=pinned)
+        return blocks.apply_changes(best.items())
 
     def _rank_source(self, key: bytes, block: HeldBlock) -> tuple[bool, bool]:
+        """Prefer a listed source, and then the one at the block's path."""
         return key in self.listed.keys, key in self.sources and self.sources[key].path == block.path

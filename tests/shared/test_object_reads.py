@@ -1,0 +1,105 @@
+"""One worker's reads of remote objects, without a leader."""
+
+import threading
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from fewround.locations import s3
+from fewround.locations.objects import StorageError
+from fewround.protocol.shares import ListingQuery, ShareItem, unpack_sources
+from fewround.shared import loading
+from fewround.shared.scanner import SharedScanner
+from fewround.storage.reader import BlockReader, BlockUnavailableError
+from tests.support.blocks import expand_column
+from tests.support.cluster import wait_until
+from tests.support.object_store import ACCESS_KEY
+from tests.support.shared_clusters import encode_parquet
+
+ROW_COUNT = 120_000
+
+
+def encode_numbers(offset):
+    table = pa.table({"number": np.arange(ROW_COUNT) + offset})
+    return encode_parquet(table, row_group_size=40_000, compression="none", use_dictionary=False)
+
+
+def load_location(directory, uri, copy_bytes=None):
+    """Return a scanner that holds the only file of `uri`, and that file."""
+    scanner = SharedScanner(directory, directory, [uri], copy_bytes)
+    keys = unpack_sources(scanner.lister.list_location("rows", ListingQuery(uri, "")).sources)
+    scanner.get_share("rows").update_items(dict.fromkeys(keys, ShareItem(is_listed=True)), {})
+    wait_until(scanner.list_files)
+    return scanner, scanner.list_files()[0]
+
+
+def iterate_values(scanner, file):
+    for batch in BlockReader(scanner, 0).iterate_batches(
+        "rows", file.block_id, 0, ROW_COUNT, ["number"]
+    ):
+        yield expand_column(batch.columns["number"])
+
+
+@pytest.mark.parametrize("prefix", ["s3://lake", "s3://versioned", "file://"])
+def test_an_overwrite_during_a_read_never_mixes_two_versions(store, tmp_path, prefix):
+    uri = f"{prefix}{tmp_path}/location"
+    store.write_object(f"{uri}/a.parquet", encode_numbers(0))
+    scanner, file = load_location(tmp_path / "state", uri, copy_bytes=0)
+    batches = iterate_values(scanner, file)
+    values = next(batches)
+    store.write_object(f"{uri}/a.parquet", encode_numbers(1))
+    if prefix == "s3://versioned":
+        assert values + [value for batch in batches for value in batch] == list(range(ROW_COUNT))
+    else:
+        with pytest.raises(BlockUnavailableError):
+            list(batches)
+
+
+def test_a_copy_that_is_damaged_before_it_is_hashed_is_read_again(store, tmp_path, monkeypatch):
+    inspect_file, damaged_paths = loading.inspect_file, []
+
+    def damage_first_copy(directory, name, *arguments):
+        if not damaged_paths:
+            damaged_paths.append(directory / name)
+            damaged_paths[0].write_bytes(encode_numbers(1))
+        return inspect_file(directory, name, *arguments)
+
+    monkeypatch.setattr(loading, "inspect_file", damage_first_copy)
+    store.write_object("s3://lake/damaged/a.parquet", encode_numbers(0))
+    scanner, file = load_location(tmp_path, "s3://lake/damaged")
+    assert next(iterate_values(scanner, file))[0] == 0 and not damaged_paths[0].exists()
+
+
+def test_a_restarted_worker_gives_up_a_location_that_is_no_longer_allowed(store, tmp_path):
+    store.write_object("s3://lake/revoked/a.parquet", encode_numbers(0))
+    _, file = load_location(tmp_path, "s3://lake/revoked")
+    wait_until((tmp_path / "shared/rows/record").exists)
+    assert SharedScanner(tmp_path, tmp_path, ["s3://lake/revoked"]).list_files() == [file]
+    assert SharedScanner(tmp_path, tmp_path, ["s3://lake/other"]).list_files() == []
+    assert not list(tmp_path.rglob("*.parquet"))
+
+
+def test_a_store_that_does_not_answer_times_out(store, monkeypatch):
+    monkeypatch.setattr(s3, "_READ_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(s3, "_ATTEMPT_COUNT", 1)
+    released = threading.Event()
+    store.proxy.fault = lambda *_: released.wait() and None
+    with pytest.raises(StorageError, match="timed out") as error:
+        s3.S3Backend().get_info("s3://lake/a")
+    released.set()
+    assert error.value.cause == "unavailable"
+
+
+def test_renewed_credentials_need_no_restart(store, tmp_path, monkeypatch):
+    store.write_object("s3://lake/renewed", b"content")
+    path, backend = tmp_path / "credentials", s3.S3Backend()
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(path))
+    profile = f"[default]\naws_access_key_id = {ACCESS_KEY}\naws_secret_access_key = "
+    path.write_text(f"{profile}outdated")
+    with pytest.raises(StorageError, match="SignatureDoesNotMatch"):
+        list(backend.list_objects("s3://lake", ""))
+    path.write_text(profile + store.secret_key)
+    assert backend.get_info("s3://lake/renewed").size == 7
