@@ -16,6 +16,7 @@ import numpy as np
 from llvmlite import ir
 from numba.core import cgutils
 
+from fewround.jit import prefetch_address
 from fewround.kernels.fused.function import FLOATS, INDEX, SLOPES, KernelFunction
 from fewround.kernels.fused.shape import Codes, Shape, Value
 from fewround.kernels.fused.splines import emit_splines
@@ -29,6 +30,7 @@ from fewround.kernels.vector_ir import (
 )
 from fewround.segments.format import LANE_COUNT
 
+_PREFETCH_SLOT_COUNT = 512
 LANES = range(REGISTER_WIDTH)
 _SMALLEST_NORMAL = float(np.finfo(np.float64).tiny)
 
@@ -134,6 +136,9 @@ class ValueEmitter:
         floats = {4: ir.FloatType(), 8: FLOAT}
         element = floats[dtype.itemsize] if dtype.kind == "f" else ir.IntType(8 * dtype.itemsize)
         pointer = builder.gep(self._function.load_pointer(operand, element), [self._slot])
+        if dtype.itemsize >= 4:  # for narrower arrays, the instruction costs more than it saves
+            following = builder.gep(pointer, [INDEX(_PREFETCH_SLOT_COUNT)])
+            prefetch_address(builder, builder.ptrtoint(following, INDEX))
         vector = load_vector(builder, pointer, element, REGISTER_WIDTH)
         convert = {"f": builder.fpext, "i": builder.sitofp, "u": builder.uitofp}[dtype.kind]
         return Traced(builder, convert(vector, FLOATS))
