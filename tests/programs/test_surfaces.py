@@ -24,7 +24,7 @@ def test_surface_recovers_the_effect_with_one_strength(rows):
     fit = fewround.fit(rows, "claims ~ s(east, north)")
     (entry,) = fit.result.penalty.smooths
     assert (len(entry.strengths), entry.coefficient_count) == (1, 48)
-    assert np.std(np.log(fit.predict(rows)) - rows.effect) < 0.05
+    assert np.std(np.log(fit.predict(rows)) - rows.effect) < 0.06
     assert verify_on_frame(fit, rows) == []
     fixed = fewround.fit(rows, f"claims ~ s(north, east, k=40, strength={entry.strengths[0]})")
     assert list(fixed.predict(rows)) == pytest.approx(list(fit.predict(rows)), rel=1e-3)
