@@ -281,7 +281,7 @@ class JobRun:
         discarded = {discard.value: self._discarded.pop(discard, 0) for discard in Discard}
         coverage = exchange.coverage
         if self._covers_snapshot:
-            self._registry.record_speeds(exchange.rows_per_second)
+            self._registry.speed_estimates.record_rates(exchange.rows_per_second)
         if self._covers_snapshot and not self.job.is_commit:
             exchange.record_timings()
         if self._covers_snapshot and not self._is_plan_valid(exchange):

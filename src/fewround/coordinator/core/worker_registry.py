@@ -2,12 +2,12 @@
 
 import heapq
 import math
-import statistics
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from fewround.coordinator.core.slow_workers import SlowWorkers
+from fewround.coordinator.core.speeds import SpeedEstimates
 from fewround.lru import LruCache
 from fewround.protocol.messages import IDLE_HEARTBEAT_SECONDS, Heartbeat
 
@@ -24,8 +24,6 @@ _LATE_SLACK_SECONDS = 0.22  # a suspect is late after twice the timeout, plus th
 LATE_SECONDS = 0.45  # for an optional reply, on a link of any delay
 SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
 BRIEF_SILENCE_SECONDS = 15.0  # a commit waits this long for the scan of a worker that it needs
-_SPEED_SMOOTHING = 0.25
-_SUDDEN_LOSS_RATIO = 0.25  # to the median speed
 _OWN_CACHE_SHARE = 0.85  # the rest of a cache is for the rows of a failed or slow worker
 _MAXIMUM_WARMING_SHARE = 0.125  # the replicas' caches have no room for the rows of more workers
 _BORROWED_BLOCK_COUNT = 12  # about what fits in a cache beside the worker's own blocks
@@ -86,13 +84,13 @@ class WorkerRegistry:
     def __init__(self) -> None:
         self.now = 0.0
         self.version = 0  # increases when a worker's liveness or locations change
-        self.speeds: dict[str, float] = {}  # relative to the median worker
+        self.speed_estimates = SpeedEstimates()
+        self.speeds = self.speed_estimates.speeds  # relative to the median worker
         self.row_limits: dict[str, float] = {}  # by worker, the row count that fits in its cache
         self.upload_times: dict[str, float] = {}  # by worker, when part of a message last arrived
         self.draining_workers: frozenset[str] = frozenset()
         self.slow_workers = SlowWorkers()
         self._workers: dict[str, _Worker] = {}
-        self._once_fast_workers: set[str] = set()  # in some exchange, near the median speed
         self._last_message_times: dict[str, float] = {}  # of the workers that have disconnected
         self._reply_times: dict[str, float] = {}  # by worker, of its last answer to a task
         self._first_connected_at: float | None = None
@@ -228,19 +226,6 @@ class WorkerRegistry:
     def has_borrowed_block(self, name: str, block_id: str) -> bool:
         """Return whether the worker probably has the block's columns cached."""
         return block_id in self._workers[name].borrowed_block_ids
-
-    def record_speeds(self, rows_per_second: Mapping[str, float]) -> None:
-        """A sudden loss of speed is left to `slow_workers`, since moved rows would not return."""
-        if not rows_per_second:
-            return
-        median = statistics.median(rows_per_second.values())
-        for name, rate in rows_per_second.items():
-            if rate >= _SUDDEN_LOSS_RATIO * median:
-                self._once_fast_workers.add(name)
-            elif name in self._once_fast_workers:
-                continue
-            previous = self.speeds.get(name, 1.0)
-            self.speeds[name] = previous * (rate / median / previous) ** _SPEED_SMOOTHING
 
     def _set_liveness(self, worker: _Worker, liveness: Liveness) -> None:
         worker.is_suspect = liveness is not Liveness.READY
