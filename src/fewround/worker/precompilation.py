@@ -31,7 +31,7 @@ from fewround.node import limit_library_threads
 from fewround.passes.binding.quantiles import compile_quantiles
 from fewround.passes.histograms import compile_histograms
 from fewround.passes.inference.sketch_buckets import compile_sketch
-from fewround.passes.refit.entry_sums import compile_entry_sums
+from fewround.passes.refit.deliveries import compile_deliveries
 from fewround.passes.review.impact_loops import compile_impact_loops
 from fewround.resources import count_usable_cores
 from fewround.segments.compilation import compile_merging, compile_packing
@@ -53,13 +53,13 @@ _STEPS = (
     compile_splines,
     compile_quantiles,
     compile_sampling,
-    compile_entry_sums,
+    compile_deliveries,
     compile_partition,
     compile_sketch,
     compile_impact_loops,
     compile_level_sums,
     compile_sampling,
-    compile_entry_sums,
+    compile_deliveries,
     compile_sparse_factors,
 )
 _MAXIMUM_PROCESS_COUNT = 6

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from fewround.columns.operations import get_float_values, get_values
 from fewround.expressions.nodes import list_columns
+from fewround.jit import define_allocating_kernel
 from fewround.model.design.design import Design, EncodedBatch, Roles
 from fewround.model.design.encoding import Encoder, check_data_errors, limit_batch_rows, slice_batch
 from fewround.model.design.selection import ColumnPlan, Selection
@@ -21,7 +22,7 @@ from fewround.passes.contract import ColumnRequest, SegmentSelection
 from fewround.passes.entry_conditions import create_entry_batch
 from fewround.passes.inference.likelihood import MAXIMUM_MEAN
 from fewround.passes.merged_rows import has_sparse_input
-from fewround.passes.refit.entry_sums import list_entry_classes, sum_by_entry
+from fewround.passes.refit.entry_sums import compile_entry_sums, list_entry_classes, sum_by_entry
 from fewround.passes.refit.rate_changes import FittedModel
 from fewround.passes.segment_hints import create_design_hints
 from fewround.passes.sparse_rows import (
@@ -35,6 +36,7 @@ from fewround.protocol.rows import Batch
 from fewround.protocol.specification import ModelSpecification
 from fewround.segments.format import SPARSE_ROLES, Segment, SegmentHints
 
+_LANE_COUNT = 1024
 _MAXIMUM_RESIDUAL = math.sqrt(MAXIMUM_MEAN)
 # A segment is read if it has more selected rows than this for each merged row and class of entries.
 _MINIMUM_MULTIPLICITY = 0.4
@@ -141,12 +143,14 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
     def _add_rows(
         self, result: BlockTotals, rows: EncodedBatch, block_id: str, sign: int = 1
     ) -> None:
-        values = self._list_row_values(result, rows)
         result.row_count += sign * rows.row_count
         if self.factor_index is None:
-            sums = [np.count_nonzero(x) if x.dtype == bool else x.sum(dtype=float) for x in values]
+            sums = [item.sum(dtype=float) for item in self._list_claim_values(rows)]
+            for numbers in self._iterate_numbers(result, rows):
+                sums += _sum_magnitudes(numbers)
             _add_sums(result, [self._indices.get(block_id, 0)], sign * np.array([sums]))
             return
+        values = self._list_row_values(result, rows)
         levels, count = get_values(rows.factors[self.factor_index]), len(result.actual)
         table = np.column_stack([np.bincount(levels, item, count) for item in values])
         _add_sums(result, range(count), table)
@@ -155,7 +159,19 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
 
     def _list_row_values(self, result: BlockTotals, rows: EncodedBatch) -> list[NDArray[Any]]:
         """Return each row's addends in the order of `_add_sums`, and extend the ranges."""
-        means, responses = self.model.compute_means(rows)[0], get_values(rows.response)
+        values = self._list_claim_values(rows)
+        for numbers in self._iterate_numbers(result, rows):
+            values += [np.abs(numbers), numbers != 0]
+        return values
+
+    def _iterate_numbers(self, result: BlockTotals, rows: EncodedBatch) -> Iterator[NDArray[Any]]:
+        for extremes, index in zip(result.ranges, self.variable_indices, strict=True):
+            numbers = get_values(column := rows.variables[index])
+            extremes.extend(*(column.bounds or (numbers.min(), numbers.max())))
+            yield numbers if numbers.dtype == np.float32 else numbers.astype(float, copy=False)
+
+    def _list_claim_values(self, rows: EncodedBatch) -> list[NDArray[Any]]:
+        means, responses = self.model.compute_plain_means(rows), get_values(rows.response)
         errors = np.subtract(responses, means)
         np.square(np.clip(errors, -_MAXIMUM_RESIDUAL, _MAXIMUM_RESIDUAL, out=errors), out=errors)
         values = [responses, means, _compute_variances(self._variance_family, means), errors]
@@ -165,11 +181,6 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
             weights = get_float_values(rows.weights)
             values = [weights * item for item in values]
             values[3] *= weights
-        for extremes, index in zip(result.ranges, self.variable_indices, strict=True):
-            numbers = get_values(column := rows.variables[index])
-            extremes.extend(*(column.bounds or (numbers.min(), numbers.max())))
-            is_signed = extremes.minimum < 0
-            values += [np.abs(numbers, dtype=float) if is_signed else numbers, numbers != 0]
         return values
 
     def _split_exposure(self, segment: Segment) -> Design:
@@ -230,6 +241,31 @@ def _add_sums(result: BlockTotals, indices: Any, sums: NDArray[Any]) -> None:
     ]
     for totals, addends in pairs:
         np.add.at(totals, np.asarray(indices), addends)
+
+
+def _sum_magnitudes(numbers: NDArray[Any]) -> list[float]:
+    """Return the sum of the magnitudes of `numbers`, and the count of those that are not zero."""
+    view = numbers.view()
+    view.flags.writeable = False  # so that the loop is compiled once for each dtype
+    return list(_sum_lanes(view))
+
+
+@define_allocating_kernel
+def _sum_lanes(numbers: NDArray[Any]) -> tuple[float, float]:
+    """Separate partial sums let LLVM vectorize the loop."""
+    sums, count = np.zeros(_LANE_COUNT), 0
+    for start in range(0, len(numbers), _LANE_COUNT):
+        tile = numbers[start : start + _LANE_COUNT]
+        for lane in range(len(tile)):
+            sums[lane] += abs(np.float64(tile[lane]))
+            count += tile[lane] != 0
+    return sums.sum(), float(count)
+
+
+def compile_deliveries() -> None:
+    compile_entry_sums()
+    for dtype in (np.float32, np.float64):
+        _sum_magnitudes(np.zeros(1, dtype))
 
 
 def _compute_variances(family: Family, means: FloatArray) -> FloatArray:

@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from msgspec import Struct
 
-from fewround.columns.operations import get_float_values
+from fewround.columns.operations import get_float_values, get_values
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder, limit_batch_rows
@@ -40,6 +40,17 @@ class FittedModel(Struct, frozen=True):
         is_predictor = family.link == "log" and self.multiplier_index is None
         logarithms = predictors if is_predictor else np.log(means)
         return means, np.maximum(logarithms, -_MAXIMUM_PREDICTOR, out=logarithms)
+
+    def compute_plain_means(self, rows: EncodedBatch) -> FloatArray:
+        """Return the first value of `compute_means`. The log link then needs no logarithm."""
+        is_simple = get_family(self.design.specification).link == "log" and rows.exposure
+        if not is_simple or self.multiplier_index is not None:
+            return self.compute_means(rows)[0]
+        assert rows.exposure is not None
+        means = compute_predictor(self.design, self.estimate, replace(rows, exposure=None))
+        np.exp(np.minimum(means, 2 * _MAXIMUM_PREDICTOR, out=means), out=means)
+        means *= get_values(rows.exposure)
+        return np.minimum(means, MAXIMUM_MEAN, out=means)
 
     def compute_error_variance(self, period_expected: FloatArray) -> FloatArray:
         """Return the variance of each expected total that the errors of sparse periods cause."""

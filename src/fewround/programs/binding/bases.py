@@ -102,7 +102,10 @@ def _center_line(margin: Spline) -> tuple[Expression, float]:
     The unpenalized columns of a surface span the same functions after the shift.
     """
     line = margin.columns[0]
-    shift, pieces = float(evaluate_spline(line, np.median(margin.knots))), get_pieces(line)
+    shift, pieces = (
+        float(evaluate_spline(line, np.array(np.median(margin.knots)))),
+        get_pieces(line),
+    )
     pieces[:, 1] -= shift
     return create_spline_expression(line.arguments[0], pieces), shift
 
