@@ -4,6 +4,7 @@ import asyncio
 import os
 import random
 import signal
+from pathlib import Path
 from unittest.mock import Mock
 
 import numpy as np
@@ -454,3 +455,27 @@ async def test_commit_whose_child_ends_is_repeated_without_a_build(create_worker
     await worker.run_job(ranges)
     assert {rows for record in worker.records for rows in record.sources} == set(ranges)
     assert not worker.planner.list_committed_blocks()
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("row_count", [2_000, ROW_COUNT])
+async def test_no_value_of_a_removed_file_stays_on_a_worker_that_is_never_idle(
+    create_worker, row_count
+):
+    def count_stored_values():
+        paths = filter(Path.is_file, worker.data.root.glob("state/segments/*/*"))
+        stored = [np.fromfile(path, np.uint64, path.stat().st_size // 8) for path in paths]
+        return np.isin(files["1"]["x"].view(np.uint64), np.concatenate(stored)).sum()
+
+    worker, generator = create_worker(), np.random.default_rng(0)
+    files = {
+        str(index): draw_month(index, 0, 0, row_count) | {"x": generator.random(row_count)}
+        for index in range(4)
+    }
+    await worker.commit_rows(ranges := worker.write_files(files))
+    assert count_stored_values() == row_count
+    worker.engine._queue.add_entry((5, 0.0))
+    await worker.remove_files("1")
+    await worker.wait_for_idle_work()
+    assert count_stored_values() == 0
+    assert await worker.run_job(ranges[:1] + ranges[2:], waits_for_idle_work=False) == 0
