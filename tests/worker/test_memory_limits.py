@@ -104,3 +104,18 @@ def test_large_interaction_fits_the_budget_of_its_core(tmp_path, column_count, m
             assert excess <= matrix_mebibytes * 2**20
             time.sleep(0.1)
             job = cluster.client.get_job(job["job_id"])
+
+
+@pytest.mark.parametrize(
+    ("options", "segment_count"),
+    [({}, 1), ({"use_dictionary": False}, 4), ({"compression": "gzip"}, 4)],
+)
+def test_columns_of_runs_count_by_their_decoded_size(tmp_path, monkeypatch, options, segment_count):
+    monkeypatch.setattr(records, "MAXIMUM_SEGMENT_BYTES", 2**22)
+    amounts = np.where(np.arange(2**16) % 999, 0.0, 100.5)
+    data, columns = DataDirectory(tmp_path), {f"amount_{index}": amounts for index in range(30)}
+    data.write_file("a", columns, **options)
+    entry = data.scan_files()["a"]
+    batches = list(data.iterate_batches(entry, list(columns)))
+    assert len(batches) == segment_count
+    assert sum(column.values.nbytes for column in batches[0].columns.values()) <= 2**22

@@ -32,6 +32,7 @@ _NAME, _CHILD_COUNT = 4, 5  # of a SchemaElement, which also has `_TYPE`
 _UNKNOWN_LOGICAL_TYPE = b"\x6c\x9c\x00\x00\x00"
 
 _DELTA_BYTE_ARRAY = 14  # Encoding 7, as a zigzag byte
+_DICTIONARY_ENCODINGS = (4, 16)  # likewise, PLAIN_DICTIONARY and RLE_DICTIONARY
 _ROW_COUNT_FIELD_BYTES = 12  # at most, with the header of the next field
 
 
@@ -44,6 +45,7 @@ class ChunkLocation(NamedTuple):
     physical_type: int  # repeats the type in the schema, unless the footer is damaged
     has_maximum: int  # 1 if the statistics show a value that is neither null nor NaN
     has_prefixed_text: int  # 1 if its encodings include DELTA_BYTE_ARRAY
+    has_dictionary: int = 0  # 1 if they include a dictionary encoding
 
 
 def list_row_groups(footer: Bytes) -> tuple[list[int], bytes]:
@@ -146,6 +148,7 @@ def _fill_locations(footer: Bytes, locations: NDArray[np.int64], fields: Fields)
                 count, _, first = read_list_header(footer, fields[1, _ENCODINGS])
                 for index in range(max(first, 0), min(first + count, len(footer))):
                     locations[group, column, 5] |= footer[index] == _DELTA_BYTE_ARRAY
+                    locations[group, column, 6] |= footer[index] in _DICTIONARY_ENCODINGS
                 value_count = fields[1, _VALUE_COUNT]
                 parse_struct(footer, fields[1, _STATISTICS], fields)
                 has_maximum = max(fields[0, _MAXIMUM], fields[0, _DEPRECATED_MAXIMUM]) != ABSENT

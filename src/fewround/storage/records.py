@@ -9,6 +9,7 @@ from functools import lru_cache, partial
 from itertools import accumulate, pairwise
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec import Struct
@@ -16,7 +17,7 @@ from msgspec.structs import replace
 
 from fewround.columns.definitions import describe_field, describe_partition
 from fewround.limits import MAXIMUM_LEVEL_COUNT
-from fewround.parquet.footer import ChunkLocation, locate_chunks
+from fewround.parquet.footer import SNAPPY, UNCOMPRESSED, ZSTD, ChunkLocation, locate_chunks
 from fewround.protocol.datasets import Piece
 from fewround.protocol.schema import ColumnDefinition, encode_schema
 from fewround.storage.categoricals import (
@@ -49,6 +50,8 @@ MINIMUM_SEGMENT_ROWS = 2**15  # smaller row groups share a segment
 MAXIMUM_KEPT_ROW_BYTES = 64  # of all columns that a commit keeps before any model has used some
 
 _PARQUET_MAGIC = b"PAR1"
+_RUN_TYPES = {pa.int8(), pa.int16(), pa.int32(), pa.int64(), pa.float32(), pa.float64()}
+_RUN_VALUE_BYTES = 2
 _ARROW_BUFFER_BYTES = 2**20
 _MEASURED_BATCH_ROWS = 2**10
 _TEXT_COPY_COUNT = 4  # in memory at once, while Arrow decodes text without a dictionary
@@ -147,7 +150,9 @@ def inspect_file(
         schema = _encode_file_schema(file, reader, arrow_schema, partitions)
         start = piece.start if piece else 0
         expanded_sizes = _measure_prefixed_text(file, metadata, on_progress)
-    boundaries = tuple(start + row for row in _compute_segment_boundaries(metadata, expanded_sizes))
+        run_counts = _count_run_columns(file, metadata, arrow_schema)
+    rows = _compute_segment_boundaries(metadata, expanded_sizes, run_counts)
+    boundaries = tuple(start + row for row in rows)
     names = tuple(sys.intern(name) for name in arrow_schema.names)
     return BlockFile(
         path, signature, checksums, block_id, partitions, names, boundaries, piece, schema
@@ -317,8 +322,31 @@ def _measure_prefixed_text(
     return sizes
 
 
+def _count_run_columns(
+    file: VerifiedFile, metadata: pq.FileMetaData, schema: pa.Schema
+) -> Counter[int]:
+    """Count, by row group, the chunks that are mostly runs of dictionary indices, such as claims.
+
+    The page decoder keeps their indices. Only a file with many columns is examined.
+    """
+    counts, column_count = Counter[int](), metadata.num_columns
+    is_narrow = (
+        8 * column_count * min(metadata.num_rows, MAXIMUM_SEGMENT_ROWS) <= MAXIMUM_SEGMENT_BYTES
+    )
+    if is_narrow or len(schema) != column_count:
+        return counts
+    is_plain = np.array([field.type in _RUN_TYPES for field in schema])
+    locations = locate_chunks(file.read_footer_bytes(), metadata.num_row_groups, column_count)
+    for index, (start, stop) in enumerate(pairwise(list_row_group_boundaries(metadata))):
+        chunks = ChunkLocation(*locations[index].T)
+        is_small = 8 * (chunks.stop - chunks.start) < stop - start
+        is_decoded = is_plain & np.isin(chunks.codec, (UNCOMPRESSED, SNAPPY, ZSTD))
+        counts[index] = int(np.count_nonzero(is_small & is_decoded & chunks.has_dictionary))
+    return counts
+
+
 def _compute_segment_boundaries(
-    metadata: pq.FileMetaData, expanded_sizes: Counter[int]
+    metadata: pq.FileMetaData, expanded_sizes: Counter[int], run_counts: Counter[int]
 ) -> list[int]:
     """Divide a file into segments, the units of decoding and caching.
 
@@ -330,7 +358,8 @@ def _compute_segment_boundaries(
         if not row_count:
             continue
         byte_count = metadata.row_group(index).total_byte_size + expanded_sizes[index]
-        row_bytes = max(8 * metadata.num_columns, byte_count // row_count, 1)
+        value_bytes = 8 * metadata.num_columns - (8 - _RUN_VALUE_BYTES) * run_counts[index]
+        row_bytes = max(value_bytes, byte_count // row_count, 1)
         row_limit = max(min(MAXIMUM_SEGMENT_ROWS, MAXIMUM_SEGMENT_BYTES // row_bytes), 256)
         is_shared = row_count < MINIMUM_SEGMENT_ROWS and len(boundaries) > 1
         if is_shared and stop - boundaries[-2] <= min(row_limit, 4 * MINIMUM_SEGMENT_ROWS):

@@ -17,7 +17,7 @@ from fewround.storage.directories import describe_read_error
 from fewround.storage.partitions import Partitions, parse_partitions
 from fewround.storage.records import BlockFile, inspect_file, is_timestamp_recent
 
-RECORD_FORMAT = "records 19"  # must change with `ScanRecord` and `BlockFile`
+RECORD_FORMAT = "records 20"  # must change with `ScanRecord` and `BlockFile`
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
 
 

@@ -22,6 +22,7 @@ class TaskSegments(ExitStack):
         self._cache, self._dataset, self._names = cache, dataset, names
         self._offered: dict[str, OpenSegment] = {}  # by id
         self._selections: dict[str, SegmentSelection] = {}  # by id: the accepted ones
+        self._held_ranges: set[RowRange] = set()  # whose files this task has found unchanged
         self._fault_count = _count_major_faults()
         self.callback(cache.release_pages)
 
@@ -32,8 +33,10 @@ class TaskSegments(ExitStack):
 
         def accept_choice(choice: Choice) -> bool:
             record, is_selected = choice
+            unchecked = [rows for rows in choice.ranges if rows not in self._held_ranges]
             with guard():  # a read of the files reports their change, and has them scanned again
-                is_held = self._cache.has_unchanged_rows(self._dataset, choice.ranges)
+                if is_held := self._cache.has_unchanged_rows(self._dataset, unchecked):
+                    self._held_ranges.update(unchecked)
             if not (opened := is_held and self._cache.open_segment(record, guard)):
                 return False
             self._offered[record.id] = opened
