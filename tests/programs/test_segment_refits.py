@@ -37,6 +37,12 @@ MODELS = [
     {"formula": "claims ~ age + period(month, format='%Y-%m')"},
     {"formula": "claims ~ age + C(region, levels=['a', 'b'], fallback='b')", "weights": "mileage"},
 ]
+TWEEDIE = {
+    "formula": f"amount ~ {TERMS}",
+    "family": "tweedie",
+    "power": 1.5,
+    "exposure": "exposure",
+}
 SEVERITY = {
     "formula": f"I(amount / claims) ~ {TERMS}",
     "family": "gamma",
@@ -92,7 +98,7 @@ def assert_close(actual, expected, path=""):
 
 
 @pytest.mark.parametrize(
-    "options", [*({"exposure": "exposure"} | model for model in MODELS), SEVERITY], ids=str
+    "options", [*({"exposure": "exposure"} | model for model in MODELS), SEVERITY, TWEEDIE], ids=str
 )
 def test_nights_agree_with_those_from_files(tmp_path, options):
     """The first night adds a month, and the second has late claims in most files."""
@@ -114,7 +120,13 @@ def test_nights_agree_with_those_from_files(tmp_path, options):
         assert read_count <= (
             0 if sources is third else 12 * POLICY_COUNT
         )  # the new month's passes
-        for name in ("row_count", "deviance", "null_deviance", "log_likelihood", "pearson_chi2"):
+        for name in (
+            "row_count",
+            "deviance",
+            "null_deviance",
+            "log_likelihood",
+            "actual_over_expected",
+        ):
             assert_close(actual[name], expected[name], name)
         for name in ("rate_change", "new_blocks", "limits", "recent_deliveries"):
             assert_close(actual["changes"][name], expected["changes"][name], name)
@@ -128,7 +140,7 @@ def test_nights_agree_with_those_from_files(tmp_path, options):
     "options",
     [
         *({"exposure": "exposure"} | model for model in MODELS),
-        {"formula": f"amount ~ {TERMS}", "family": "tweedie", "power": 1.5, "exposure": "exposure"},
+        TWEEDIE,
         {
             "formula": f"I(claims > 0) ~ {TERMS}:C(year)",
             "family": "binomial",

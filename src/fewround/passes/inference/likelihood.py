@@ -1,17 +1,28 @@
 """The sums that follow the last round: the likelihood by dispersion, and the fitted total."""
 
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from fewround.columns.operations import get_float_values
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression
+from fewround.kernels.fused.accumulator import SegmentAccumulator, can_sum_segment
 from fewround.kernels.predictor import compute_predictor
+from fewround.kernels.sums import SumsOptions
 from fewround.model.design.design import EncodedBatch
+from fewround.model.design.encoding import Encoder
 from fewround.model.families.dispersion_grid import sum_on_grid
-from fewround.model.families.families import Family, get_family
-from fewround.passes.contract import DesignRequest
+from fewround.model.families.families import FAMILIES_BY_NAME, Family, get_family
+from fewround.passes.contract import DesignRequest, SegmentSelection
 from fewround.passes.encoded_rows import find_response_classes
+from fewround.passes.merged_rows import has_sparse_input, iterate_encoded_rows
+from fewround.passes.segment_hints import create_design_hints
+from fewround.passes.sparse_rows import iterate_sparse_rows, list_role_names
 from fewround.protocol.aggregate import FloatArray
+from fewround.segments.format import SPARSE_ROLES, Segment, SegmentHints
 
 # An outlier's mean can overflow at the estimate; actual over expected is then zero to rounding.
 MAXIMUM_MEAN = 1e250
@@ -55,6 +66,44 @@ class LikelihoodRequest(DesignRequest[LikelihoodResult], frozen=True):
             if len(response):
                 self._add_likelihoods(result, family, response, weights)
 
+    def get_segment_hints(self) -> SegmentHints | None:
+        return create_design_hints(self.design)
+
+    def can_use_segment(self, selection: SegmentSelection) -> bool:
+        """The sparse table must have every response, and the fused kernel sums the means."""
+        segment, design = selection.segment, self.design
+        if self.estimate is not None and get_family(design.specification).link != "log":
+            return False
+        if not can_sum_segment(design, segment) or has_sparse_input(segment, design):
+            return False
+        return bool(design.roles.response and _is_zero(segment, design.roles.response.expression))
+
+    def add_segments(
+        self,
+        result: LikelihoodResult,
+        selections: Sequence[SegmentSelection],
+        check_interrupt: Callable[[], None],
+    ) -> None:
+        encoder = Encoder(self.design, checks_values=False)
+        for selection in selections:
+            names = list_role_names(selection.segment, encoder.column_names, *SPARSE_ROLES)
+            for batch in iterate_sparse_rows(
+                selection, names, encoder.column_names, check_interrupt
+            ):
+                for _, rows, _ in iterate_encoded_rows(self.design, [(batch, None)]):
+                    self.add_batch(result, rows)
+        if self.estimate is None:
+            return
+        # Without a response, Poisson's Pearson statistic is the sum of the means.
+        design = replace(self.design, roles=replace(self.design.roles, response=None))
+        options = SumsOptions(True, False, None, False)
+        means = SegmentAccumulator(design, FAMILIES_BY_NAME["poisson"], self.estimate, options)
+        for selection in selections:
+            means.add_segment(selection.segment, selection.is_selected, check_interrupt)
+        result.expected = means.compute_sums().pearson
+        if not result.expected < MAXIMUM_MEAN:
+            raise RefusalError("invalid_value", "A mean overflows.")
+
     def _add_likelihoods(
         self,
         result: LikelihoodResult,
@@ -69,3 +118,13 @@ class LikelihoodRequest(DesignRequest[LikelihoodResult], frozen=True):
             result.interpolation_errors += errors
         else:
             result.overflow_count += 1
+
+
+def _is_zero(segment: Segment, expression: Expression) -> bool:
+    """Return whether `expression` must be zero in the valid rows outside the sparse table."""
+    if expression.operator == "column":
+        return segment.roles.get(str(expression.constants[0])) == "sparse"
+    combine = {"add": all, "multiply": any}.get(expression.operator)
+    if combine:
+        return combine(_is_zero(segment, argument) for argument in expression.arguments)
+    return expression.operator == "divide" and _is_zero(segment, expression.arguments[0])

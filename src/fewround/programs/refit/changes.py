@@ -14,7 +14,10 @@ from fewround.model.design.design import Design, Factor, Variable
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import find_intercept
 from fewround.model.design.wide_terms import convert_to_coefficients
+from fewround.model.families.families import get_family
+from fewround.model.matrices import unpack_triangle
 from fewround.passes.inference.likelihood import LikelihoodRequest
+from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.passes.refit.rate_changes import ChangeSums, FittedModel, RateChangeRequest
 from fewround.programs.pilot.start import (
     find_matching_factor,
@@ -30,7 +33,7 @@ from fewround.programs.refit.delivery_ratio import (
 from fewround.programs.refit.mean_bounds import limit_column_means
 from fewround.programs.refit.response_units import find_response_multiplier
 from fewround.programs.wide.start import convert_any_start
-from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.aggregate import NO_SUMS, FloatArray
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.limits import (
@@ -48,8 +51,10 @@ from fewround.protocol.results import (
     TermEffectChange,
 )
 from fewround.protocol.saved_fits import SavedFit
+from fewround.protocol.specification import ModelSpecification
 
 SHIFT_COUNT = 10
+_MINIMUM_RATIO = 1e-3  # of two totals, if one is computed as a difference
 _LISTED_TERM_COUNT = 5
 _LISTED_TERM_SHARE = 0.1  # of the root mean square change
 
@@ -88,7 +93,7 @@ def describe_changes(
     if _merges_earlier_levels(earlier.design, fit):
         inverse_root = None
     if inverse_root is None:
-        sums = yield from run_exchange("rate_change", RateChangeRequest(earlier, current))
+        sums = yield from _sum_changes(earlier, current, start)
     else:
         sums = _derive_change_sums(current.design, current.estimate - start, inverse_root)
         sums.actual, sums.expected = known.all_rows if known else (yield from _score_rows(earlier))
@@ -213,6 +218,49 @@ def _merges_earlier_levels(earlier: Design, fit: FitResult) -> bool:
         for entry in fit.merged_levels
         if entry.row_count and entry.factor == factor.name
     )
+
+
+def _sum_changes(
+    earlier: FittedModel, current: FittedModel, start: FloatArray
+) -> Steps[ChangeSums]:
+    """Use the sums of Newton's method, whose kernel is fastest, if the designs allow it."""
+    design = current.design
+    intercept, family = find_intercept(design), get_family(design.specification)
+    is_comparable = earlier.multiplier_index is None and _has_equal_columns(earlier.design, design)
+    if intercept and is_comparable and (family.link, family.minimum) == ("log", 0):
+        poisson = ModelSpecification(formula=design.specification.formula)
+        queries = Query(current.estimate), Query(start, has_hessian=False)
+        request = SumsRequest(replace(design, specification=poisson), None, queries)
+        after, before = (yield from run_exchange("rate_change", request)).queries
+        if not (after.overflow_count or before.overflow_count):
+            index, step = intercept.parameter_indices[0], current.estimate - start
+            hessian = unpack_triangle(after.hessians[0])
+            weight = float(hessian[index, index])
+            actual = weight + float(after.gradient[index])
+            squares, expected = float(step @ hessian @ step), actual - float(before.gradient[index])
+            if squares > 0 and _MINIMUM_RATIO < expected / weight < 1 / _MINIMUM_RATIO:
+                return ChangeSums(NO_SUMS, NO_SUMS, squares, weight, actual, expected)
+    return (yield from run_exchange("rate_change", RateChangeRequest(earlier, current)))
+
+
+def _has_equal_columns(earlier: Design, design: Design) -> bool:
+    """Return whether some parameters of `design` give exactly the predictions of `earlier`."""
+
+    def describe_columns(item: Design) -> tuple[object, ...]:
+        return (
+            get_family(item.specification).link,
+            (item.roles.exposure, item.roles.offset, item.roles.column_types),
+            item.parameter_names,
+            [(factor.expression, factor.levels) for factor in item.factors],
+            [[(x.expression, x.exponent) for x in variable.powers] for variable in item.variables],
+        )
+
+    has_other_labels = any(
+        new.fallback_index not in (None, old.fallback_index)
+        for new, old in zip(design.factors, earlier.factors, strict=False)
+    )
+    is_plain = not (has_other_labels or any(term.wide or term.credibility for term in design.terms))
+    return is_plain and describe_columns(earlier) == describe_columns(design)
 
 
 def _score_rows(model: FittedModel) -> Steps[tuple[float, float]]:
