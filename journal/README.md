@@ -13,13 +13,14 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Delivery files, their uploads and the writer](delivery-files.md) | Current |
 | [The check for a forgotten commit, and hidden files](submission-check.md) | Current |
 | [The table resolver](table-resolver.md) | Current |
+| [Shared storage, deletion vectors and column mapping](shared-storage.md) | Current |
 | [A recorded row identity](row-identity.md) | Current |
 | [Expiry, reverts and the deletion of a dataset](dataset-history.md) | Current |
 | [Commits that visit only the changed files](block-tables.md) | Current, except that [Commits of explicit deliveries](explicit-commits.md) replaces the rules that read the tables |
 | [A commit's hashes as exchanges of the core](commit-exchanges.md) | Current |
 | [The hash index as runs on disk](hash-index.md) | Current, except that [A recorded row identity](row-identity.md) replaces the statistical tests |
 | [Finding repeated rows](repeated-rows.md) | Current, except that [A recorded row identity](row-identity.md) replaces the tests for legitimate repeats |
-| [Delta tables](delta-tables.md) | Current, except that [The table resolver](table-resolver.md) replaces the rules for commits and jobs |
+| [Delta tables](delta-tables.md) | Current, except that [The table resolver](table-resolver.md) replaces the rules for commits and jobs, and [Shared storage](shared-storage.md) two refusals |
 | [Retries, writers' layouts and remedies](retries-and-remedies.md) | Current, except that [Commits of explicit deliveries](explicit-commits.md) replaces the records of keys and the remedies |
 | [Blocks that differ from the snapshot in every commit](settled-blocks.md) | Superseded by [Commits of explicit deliveries](explicit-commits.md) |
 | [The rules of a commit](commit-rules.md) | Superseded by [Commits of explicit deliveries](explicit-commits.md) |

@@ -1,0 +1,56 @@
+# Shared storage
+
+## Problem
+
+Most books of this size are one table in an object store. Release 0.5.0 read only the workers' own disks. It refused Iceberg, deletion
+vectors and column mapping, and on a shared directory every worker hashed the whole dataset at each commit.
+
+## Design
+
+1. One worker lists the location, since a coordinator has no credentials. The result is a list of *sources*: a URI, a size, an ETag, the partition
+   values, references to the deleted rows, and the key of the table's schema.
+2. The leader assigns each object to a worker. The worker downloads it with one request, hashes it, and reports it in its ordinary inventory.
+3. The commit, the planner and the exchanges then see local files. The commit saves each block's source, so any worker can take the block over.
+
+Only the first design of each choice below was built. The others were rejected by argument, and have no figures.
+
+| Choice | Rejected | Reason |
+|---|---|---|
+| A block's id is the hash of its bytes | The hash of its URI and ETag | It would need only the footer. But a commit reads every column for its row hashes anyway, a delivery names content hashes, and a hash verifies a later read from any version or copy |
+| A worker keeps a copy of each object | Range requests only | The commit and the first fit would each read the table, which exceeds 1.2 times its size. Range requests remain for a full disk, and the checksums of the extents pin them |
+| botocore | `pyarrow.fs`, obstore | pyarrow has no conditional or versioned read. obstore leaves redirects to its HTTP client, for which we found no setting. botocore follows no `Location`, has the whole credential chain, and gives error codes |
+| `deltalake` reads a local copy of the log | It reads the store | It would be a second client with other credentials, and a sidecar's path would bypass `allowed_locations`. The copy also reuses the checks for truncated logs |
+| The holder reads the deletion vector | `DeltaTable.deletion_vectors()` | That reads all vectors on one worker. Iceberg's vectors have the same bytes, so one reader serves both |
+| The manifests are decoded with pyiceberg's Avro reader | `plan_files` | It reads entries as format 2, without a vector's offset, and caches no entries between nights |
+| Rendezvous hashing with bounded loads, and an object stays where it is | Plain rendezvous hashing | With few files for each worker its loads are uneven, and a round waits for the largest. Bounded loads without memory would move old files on a night |
+
+## Views
+
+A table's block is a *view* of a file, which `storage.views` applies below the reader. Its id is the hash of the file's id and of what differs: a bitmap of the kept
+rows, and the names and constants of the columns. Caches are keyed by block id and column name, so after two columns swap their names, any id without the names would serve wrong values.
+The cost is one night that decodes the whole table after a change of its schema. A view that changes nothing keeps the file's id, so enabling column mapping changes no block.
+
+On local disks, the table resolver assumed that a path has one block for ever, and took it from any copy. With vectors, a lagging replica would have supplied the
+rows of an earlier version. For such tables only a copy at the committed version counts.
+
+`benchmarks/delta_corpus.py` reads the 60 tables of deltalake 1.8.0's source distribution, on a local disk and as a shared location. In both, 51 have deltalake's rows,
+among them all that were refused for deletion vectors or column mapping. Seven have only a log, one has an invalid protocol, and deltalake cannot read one.
+The Iceberg delete files of the tests are written from the specification: none from Spark or Trino was available.
+
+## Measurements
+
+[Performance](../docs/performance.md#shared-storage) has the figures. Two changes came from a location of 20,000 small files on three workers:
+
+| Commit of 100 new files | Seconds | Of the coordinator's CPU |
+|---|---|---|
+| Each report of a worker leads to a plan of all files | 2.7 to 2.8 | 2.3 to 2.4 |
+| A plan examines the changed and the unsettled sources, and a commit pins only new ones | 0.8 to 1.2 | 0.3 to 0.7 |
+
+The rest still takes time for every file: the listing, the merge of the needed sources, and a table's full list. The check for a forgotten commit listed those
+files in 0.6 s before each fit, against 0.2 s for the fit. A table's check is one or two requests.
+
+## Found on the way
+
+- A damaged copy of a new object would have become a block with a wrong id, and a damaged copy of a Delta log a wrong list of files. Both are now compared with the hash of the download.
+- After a log could not be read, its latest file stayed in the copy, so a stated earlier version was refused too.
+- pyiceberg lets a table's properties name the class that reads its files, and a REST catalog can supply an endpoint. Both are ignored.
