@@ -184,12 +184,16 @@ def create_term_tests(
 def create_recomputation(fit: FitResult) -> Document:
     import msgspec
 
-    keys = ("job_id", "model", "design", "coefficients", "penalty", "wide")
+    document = {key: getattr(fit, key) for key in ("job_id", "design", "penalty", "wide")}
+    document["coefficients"] = [  # whole entries of a wide model would exceed a request's limit
+        {"name": entry.name, "estimate": entry.estimate, "standard_error": entry.standard_error}
+        for entry in fit.coefficients
+    ]
     return {
         "kind": "recompute",
         "dataset": fit.manifest.dataset,
         "snapshot": fit.manifest.snapshot,
-        "fit": msgspec.to_builtins({key: getattr(fit, key) for key in keys}),
+        "fit": msgspec.to_builtins(document),
     }
 
 

@@ -62,10 +62,13 @@ def _remove_block_indices(entry: Any) -> Any:
 
 def _normalize_value(value: Any) -> Any:
     """Ignore key order, `1.0` against `1`, and null fields, which a later release may add."""
+    if isinstance(value, float):  # the commonest type first
+        # The integer is the value of its JSON text, unlike `int(1e23)`.
+        return int(Decimal(repr(value))) if value.is_integer() else value
+    if isinstance(value, str):
+        return value
     if isinstance(value, dict):
         return {key: _normalize_value(x) for key, x in sorted(value.items()) if x is not None}
     if isinstance(value, list | tuple):
         return list(map(_normalize_value, value))
-    if isinstance(value, float) and value.is_integer():
-        return int(Decimal(repr(value)))  # the value of its JSON text, unlike `int(1e23)`
     return value

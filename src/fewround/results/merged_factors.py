@@ -92,7 +92,8 @@ def _merge_group(
     fallback = None
     if any(map(has_declared_fallback, members)) and UNLISTED_LEVEL in rows:
         fallback = next(label for label, row in rows.items() if row == rows[UNLISTED_LEVEL])
-    levels = [label for label in rows if label in labels or label == fallback]
+    listed = set(labels)
+    levels = [label for label in rows if label in listed or label == fallback]
     reference = first.levels[first.reference_index]
     factor = replace(
         first,
