@@ -54,6 +54,7 @@ from fewround.kernels.vector_ir import (
 from fewround.segments.format import LANE_COUNT
 
 _PRODUCT_BLOCK = (4, 5) if REGISTER_WIDTH == 8 else (3, 3)  # fits in registers with its operands
+_PREFETCH_SLICE_COUNT = 64
 _BYTE = ir.IntType(8)
 _Sums = dict[Moment, Any]
 
@@ -141,6 +142,7 @@ class _KernelEmitter:
         heights = function.advance_pointer(function.load_buffer(HEIGHTS, _BYTE), index)
         stride = LANE_COUNT * self._shape.inner_group_count
         codes = function.advance_pointer(function.load_buffer(LANE_CODES, _BYTE), index, stride)
+        function.prefetch_element(codes, _PREFETCH_SLICE_COUNT * stride)
         start = builder.load(position)
         stop = builder.add(start, builder.mul(load_index(builder, heights, 0), INDEX(LANE_COUNT)))
         builder.store(stop, position)

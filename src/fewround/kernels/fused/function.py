@@ -12,6 +12,7 @@ from typing import Any
 from llvmlite import ir
 from numba.core import cgutils
 
+from fewround.jit import prefetch_address
 from fewround.kernels.fused.shape import Moment, Shape
 from fewround.kernels.tracing import Traced
 from fewround.kernels.vector_ir import (
@@ -96,6 +97,10 @@ class KernelFunction:
         index = INDEX(index) if isinstance(index, int) else index
         offset = index if stride == 1 else self.builder.mul(index, INDEX(stride))
         return self.builder.gep(pointer, [offset])
+
+    def prefetch_element(self, pointer: Any, index: int) -> None:
+        address = self.builder.ptrtoint(self.advance_pointer(pointer, index), INDEX)
+        prefetch_address(self.builder, address)
 
     def create_variable(self, value: Any) -> Any:
         with self.builder.goto_entry_block():

@@ -16,7 +16,6 @@ import numpy as np
 from llvmlite import ir
 from numba.core import cgutils
 
-from fewround.jit import prefetch_address
 from fewround.kernels.fused.function import FLOATS, INDEX, SLOPES, KernelFunction
 from fewround.kernels.fused.shape import Codes, Shape, Value
 from fewround.kernels.fused.splines import emit_splines
@@ -107,6 +106,7 @@ class ValueEmitter:
         else:
             array = self._function.load_pointer(codes.array, ir.IntType(8 * codes.index_or_size))
             first = builder.gep(array, [self._slot])
+            self._function.prefetch_element(first, _PREFETCH_SLOT_COUNT)
         return [load_index(builder, first, lane) for lane in LANES]
 
     def get_value(self, value: Value) -> Any:
@@ -136,9 +136,7 @@ class ValueEmitter:
         floats = {4: ir.FloatType(), 8: FLOAT}
         element = floats[dtype.itemsize] if dtype.kind == "f" else ir.IntType(8 * dtype.itemsize)
         pointer = builder.gep(self._function.load_pointer(operand, element), [self._slot])
-        if dtype.itemsize >= 4:  # for narrower arrays, the instruction costs more than it saves
-            following = builder.gep(pointer, [INDEX(_PREFETCH_SLOT_COUNT)])
-            prefetch_address(builder, builder.ptrtoint(following, INDEX))
+        self._function.prefetch_element(pointer, _PREFETCH_SLOT_COUNT)
         vector = load_vector(builder, pointer, element, REGISTER_WIDTH)
         convert = {"f": builder.fpext, "i": builder.sitofp, "u": builder.uitofp}[dtype.kind]
         return Traced(builder, convert(vector, FLOATS))
