@@ -94,9 +94,11 @@ describes the present product. Add each new entry to this index, and mark the en
 | [The contract of a pass](pass-contract.md) | Current |
 | [The gradient and Hessian pass](kernel.md) | Current |
 | [Decoding Parquet](decoding.md) | Current |
-| [The column cache and its memory](column-cache.md) | Current |
-| [Columns on disk, and a commit that keeps its columns](columns-on-disk.md) | Current |
+| [The column cache and its memory](column-cache.md) | Current, except that [Fewer caches, and one store](derived-store.md) removes the reservation |
+| [Columns on disk, and a commit that keeps its columns](columns-on-disk.md) | Superseded by [Fewer caches, and one store](derived-store.md), except for a commit that packs no segment |
 | [Packed segments: their format and their builder](packed-segments.md) | Current |
+| [The life of a segment in a worker](segment-lifecycle.md) | Current |
+| [Fewer caches, and one store](derived-store.md) | Current |
 | [Row layouts](row-layouts.md) | Superseded by [Packed segments](packed-segments.md) |
 | [One decode for each fit, and one for concurrent fits](one-decode.md) | Current |
 | [What jobs share, and a partial score in place of a round](shared-work.md) | Current |
@@ -119,7 +121,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [The order of jobs on a busy cluster](scheduling.md) | Current |
 | [Probes, suspects and hedges](probes.md) | Current |
 | [Busy clusters and slow machines](stragglers.md) | Current |
-| [Brief absences, restarts and failovers on a busy cluster](restarts.md) | Current |
+| [Brief absences, restarts and failovers on a busy cluster](restarts.md) | Current, except that [The life of a segment in a worker](segment-lifecycle.md) replaces the warm-up |
 | [Equal jobs, the rank of a run, and results without a quorum](equal-jobs.md) | Current |
 | [Relay processes](relays.md) | Current |
 | [A standby that is ready to lead, and a lease that long work cannot lose](standby.md) | Current |

@@ -18,8 +18,8 @@ The adapted copies pass `--remove GLOB --expect-rows N`.
 
 | Script | Test |
 |---|---|
-| `caches/busy_worker_keeps_removed_rows` | `end_to_end/test_disk_cache.py`: `test_a_removed_file_loses_its_columns_without_idle_time` |
-| `caches/disk_cache_keeps_removed_small_file` | The same file: `test_merged_columns_are_deleted_with_any_of_their_files` |
+| `caches/busy_worker_keeps_removed_rows` | `worker/test_segment_lifecycle.py`: `test_no_value_of_a_removed_file_stays_on_a_worker_that_is_never_idle`. The script's files are now too small to be copied to disk |
+| `caches/disk_cache_keeps_removed_small_file` | The same test, with files that are read together |
 | `caches/level_merged_by_fit_never_returns`, control | `programs/test_refit_sequences.py`: `test_level_that_a_fit_merged_returns` |
 | `caches/stored_level_totals_of_other_snapshot` | The same file: `test_fit_of_an_earlier_snapshot_does_not_change_a_refit` |
 | `caches/limits_miss_bad_month_among_restated` | `programs/test_delivery_parts.py`: `test_bad_month_among_good_ones_breaks_the_limit` |

@@ -75,7 +75,7 @@ MODELS = [
     ),
 ]
 # The months of a policy are equal in `start_age`, and no rows are in `exact_age`. Each model has
-# its own roles, so that it gets its own layouts.
+# its own roles.
 POLICY_MONTH_MODELS = [
     Model(
         {"formula": "claims ~ C(region) + C(power) + floor(start_age)", "exposure": "exposure"},

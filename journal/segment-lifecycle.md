@@ -1,0 +1,102 @@
+# The life of a segment in a worker
+
+## Problem
+
+Release 0.5.0 built a layout for each model after its first fit, in idle time, from a second decode. It kept layouts only
+in memory or as temporary files, so a restart built them again. At 400 million rows on a core it built none.
+[Packed segments](packed-segments.md) serve every formula. This entry decides which rows form one, when it is built, and what happens to it
+after a restatement, a removal, a restart or a takeover.
+
+Figures are worker core-seconds on one core of a shared AMD EPYC (Zen 5) virtual machine, at load averages of 20 to 40.
+They repeat to about 20%. `benchmarks/dense_workers.py` defines the cases.
+
+## Every row counts once
+
+A task names row ranges. It takes from a segment each *source* that lies whole within them, and reads the rest from files
+(`passes.contract.split_rows`). No step trusts a plan: the parent's catalog may be outdated, and a core then reads files. So an earlier snapshot,
+a borrowed file, a released range and a hedge need no rule of their own. Before each task the core checks that every selected file is unchanged.
+
+A first hook gave a request all segments and a callback for the other rows. The sample and the stored sums needed the division deep inside their
+own loops, so it became a function of the row source.
+
+## Which rows form a segment
+
+Rows merge across the files of one cohort of policies. The worker finds those by their paths, without a period and a writer's
+identifier, and calls them a *series*. In path order, a builder would hold a month of all 17 cohorts at once; in series order it holds one cohort.
+The coordinator uses the same function to keep a series on one worker. A wrong guess costs only merging.
+
+| Option | Result |
+|---|---|
+| One segment for each series | A new formula of 50 million policy-months took 0.23, and a night 0.48 to 0.53 |
+| About three series in a segment, or 64 million rows: chosen for a worker's own rows | 0.17, and 0.56 to 0.61. Larger cells make the kernel faster, and a restated file makes a larger segment's sums stale |
+| One segment for each set of holders | Not built. A worker does not know a file's other holders. Replicas pack each series alone, which has the same effect |
+| A builder that stays open across tasks | Not built. A cancelled or released step would leave it with rows of no task. Instead, a step of a commit is one whole segment |
+
+Several cores each pack a contiguous share of the series. If one series exceeds a share and its files have several row groups, each core takes the same
+fraction of every file. Any core can map any segment, so a restart with other cores keeps them all.
+
+Files with other columns or types go into other segments. Without that, a column that was added in month 21 ended a segment twice in each cohort.
+
+## When it is built
+
+| Rows | When | Why |
+|---|---|---|
+| A large delivery | In the commit, from its decode | The first fit fell from 1.5 to 0.26 at 50 million rows, and from 72 to 1.2 at 400 million |
+| A night | After its first job, from the columns that the commit cached | The main job does not wait for the builder |
+| A dataset with a key | After its first job | Its commit decodes only the key |
+| Rows beyond the column cache, without a segment | Before the job's first pass | A fit would decode them three times |
+| Replicas | In idle time, to disk only | See below |
+
+A commit that packs puts nothing into the column cache, and no longer reserves memory for it. That pays for the builder: the commit of 50 million
+policy-months takes 5.7 against 5.4 in 0.5.0, and of independent rows 6.1 against 6.2. A failed build never fails a commit, and after a crash the commit is repeated without one.
+
+A job's rows are recorded when it ends. Recording each task was wrong: concurrent jobs interleave, and an exchange over a delivery alone looked like a snapshot that had
+lost most of its rows.
+
+## Columns
+
+A wide table packs the columns of the last 40 days' jobs. A narrow one is packed whole, which raises a risk that layouts did not have: one column that changes in every month
+prevents all merging. The first build therefore matches 65,536 rows of two months by an identifier or another distinct column, and omits the columns that differ.
+
+If a job needs such a column, the new segments have over 2.5 times the merged rows of the old ones. The column is then *costly*: both sets stay, other jobs keep the small one,
+and the large one goes after two days. Packing only the columns of recent jobs was rejected, since each new predictor would cost a decode of everything.
+
+## Late claims
+
+A restated file reuses a segment's predictors if a 128-bit digest of its decoded non-sparse columns equals that of a source. The new segment has a hard link to the old
+main file, and a new sparse table. Digests of Parquet column chunks would save no decode: the commit hashes whole rows, and the new table needs the predictors of each row with a claim,
+which every page has. Decoded columns also match under another codec. If only a later batch differs, the file is read again and packed.
+
+What remained was the commit itself. For 40 million restated rows with 25 perils, in one process:
+
+| Change | Decode, hash and rewrite |
+|---|---|
+| First version | About 9, from the profile of a first commit that took 11.9 |
+| Skip runs of 64 equal indices when hashing, renumbering and marking dictionary entries; no digest of sparse columns | 6.9 to 7.5 |
+| Compare those runs as 64-bit words, since Numba did not vectorize the loop over bytes | 5.4 to 6.8 |
+| One batch for each file, by counting a column of runs as 2 bytes for each row instead of 8 | 4.2 to 4.7 |
+
+## Compaction and removal
+
+A pass visits every slot of a segment, whatever it selects. Rows are packed again, from segments and without a decode, when a pass would visit 1.5 times the slots that it needs.
+That waits for a job with new blocks, or for four equal jobs, so that a job on an earlier snapshot changes nothing. A first version repeated one compaction after every job, because
+it tested its success on those rows alone, while a pass over all rows still preferred the old segment.
+
+The manual promises that a removed file's rows leave the disk within ten minutes. So a segment with such a file is rewritten five minutes after the removal, even on a busy worker. Keeping it
+until the next compaction would save about 15 ns for each row of the segments concerned, once a night, and would break that promise.
+
+## Restarts and damage
+
+A start reads each file once to verify its checksum, and then maps it. The read turns a disk's error into a miss, where a page fault would end the process. The first fit after a restart takes 1.3 at
+400 million rows. [Columns on disk](columns-on-disk.md) rejected mappings because a file can change after its check. So each task compares the files' sizes and times before and after it reads them, verifies the checksums again
+if it had a major page fault, and otherwise repeats its work from Parquet. A file that another program truncates during a pass still ends the process.
+
+## Takeovers
+
+Three one-core workers had 48 million policy-months with two replicas. Packing the replicas took 5.2 in idle time, and doubled the disk cache. A fit took 0.36 to 0.40, and the first three
+after a worker was killed 0.54 to 0.60, without a decode. Borrowed rows without a segment are packed beside the jobs after four jobs have decoded them.
+
+## Memory
+
+Mapped segments count against the column cache. A builder gets the cache's free space and 384 MiB. With a fixed 1 GiB, the second night at 400 million rows peaked at 3.9 GiB.
+A finished builder kept 350 MB in reference cycles, which a worker seldom collects, so a build now ends with a collection.
