@@ -75,7 +75,7 @@ The first builder kept whole records, sorted their indices and gathered them int
 slot, which allowed 9 million in a worker's 1 GiB. Its commit of independent rows took 14.5 core-seconds against 7.8 in
 0.5.0, because the first write to a page costs up to 2 s per GB in this virtual machine. Now finished records go into one
 *plane* for each 32-bit word. Runs of 120,016 records are sorted by partition in the cache, and each plane is then
-gathered into the memory of the previous one. That takes 36 bytes, parts have up to 25 million slots, and the same commit
+gathered into the memory of the previous one. That takes 36 bytes, parts have up to 28 million slots, and the same commit
 took 7.4 core-seconds.
 
 ## What each change gains
@@ -123,7 +123,7 @@ Rounds over 50 million rows with the same kernel, in ns per slot: medians of at 
 | Three inner groups of about 40 codes instead of two of 256 | 8.7 | 5.1 | The tables are smaller, but a cell updates six instead of three |
 | Cells in the order of their codes | 7.9 | 5.1 | Neighbouring lanes wait for each other's updates |
 | … and dealt to the lanes in eight runs | 7.8 | 4.8 | No gain |
-| An unused factor of two levels left out of the cells | | 4.2 | Kept in: a model that uses it would lose far more |
+| An unused factor of two levels left out of the cells | | 4.2 | A model that uses it takes 70% longer. But a year is an entry instead, which costs that model only 5% |
 | One node for each history | 7.2 | | See the format above |
 
 A second history for the passes that read no period and omit no file, with one node for each multiset of exposures, made

@@ -53,6 +53,13 @@ def test_a_rare_flag_is_a_key_and_a_capped_discount_is_no_exposure():
     assert [roles[name] for name in columns] == ["key", "sparse", "key", "entry"]
 
 
+def test_a_year_within_a_file_does_not_divide_the_cells():
+    table = create_table(0, year=2023 + np.arange(ROW_COUNT) % 2)
+    segment = build_segment(create_batches(table, "block"))
+    assert segment.roles["year"] == "entry"
+    assert not segment.parts[0].has_column("year")
+
+
 def test_a_partition_that_is_no_period_joins_the_cells():
     batches = []
     for index, (state, month) in enumerate(itertools.product(["CA", "NY"], ["2023-01", "2023-02"])):

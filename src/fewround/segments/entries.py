@@ -42,6 +42,7 @@ class EntryTable:
 
     def __init__(self, names: Sequence[str], measure_names: Collection[str]) -> None:
         self.coders = {name: DictionaryCoder() for name in names}
+        self.measure_names = measure_names
         self.entry_count = 0
         self._measure_columns = [1 + i for i, name in enumerate(names) if name in measure_names]
         self._keys = np.zeros((0, 1 + len(names)), np.uint32)  # a source's index, then the codes

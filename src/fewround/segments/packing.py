@@ -30,6 +30,7 @@ from fewround.segments.records import (
     RecordLayout,
     Words,
 )
+from fewround.segments.roles import MAXIMUM_CLASS_COUNT
 from fewround.segments.staging import Staging
 
 _CHUNK_SLOT_COUNT = 2**18
@@ -152,13 +153,17 @@ def _create_group(
 
 
 def _promote_entry_columns(entries: EntryTable, histories: Histories) -> dict[str, Column]:
-    """Return the entry columns that differ between slots, but within no slot's history."""
+    """Return the entry columns that differ between slots, but within no slot's history.
+
+    A kernel is faster with a period of few values as an entry.
+    """
     columns = {}
     first_codes = histories.codes[0]
     for name, coder in entries.coders.items():
         node_codes = entries.get_codes(name)[histories.entry_indices]
         node_codes[0] = node_codes[1]
-        if (node_codes == node_codes[0]).all():
+        class_count = len(np.unique(node_codes))
+        if class_count <= (1 if name in entries.measure_names else MAXIMUM_CLASS_COUNT):
             continue
         parents = histories.parents
         if (node_codes != node_codes[parents])[parents != 0].any() or any(

@@ -11,6 +11,7 @@ from fewround.protocol.rows import Column
 from fewround.segments.format import ColumnPlan, Role, SegmentHints
 
 SAMPLE_ROW_COUNT = 2**16
+MAXIMUM_CLASS_COUNT = 3  # of a period that costs less as an entry than as a key
 _MAXIMUM_DICTIONARY_SIZE = 4096  # of numbers in the sample
 _MAXIMUM_FACTOR_SIZE = 32  # of numbers that the cells may have
 _MAXIMUM_SPARSE_SHARE = 0.06
@@ -66,10 +67,17 @@ class _Sample:
         )
         return bool(len(self.distinct) > limit and is_whole)
 
-    def is_period(self, name: str) -> bool:
+    def has_times(self) -> bool:
         first = str(get_values(self.column)[0])
-        is_time = self.column.kind in TIME_KINDS
-        return bool(is_time or _PERIOD_NAME.search(name) or _PERIOD_VALUE.match(first))
+        return bool(self.column.kind in TIME_KINDS or _PERIOD_VALUE.match(first))
+
+    def is_period(self, name: str) -> bool:
+        return self.has_times() or bool(_PERIOD_NAME.search(name))
+
+    def is_short_period(self, name: str) -> bool:
+        """Return whether the column seems to be a year, which would only divide the cells."""
+        is_short = len(self.distinct) <= MAXIMUM_CLASS_COUNT
+        return is_short and self.has_times() and bool(_PERIOD_NAME.search(name))
 
 
 def choose_roles(
@@ -94,6 +102,8 @@ def choose_roles(
         elif is_constant and sample.valid_share and sample.is_period(name):
             plan.roles[name] = "entry"
             plan.period_names.append(name)
+        elif sample.valid_share and sample.is_short_period(name):
+            plan.roles[name] = "entry"
         elif is_small and (is_measure or (name not in hinted and sample.is_exposure(name))):
             plan.roles[name] = "entry"
             plan.measure_names.add(name)

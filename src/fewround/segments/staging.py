@@ -9,7 +9,7 @@ from fewround.jit import define_kernel
 from fewround.segments.records import HISTORY_WORD_COUNT, Words
 from fewround.segments.scratch import Scratch
 
-MAXIMUM_PART_SIZE = 3 * 2**23
+MAXIMUM_PART_SIZE = 28_000_000  # with their padding, the fused kernel accepts 2**25
 _PLANE_LENGTH = 2 * MAXIMUM_PART_SIZE  # with room for the padding slots
 
 

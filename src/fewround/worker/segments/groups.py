@@ -14,8 +14,9 @@ from fewround.worker.segments.records import Ranges
 
 FileFinder = Callable[[str], Sequence[BlockFile]]  # returns the copies of a block
 
-TARGET_ROW_COUNT = 2**24  # of a segment. A longer series is not cut, since its rows merge
-_MERGING_RATIO = 4  # so many rows of a series count as one toward that target
+# Of a segment, so that it is one part. A longer series is not cut, since its rows merge.
+TARGET_ROW_COUNT = 26_000_000
+_MERGING_RATIO = 6  # so many rows of a series count as one toward that target
 _MAXIMUM_SOURCE_COUNT = 2**12
 _MINIMUM_CORE_ROW_COUNT = 250_000
 MAXIMUM_IMBALANCE = 1.25  # a core's rows, divided by an equal share
@@ -72,7 +73,7 @@ def _join_series(all_series: Iterable[tuple[Ranges, bool]], is_replica: bool) ->
         for start in range(0, len(series), step):
             units.append((unit := series[start : start + step], count_rows(unit) / ratio))
     total = sum(size for _, size in units)
-    target_size = total / max(round(total / TARGET_ROW_COUNT), 1)
+    target_size = total / max(ceil(total / TARGET_ROW_COUNT), 1)
     groups: list[list[RowRange]] = []
     position = stop = 0.0
     for unit, size in units:
