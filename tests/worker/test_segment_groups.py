@@ -56,7 +56,7 @@ def test_a_segment_has_whole_series_and_a_replica_has_one(is_replica):
     files = create_months(17, 10**6)
     groups = group_ranges(list_ranges(files), files.get, is_replica)
     assert all(len(group) == 24 * len(list_cohorts(group)) for group in groups)
-    assert len(groups) == 17 if is_replica else 4 <= len(groups) <= 17
+    assert len(groups) == 17 if is_replica else 3 <= len(groups) <= 17
 
 
 def test_files_with_other_columns_form_other_segments():

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from fewround.columns.operations import select_rows
 from fewround.columns.row_loops import find_true_indices, gather_entries, view_bits
 from fewround.jit import define_kernel
+from fewround.kernels.node_sums import NodeSums
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder
 from fewround.passes.merged_rows import iterate_encoded_rows
@@ -72,26 +73,17 @@ def sum_by_entry(
                 columns |= {name: repeat_row(x, len(slots)) for name, x in constants.items()}
                 batch = Batch("", 0, len(slots), columns, segment.column_names)
                 for _, rows, selected in iterate_encoded_rows(design, [(batch, slots)], True):
-                    values = np.array([*list_values(rows), np.ones(rows.row_count)], np.float64)
-                    if node_sums is None:
-                        node_sums = np.zeros((len(histories.parents), len(values)))
-                    for codes in nodes:
-                        indices = gather_entries(codes, selected).astype(np.uint32)
-                        _add_to_nodes(indices, values, node_sums)
+                    values = [*list_values(rows), np.ones(rows.row_count, np.uint8)]
+                    node_sums = node_sums or NodeSums(len(histories.parents), len(values))
+                    node_sums.add_rows([gather_entries(item, selected) for item in nodes], values)
             if node_sums is not None:
-                sums = np.zeros((len(is_in_class), node_sums.shape[1]))
+                totals = node_sums.get_totals()
+                sums = np.zeros((len(is_in_class), totals.shape[1]))
                 trie = view_bits(histories.parents), view_bits(histories.entry_indices)
-                _add_to_entries(*trie, node_sums, sums)
+                _add_to_entries(*trie, totals, sums)
                 sums[~is_in_class] = 0.0
                 table = sums if table is None else table + sums
     return table
-
-
-@define_kernel
-def _add_to_nodes(nodes: NDArray[np.uint32], values: FloatArray, node_sums: FloatArray) -> None:
-    for row in range(len(nodes)):
-        for index in range(len(values)):
-            node_sums[nodes[row], index] += values[index, row]
 
 
 @define_kernel
@@ -110,5 +102,5 @@ def _add_to_entries(
 
 def compile_entry_sums() -> None:
     indices, sums = np.zeros(0, np.uint32), np.zeros((0, 0))
-    _add_to_nodes(indices, sums, sums)
+    NodeSums(1, 1).add_rows([np.zeros(1, np.uint8)], [np.zeros(1)])
     _add_to_entries(view_bits(indices), view_bits(indices), sums, sums)

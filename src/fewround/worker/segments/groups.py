@@ -17,6 +17,7 @@ FileFinder = Callable[[str], Sequence[BlockFile]]  # returns the copies of a blo
 # Of a segment, so that it is one part. A longer series is not cut, since its rows merge.
 TARGET_ROW_COUNT = 26_000_000
 _MERGING_RATIO = 6  # so many rows of a series count as one toward that target
+_REPLICA_RATIO = 0.6  # likewise, for the rows of a replica
 _MAXIMUM_SOURCE_COUNT = 2**12
 _MINIMUM_CORE_ROW_COUNT = 250_000
 MAXIMUM_IMBALANCE = 1.25  # a core's rows, divided by an equal share
@@ -69,7 +70,7 @@ def _join_series(all_series: Iterable[tuple[Ranges, bool]], is_replica: bool) ->
     units: list[tuple[Ranges, float]] = []  # with their sizes
     for series, has_periods in all_series:
         step = _MAXIMUM_SOURCE_COUNT if has_periods else 1
-        ratio = _MERGING_RATIO if has_periods and not is_replica else 1
+        ratio = _REPLICA_RATIO if is_replica else _MERGING_RATIO if has_periods else 1
         for start in range(0, len(series), step):
             units.append((unit := series[start : start + step], count_rows(unit) / ratio))
     total = sum(size for _, size in units)
