@@ -36,9 +36,10 @@ class NodeSums:
         node_tile = np.empty((len(nodes), _TILE_ROW_COUNT), np.uint32)
         for start in range(0, len(nodes[0]), _TILE_ROW_COUNT):
             count = min(len(nodes[0]) - start, _TILE_ROW_COUNT)
-            for outputs, arrays in ((node_tile, nodes), (self._tile, columns)):
-                for output, array in zip(outputs, arrays, strict=False):
-                    output[:count] = array[start : start + count]
+            for output, array in zip(node_tile, nodes, strict=True):
+                output[:count] = array[start : start + count]
+            for output, array in zip(self._tile, columns, strict=False):
+                output[:count] = array[start : start + count]
             node_tile[:, count:] = 0
             _add_tile(node_tile, self._tile, count, self._sums)
 
