@@ -43,6 +43,7 @@ Files with other columns or types go into other segments. Without that, a column
 |---|---|---|
 | A large delivery | In the commit, from its decode | The first fit fell from 1.5 to 0.26 at 50 million rows, and from 72 to 1.2 at 400 million |
 | A night | After its first job, from the columns that the commit cached | The main job does not wait for the builder |
+| A night for eight or more responses | In the commit | Its columns did not fit in the cache, so 50 models decoded them repeatedly. At 400 million rows their night fell from 44 to 34, in one run each |
 | A dataset with a key | After its first job | Its commit decodes only the key |
 | Rows beyond the column cache, without a segment | Before the job's first pass | A fit would decode them three times |
 | Replicas | In idle time, to disk only | See below |

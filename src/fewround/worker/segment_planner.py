@@ -41,6 +41,7 @@ _CACHED_BYTES_PER_ROW = 32  # of a typical model's columns
 _CHECK_INTERVAL_SECONDS = 15.0  # between two checks for lost segments
 # A build costs about as much as this many jobs. If the cores are not idle by then, it runs anyway.
 _BUILD_JOB_COUNT = 8
+_URGENT_RESPONSE_COUNT = 8
 _BORROWING_JOB_COUNT = 4  # likewise, for rows that may return to their owner
 
 
@@ -103,11 +104,14 @@ class SegmentPlanner:
     def create_commit_task(self, task: Task, request: HashRequest) -> Task:
         """Return a task that also packs the rows of a large delivery, whose next fit needs them.
 
-        A night's rows are packed in idle time, from the columns that the commit has cached.
+        A night's rows are packed in idle time, from the columns that the commit has cached, unless
+        the models of many responses will read them.
         """
-        if not request.snapshot_row_count or request.settings.key_columns:
-            return task
         segments = self.get_dataset(task.dataset)
+        response_count = len(segments.usage.get_hints().response_names)
+        is_urgent = request.snapshot_row_count or response_count >= _URGENT_RESPONSE_COUNT
+        if request.settings.key_columns or not is_urgent:
+            return task
         packing = segments.create_request(hashing=request)
         if 2 * count_rows(segments.list_missing_ranges(task.ranges, packing)) < count_rows(
             task.ranges
