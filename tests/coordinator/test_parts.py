@@ -29,8 +29,7 @@ def test_derived_parts_equal_their_sets(seed):
             assert sorted(part.find_ranges(block_id)) == ranges
         assert [part.has_range(rows) for rows in changed] == [rows in expected for rows in changed]
         earlier, earlier_set = generator.choice([*versions[-2:], generator.choice(versions)])
-        difference = tuple(map(set, part.compute_difference(earlier)))
-        assert difference == (expected - earlier_set, earlier_set - expected)
+        assert set(part.list_additions(earlier)) == expected - earlier_set
         versions.append((part, expected))
 
 

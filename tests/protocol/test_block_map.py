@@ -47,6 +47,7 @@ def test_versions_and_their_differences_match_dictionaries(monkeypatch, recent_c
         assert len(table) == len(list(table)) == len(expected)
         assert dict(table) == dict(table.iterate_items()) == expected
         assert set(filter(table.__contains__, [*KEYS, "", "path", "00"])) == expected.keys()
+        assert table.mark_keys(KEYS) == [key in expected for key in KEYS]
         assert table.list_blocks(KEYS) == list(map(expected.get, KEYS))
         assert table == BlockMap(HeldBlock).apply_changes(expected.items())
         assert dict(table.create_view(Block).iterate_items()) == {

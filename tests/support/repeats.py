@@ -54,7 +54,7 @@ def create_comparison(committed, kept, new, dropped, salt):
     search = plan_hash_search(search_hashes, maximum_hash, sum(map(len, new.values())), len(new))
     found = list_unindexed_hashes(sample_files(new, salt, *search).values(), maximum_hash)
     blocks = {name: Block(name, name, len(rows)) for name, rows in (kept | new).items()}
-    return Comparison(blocks, committed, committed.find_blocks(dropped), index, row_limit, found)
+    return Comparison(blocks, committed, set(dropped), index, row_limit, found)
 
 
 def compare_files(kept, new, identity, salt=0, dropped=None):

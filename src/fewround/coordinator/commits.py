@@ -46,7 +46,7 @@ OnCandidate = Callable[[Snapshot], None]
 
 # With more changed blocks, a job's plan would compete with the commit's threads for the interpreter
 # lock and for memory, which makes each of its steps a long stall.
-_MAXIMUM_CANDIDATE_CHANGE_COUNT = 2**13
+_MAXIMUM_CANDIDATE_CHANGE_COUNT = 2**16
 _RESCAN_SECONDS = 0.25  # between the scans that wait for a holder
 _AWAITED_CODES = {"missing_blocks", "storage_unavailable"}
 

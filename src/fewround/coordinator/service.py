@@ -38,7 +38,7 @@ from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 
 _TERM_RETRY_SECONDS = 0.2
 _IDLE_POLL_SECONDS = 0.25
-_SUBMISSION_SECONDS = 1.0  # a submission that has waited for the same scan is then a job
+_SUBMISSION_SECONDS = 2.5  # a submission that has waited for the same scan is then a job
 
 logger = structlog.get_logger()
 

@@ -164,8 +164,9 @@ def _find_removed_keys(
     matches = iterate_matches(parent, globs)  # it also matches locations, which are only advisory
     keys = {key: None for key, block in matches if match_globs(globs, [block.path])}
     unknown_ids, empty_keys = [], dict[str, list[str]]()
-    for block_id in delivery.removals:
-        if block_id in parent.entries:
+    removals = delivery.removals
+    for block_id, is_known in zip(removals, parent.entries.mark_keys(removals), strict=True):
+        if is_known:
             keys[block_id] = None
         elif block_id in parent.empty_ids:  # files without rows share an id: each entry removes one
             if block_id not in empty_keys:

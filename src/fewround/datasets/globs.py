@@ -44,7 +44,9 @@ def iterate_matches(
     return (
         (key, block)
         for key, block in blocks.entries.iterate_items(*literals, path_prefix=prefix)
-        if any(name in names or is_match(name) for name in list_committed_names(block))
+        if is_match(block.path)
+        or not names.isdisjoint(list_committed_names(block))
+        or any(map(is_match, block.locations))
     )
 
 

@@ -2,15 +2,21 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from itertools import islice
+from itertools import chain, islice
 from operator import attrgetter
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from fewround.datasets.disk_changes import DiskChanges
+from fewround.protocol import truncation
 from fewround.protocol.block_map import BlockMap
-from fewround.protocol.commit import BlockLocation, Change, ChangeKind, CommitOutcome
+from fewround.protocol.commit import (
+    BlockLocation,
+    Change,
+    ChangeKind,
+    CommitOutcome,
+)
 from fewround.protocol.truncation import TruncatedList, truncate_locations
 from fewround.store.records import DatasetRecord, HeldBlock
 
@@ -41,8 +47,13 @@ def add_changes(
     was_committed: Callable[[str], bool],
 ) -> CommitOutcome:
     """Return `outcome` with the changes from `previous` to `entries`."""
-    changes, omitted_counts = _truncate_changes(_iterate_changes(previous, entries, was_committed))
-    changes.sort(key=attrgetter("path", "id"))
+    remaining = _iterate_changes(previous, entries, was_committed)
+    limit = truncation.MAXIMUM_LISTED_FILE_COUNT
+    changes, omitted_counts = list(islice(remaining, limit + 1)), Counter[str]()
+    if len(changes) > limit:
+        changes, omitted_counts = _truncate_changes(chain(changes, remaining))
+    for name in ("id", "path"):  # two sorts by a string are faster than one by a tuple
+        changes.sort(key=attrgetter(name))
     return replace(outcome, changes=changes, omitted_counts=dict(omitted_counts))
 
 

@@ -98,10 +98,14 @@ def iterate_piece_labels(
     globs: Iterable[str], changes: DiskChanges, removed: Mapping[str, HeldBlock]
 ) -> Iterator[Example]:
     """Yield the kept blocks whose path is a piece's, unless each glob is a block's own location."""
-    if {name for block in removed.values() for name in block.get_locations()}.issuperset(globs):
-        return
     pieces = changes.replicas.active.pieces
-    for key in {*pieces, *changes.get_keys("absent")}:
+    keys, names = (
+        {*pieces, *changes.get_keys("absent")},
+        map(HeldBlock.get_locations, removed.values()),
+    )
+    if not keys or set(chain.from_iterable(names)).issuperset(globs):
+        return
+    for key in keys:
         if key not in removed and (block := changes.blocks.get(key)):
             piece_paths = [path for _, path, _ in pieces.get(key, ())]
             if block.path in piece_paths or f"piece-{key}-" in block.path:

@@ -146,8 +146,8 @@ class SchemaChange:
     def _earlier(self) -> _FileDefinitions:
         """The definitions in the committed files that stay. It takes time for each of them."""
         difference, held = self._difference, self._difference.replicas.blocks
-        keys = (key for key in difference.latest if key in held and key not in difference.dropped)
-        return self._list_definitions((key, held[key]) for key in keys if self._has_schemas)
+        keys = (key for key in difference.latest if key not in difference.dropped)
+        return self._list_definitions(held.select_items(keys if self._has_schemas else ()))
 
     def _find_kept_definitions(self) -> Schema:
         difference, stored = self._difference, self._stored

@@ -1,7 +1,7 @@
 """The hash samples of many blocks, as a few runs. A look-up takes time only for its hashes."""
 
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
@@ -176,13 +176,18 @@ class Comparison:
 
     blocks: Mapping[str, Block]  # of the next snapshot
     committed: HashIndex
-    dropped: Indices  # the blocks of `committed` that do not stay
+    dropped: Collection[str]  # the ids of the blocks of `committed` that do not stay
     new: HashIndex
     small_row_limit: int  # see `small_files`
     unindexed: Entries  # of the new blocks: at least their search hashes that `new` lacks
 
     def mark_kept(self, blocks: NDArray[np.integer[Any]]) -> NDArray[np.bool_]:
-        return ~np.isin(blocks, self.dropped)
+        """Return whether each of `blocks` stays. It looks up the smaller of the two sets."""
+        if len(blocks) >= len(self.dropped):
+            return ~np.isin(blocks, self.committed.find_blocks(self.dropped))
+        distinct = np.unique(blocks)
+        is_dropped = list(map(self.dropped.__contains__, self.committed.get_ids(distinct)))
+        return ~np.isin(blocks, distinct[np.array(is_dropped, np.bool_)])
 
     def get_ids(self, blocks: Indices) -> list[str]:
         """Return the ids of ascending `blocks`, which are numbered as in `BlockPairs`."""

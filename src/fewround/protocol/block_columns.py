@@ -156,6 +156,10 @@ class BlockColumns(BlockRows):
         is_equal = pc.equal(self.paths.take(positions), pa.array(paths, pa.large_string()))
         return positions, is_found & _to_mask(is_equal)
 
+    def mark_keys(self, identities: Sequence[str]) -> list[bool]:
+        flags: list[bool] = self.index.find_ids(pack_ids(identities))[1].tolist()
+        return flags
+
     def has_key(self, identity: object) -> bool:
         return isinstance(identity, str) and self.index.find_id(identity) >= 0
 
@@ -179,7 +183,7 @@ class BlockColumns(BlockRows):
     def _list_blocks(self, positions: Positions, identities: Sequence[str]) -> list[Any]:
         if not len(positions):
             return []
-        numbers = self.detail_indices[positions]
+        numbers: NDArray[Any] = self.detail_indices[positions]
         if len(self.details) <= _MAXIMUM_CACHED_DETAIL_COUNT:
             block_ids, _, _, *others = self._all_fields
         else:

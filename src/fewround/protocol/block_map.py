@@ -3,6 +3,7 @@
 A small map has no columns, so a client that uses one imports neither NumPy nor Arrow.
 """
 
+import re
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from itertools import chain, filterfalse, islice
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -159,6 +160,12 @@ class BlockMap(Mapping[str, _Block]):
         blocks = self._version.list_blocks(keys)
         return list(map(_reduce_block, blocks)) if self._is_reduced else blocks
 
+    def mark_keys(self, keys: Sequence[str]) -> list[bool]:
+        """Return whether the map has each of the identities `keys`."""
+        columns, recent = self._version.columns, self._version.recent
+        merged = columns.mark_keys(keys) if columns and keys else [False] * len(keys)
+        return list(map(bool, map(recent.get, keys, merged)))
+
     def iterate_items(self, *texts: str, path_prefix: str = "") -> Iterator[tuple[str, _Block]]:
         """Yield the entries, or at least those with one of `texts` in a string.
 
@@ -167,8 +174,8 @@ class BlockMap(Mapping[str, _Block]):
         version = self._version
         recent = [(key, block) for key, block in version.recent.items() if block]
         if texts := texts if all(texts) else ():
-            contents = [text.encode() for text in texts]
-            recent = [item for item in recent if any(map(_encode(item[1]).__contains__, contents))]
+            search = re.compile(b"|".join(re.escape(text.encode()) for text in texts)).search
+            recent = [item for item in recent if search(_encode(item[1]))]
         merged: Iterable[tuple[str, Any]] = ()
         if (columns := version.columns) is not None:
             merged = version.iterate_merged_items(columns.search_texts(texts, path_prefix))
@@ -243,6 +250,10 @@ class BlockMap(Mapping[str, _Block]):
             (key, old and _reduce_block(old), new and _reduce_block(new))
             for key, old, new in changes
         )
+
+    def compare_stored(self, previous: "BlockMap[Any]") -> Iterator[tuple[str, Any, Any]]:
+        """Return `compare_entries`, but with blocks of the type that they were stored with."""
+        return self.create_view(self._version.block_type).compare_entries(previous)
 
     def compare_keys(
         self, previous: "BlockMap[Any]", projection: Callable[[Any], Hashable] | None = None

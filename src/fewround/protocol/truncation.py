@@ -4,7 +4,8 @@ from collections.abc import Callable, Iterable
 from operator import itemgetter
 from typing import Generic, Self, TypeVar
 
-from fewround.protocol.commit import MAXIMUM_LISTED_FILE_COUNT, BlockLocation
+from fewround.protocol.commit import MAXIMUM_LISTED_FILE_COUNT as MAXIMUM_LISTED_FILE_COUNT
+from fewround.protocol.commit import BlockLocation
 
 _BATCH_SIZE = 2**13  # a sort holds the interpreter lock, so few of its items are out of order
 

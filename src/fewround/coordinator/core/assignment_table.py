@@ -6,11 +6,12 @@ import numpy as np
 
 from fewround.coordinator.core.block_index import BlockIndex, Indices, extend_array
 from fewround.coordinator.core.block_locations import BlockLocations
-from fewround.coordinator.core.parts import Difference, Part
+from fewround.coordinator.core.parts import Part
 from fewround.coordinator.core.worker_sets import Numbers
+from fewround.protocol.datasets import RowRange
 from fewround.protocol.packing import PackedRanges
 
-_MAXIMUM_RECORDED_COUNT = 16  # changes for each worker; more would take much memory
+_MAXIMUM_RECORDED_COUNT = 16  # new ranges for each worker; more would take much memory
 
 
 class AssignmentTable:
@@ -55,14 +56,12 @@ class AssignmentTable:
         moved = np.flatnonzero(workers != self._part_workers).astype(np.int32)
         sources, targets = self._part_workers[moved], workers[moved]
         self._part_workers[moved], self._has_changes = targets, False
-        differences = defaultdict[int, Difference](lambda: ([], []))
-        if is_recorded := len(moved) <= _MAXIMUM_RECORDED_COUNT * len(self.parts):
-            ranges = self.index.list_ranges(moved)
-            for rows, source, target in zip(
-                ranges, sources.tolist(), targets.tolist(), strict=True
+        additions, added = defaultdict[int, list[RowRange]](list), moved[targets != 0]
+        if is_recorded := len(added) <= _MAXIMUM_RECORDED_COUNT * len(self.parts):
+            for rows, number in zip(
+                self.index.list_ranges(added), workers[added].tolist(), strict=True
             ):
-                differences[target][0].append(rows)
-                differences[source][1].append(rows)
+                additions[number].append(rows)
         partial = defaultdict[int, list[int]](list)
         for range_index in self.partial_indices:
             partial[workers.item(range_index)].append(range_index)
@@ -73,7 +72,7 @@ class AssignmentTable:
                 continue
             part = self._create_part(number, partial[number], locations)
             if is_recorded and name in self.parts:
-                part.record_difference(self.parts[name], differences[number])
+                part.record_additions(self.parts[name], additions[number])
             self.parts[name] = part
 
     def _create_part(self, number: int, partial: list[int], locations: BlockLocations) -> Part:

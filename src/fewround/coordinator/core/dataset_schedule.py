@@ -26,7 +26,7 @@ from fewround.coordinator.core.scheduler import (
     get_split_limit,
     split_large_ranges,
 )
-from fewround.protocol.datasets import Block, Snapshot
+from fewround.protocol.datasets import Snapshot
 
 _COMPARED_ENTRIES_PER_BLOCK = 8  # they take as long as the assignment of one block
 _BUNDLES_PER_WORKER = 128  # a worker's share of the rows is balanced to about one of these
@@ -253,18 +253,16 @@ def _iterate_all_blocks(snapshot: Snapshot) -> Iterator[_SnapshotChange]:
 
 
 def _iterate_differences(previous: Snapshot, snapshot: Snapshot) -> Iterator[_SnapshotChange]:
-    entries = snapshot.table.entries.compare_entries(previous.table.entries)
+    entries = snapshot.table.entries.compare_stored(previous.table.entries)
     while batch := list(islice(entries, work_budget.BLOCKS_PER_TICK * _COMPARED_ENTRIES_PER_BLOCK)):
-        changes: list[tuple[Block, bool]] = [
-            (block, is_added)
-            for _, old, new in batch
-            if not (old and new and old.row_count == new.row_count)
-            for block, is_added in ((old, False), (new, True))
-            if block
+        cost = len(batch) // _COMPARED_ENTRIES_PER_BLOCK
+        removed = [
+            old for _, old, new in batch if old and not (new and new.row_count == old.row_count)
         ]
-        yield (
-            pack_text_ids([block.id for block, _ in changes]),
-            np.array([block.row_count for block, _ in changes], np.int64),
-            np.array([is_added for _, is_added in changes], np.bool_),
-            len(batch) // _COMPARED_ENTRIES_PER_BLOCK,
-        )
+        added = [
+            new for _, old, new in batch if new and not (old and new.row_count == old.row_count)
+        ]
+        blocks = removed + added
+        row_counts = np.array([block.row_count for block in blocks], np.int64)
+        is_added = np.arange(len(blocks)) >= len(removed)
+        yield pack_text_ids([block.id for block in blocks]), row_counts, is_added, cost

@@ -15,7 +15,6 @@ from fewround.protocol.packing import PackedRanges, RangeKeys, find_keys, hash_r
 _BATCH_SIZE = 64  # ranges that `iterate_ranges` decodes at once
 
 _Key = TypeVar("_Key")
-Difference = tuple[list[RowRange], list[RowRange]]  # the added and the removed ranges
 
 
 class Part(Sequence[RowRange]):
@@ -26,7 +25,7 @@ class Part(Sequence[RowRange]):
 
     borrowed_block_ids: tuple[str, ...] = ()  # see `Task`
     _packing: PackedRanges | None = None
-    _last_changes: tuple[RangeKeys, Difference] | None = None  # with the earlier part's `keys`
+    _additions: tuple[RangeKeys, list[RowRange]] | None = None  # with the earlier part's `keys`
 
     def __init__(self, ranges: Iterable[RowRange] = ()) -> None:
         self._set_records(create_records(ranges))
@@ -63,13 +62,6 @@ class Part(Sequence[RowRange]):
         records: Records = self._records.take(self.indices[selection])
         return records
 
-    def select_ranges(self, selection: Any) -> "Part":
-        """Return the part with the ranges that a mask or ascending positions select."""
-        records = self.get_records(selection)
-        row_count = int((records["stop"] - records["start"]).sum())
-        indices, keys = self.indices[selection], self.keys[selection]
-        return Part.from_indices(self._records, indices, keys, row_count)
-
     def apply_changes(self, removed: Collection[RowRange], added: Collection[RowRange]) -> "Part":
         """Return another part. This one must have each of `removed`, and none of `added`."""
         positions, is_found = find_keys(hash_ranges(removed), self.keys)
@@ -97,18 +89,15 @@ class Part(Sequence[RowRange]):
         batches = (slice(start, start + _BATCH_SIZE) for start in starts[offset:] + starts[:offset])
         return chain.from_iterable(map(unpack_records, map(self.get_records, batches)))
 
-    def record_difference(self, earlier: "Part", difference: Difference) -> None:
-        """Save the result of `compute_difference(earlier)`."""
-        self._last_changes = earlier.keys, difference
+    def record_additions(self, earlier: "Part", ranges: list[RowRange]) -> None:
+        """Save the result of `list_additions(earlier)`."""
+        self._additions = earlier.keys, ranges
 
-    def compute_difference(self, earlier: "Part") -> Difference:
-        if self._last_changes and self._last_changes[0] is earlier.keys:
-            return self._last_changes[1]
-        positions, is_kept = find_keys(self.keys, earlier.keys)
-        is_removed = np.ones(len(earlier), np.bool_)
-        is_removed[positions[is_kept]] = False
-        added, removed = self.get_records(~is_kept), earlier.get_records(is_removed)
-        return unpack_records(added), unpack_records(removed)
+    def list_additions(self, earlier: "Part") -> list[RowRange]:
+        """Return the ranges that `earlier` lacks."""
+        if self._additions and self._additions[0] is earlier.keys:
+            return self._additions[1]
+        return unpack_records(self.get_records(~find_keys(self.keys, earlier.keys)[1]))
 
     def record_packing(self, packed: PackedRanges) -> None:
         """Save the result of `pack_ranges` for `packed.version`."""

@@ -231,7 +231,7 @@ class HashSampleCollector:
             comparison = Comparison(
                 change.blocks,
                 known,
-                known.find_blocks(change.dropped),
+                change.dropped,
                 new.index,
                 compute_small_row_limit(request.maximum_hash),
                 merge_entries(new.unindexed),

@@ -86,7 +86,8 @@ def append_difference(
     if head.index < 0:
         return None
     owners: dict[str, Slot] = {}
-    tails = {rows: slot for rows, slot in head.tails.items() if slot in parts}
+    kept = ((rows, slot) for rows, slot in head.tails.items() if slot in parts)
+    tails = {rows: slot for rows, slot in kept if parts[slot].has_range(rows)}
     added_tails: dict[RowRange, Slot] = {}
     checkpoint_cost = max(snapshot.block_count, _MINIMUM_CHECKPOINT_COST)
     growth = (max(len(part) - len(head.parts.get(slot, ())), 0) for slot, part in parts.items())
@@ -95,10 +96,7 @@ def append_difference(
     for slot, part in parts.items():
         if (earlier := head.parts.get(slot)) is part:
             continue
-        added, removed = (part, ()) if earlier is None else part.compute_difference(earlier)
-        for rows in removed:
-            tails.pop(rows, None)
-        for rows in added:
+        for rows in part if earlier is None else part.list_additions(earlier):
             if rows[1]:
                 added_tails[rows] = slot
             else:
