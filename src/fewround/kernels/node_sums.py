@@ -38,8 +38,8 @@ class NodeSums:
             count = min(len(nodes[0]) - start, _TILE_ROW_COUNT)
             for output, array in zip(node_tile, nodes, strict=True):
                 output[:count] = array[start : start + count]
-            for output, array in zip(self._tile, columns, strict=False):
-                output[:count] = array[start : start + count]
+            for index, column in enumerate(columns):
+                self._tile[index, :count] = column[start : start + count]
             node_tile[:, count:] = 0
             _add_tile(node_tile, self._tile, count, self._sums)
 
