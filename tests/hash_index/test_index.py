@@ -71,7 +71,7 @@ def test_every_night_finds_the_repeats_of_the_full_comparison(delivery, seed):
             assert others <= possible[name]
 
         kept |= new  # as with --allow-repeats, so that later nights have repeats in the index
-        index = index.remove_blocks(comparison.dropped).add_runs(comparison.new.runs)
+        index = index.remove_blocks(index.find_blocks(dropped)).add_runs(comparison.new.runs)
 
 
 def test_runs_stay_few_and_take_the_lowest_rate():
