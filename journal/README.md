@@ -121,7 +121,9 @@ describes the present product. Add each new entry to this index, and mark the en
 | [The order of jobs on a busy cluster](scheduling.md) | Current |
 | [Probes, suspects and hedges](probes.md) | Current |
 | [Busy clusters and slow machines](stragglers.md) | Current |
-| [Brief absences, restarts and failovers on a busy cluster](restarts.md) | Current, except that [The life of a segment in a worker](segment-lifecycle.md) replaces the warm-up |
+| [Brief absences, restarts and failovers on a busy cluster](restarts.md) | Current, except that [The life of a segment in a worker](segment-lifecycle.md) replaces the warm-up, and [Jobs that resume under a new leader](resumption.md) the restart of jobs |
+| [Jobs that resume under a new leader](resumption.md) | Current |
+| [A leader or a worker that is alive, but slow](slow-nodes.md) | Current |
 | [Equal jobs, the rank of a run, and results without a quorum](equal-jobs.md) | Current |
 | [Relay processes](relays.md) | Current |
 | [A standby that is ready to lead, and a lease that long work cannot lose](standby.md) | Current |

@@ -1,0 +1,41 @@
+# A leader or a worker that is alive, but slow
+
+## The problem
+
+A lease and a heartbeat show that a process lives, not that it keeps up. In 0.5.0, a leader that ran for a tenth of the time left a third of the throughput, and one with 0.3 s
+more to etcd left almost none. One such worker among 12 left about 40%. A remedy must not react to a machine that is merely busy.
+The [manual](../docs/performance.md#restarts-and-slow-nodes) has the figures of the chosen designs. The rejected options were not built, unless they have numbers.
+
+## A slow leader
+
+| Option | Outcome |
+|---|---|
+| Resign above a threshold of latency | On a busy machine, or with a slow etcd, every leader would resign |
+| Compare the event loops' delays | An idle standby wakes promptly even on an overloaded machine, so it would always look better |
+| The delay only triggers a trial, in which leader and standby each compute for 50 ms, three times | Chosen. Both then compete for a core in the same way |
+
+Each measure excludes the process's own CPU time, since a large commit would stall the next leader too. The comparison is of the leader's best trial and the standby's worst, and needs a factor of 4.
+A process that was replaced for its speed takes over from no slow leader for a time that doubles. That bounds the changes if leading is itself the cause, as on a saturated link.
+
+The offer of a leader that is cut off from its workers already existed, so the slow leader uses it. A standby's takeover compares the leader's key, which each write changes.
+It is now repeated at once while the offer stands, instead of after a new wait of 1.5 s.
+
+## A slow worker
+
+| Option | Outcome |
+|---|---|
+| Let the measured speeds move its rows | In 0.5.0 that gave 41% in the first 15 s, and 89% in the next 12, in one run. But rows leave only a worker with 10% more than the mean, so spread over 11 peers they need not return |
+| Take it out of the plan, and test it with a probe | A probe does not show a slow disk, and its caches would go cold |
+| Keep its tasks, and hedge each from the start | Chosen. The existing hedges do it, and the same tasks show its recovery |
+
+The first version used the seconds that a worker reports for a task, against three times the upper quartile of the others. It never reacted: 54% and 65%, with no worker counted as slow.
+Two causes were found by reasoning, and fixed together:
+
+- A task's time begins when the worker reads the message, so a pause before that is invisible. The leader now times each task itself, from its assignment or from the worker's previous
+  reply. That includes pauses and the network, and excludes the worker's queue. The whole latency would not do: under saturation, a worker that is 10% slower has all of the queue.
+- On shared cores the others have only a third of a core, so the ratio is about 3.5, not 10. The factor is now 2.
+
+The leader's clock has ticks of 25 ms, so most short tasks take no time on it. The comparison is therefore with the others' mean, and excesses add up: a worker is slow at 2.5 s.
+One task adds at most 1 s, so that a pause or a cold cache is not enough.
+
+A sudden loss of speed no longer changes a worker's measured speed, so its rows stay its own. A worker that was never fast, such as a small machine, still gets fewer rows.
