@@ -42,5 +42,5 @@ a new small segment every few seconds. Noise in the measured speeds moved files,
 and the controls were then 2.1 to 2.9 fits a second instead of 1.2 to 2.0, in separate runs.
 
 **The rolling restart of workers misses its target of 80%.** With a million rows on each worker, a fit costs 1.08 CPU seconds, and 1.73 while one of 12 is down. Each of 11 peers then has
-a second task in every exchange. With 6% to 12% of a worker's rows, it takes 19 to 44 ms, against about 65 for the peer's own. Whether that is a fixed cost of a task, or of a partly
-used segment, was not separated. Adding the borrowed rows to the peer's own task would save the first. Larger workers were not measured.
+a second task in every exchange. With 6% to 12% of a worker's rows, it takes 19 to 44 ms, against about 65 for the peer's own. A task's fixed cost is only about 4 ms.
+The rest is that a peer keeps the replicas of all owners in one segment, which the kernel scans whole even if a task selects a small share. One segment for each owner would avoid that.
