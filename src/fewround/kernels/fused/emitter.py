@@ -3,7 +3,8 @@
 It takes a tile of slices at a time, through short loops whose values fit in the registers:
 
 1. Each cell's effects are looked up, and copied to its slots.
-2. Each slot's columns are read, and give its variables and the terms of its loss.
+2. Each slot's columns are read, and give its variables and the terms of its loss. A long loss has
+   a loop of its own.
 3. The products of the variables are summed, in blocks.
 4. The tables of the groups that vary within a cell are updated, once for each slot.
 5. The other tables are updated, once for each cell.
@@ -26,6 +27,7 @@ from fewround.kernels.fused.function import (
     INDEX,
     LANE_CODES,
     LANE_SUMS,
+    LOSS_WIDTH,
     TILE,
     TILE_SLOT_COUNT,
     ZEROS,
@@ -33,7 +35,7 @@ from fewround.kernels.fused.function import (
     Step,
 )
 from fewround.kernels.fused.lanes import convert_to_rows
-from fewround.kernels.fused.row_terms import TermEmitter
+from fewround.kernels.fused.row_terms import WEIGHT, TermEmitter, has_separate_loss
 from fewround.kernels.fused.shape import (
     Moment,
     Shape,
@@ -43,8 +45,9 @@ from fewround.kernels.fused.shape import (
     pad_width,
 )
 from fewround.kernels.fused.values import ValueEmitter
-from fewround.kernels.tracing import Traced
+from fewround.kernels.tracing import Traced, create_splat
 from fewround.kernels.vector_ir import (
+    FLOAT,
     REGISTER_WIDTH,
     add_to_memory,
     build_vector,
@@ -123,14 +126,19 @@ class _KernelEmitter:
             )
 
     @contextmanager
-    def _emit_steps(self, start: Any, stop: Any, stride: int) -> Iterator[tuple[Step, Any]]:
+    def _emit_steps(
+        self, start: Any, stop: Any, stride: int, width: int = REGISTER_WIDTH
+    ) -> Iterator[tuple[Step, Any]]:
         """Yield the vectors at the positions `start` to `stop` of the tile, and their slots."""
         function, tile = self._function, self._function.load_buffer(TILE)
         with function.emit_loop(start, stop, stride) as position:
-            yield Step(function, tile, position), self._builder.add(self._first_slot, position)
+            yield (
+                Step(function, tile, position, width),
+                self._builder.add(self._first_slot, position),
+            )
 
-    def _emit_tile_steps(self) -> Any:
-        return self._emit_steps(INDEX(0), self._slot_count, REGISTER_WIDTH)
+    def _emit_tile_steps(self, width: int = REGISTER_WIDTH) -> Any:
+        return self._emit_steps(INDEX(0), self._slot_count, width, width)
 
     @contextmanager
     def _emit_cells(self, index: Any, position: Any) -> Iterator[tuple[ValueEmitter, Any]]:
@@ -179,15 +187,32 @@ class _KernelEmitter:
 
     def _emit_losses(self) -> None:
         stored_terms = {term for term, _, _ in (*self._products, *_list_moments(self._tables))}
-        with self._emit_outer_sums(self._totals) as sums, self._emit_tile_steps() as (step, slot):
-            known = {value: step.get_value(value) for value in self._cell_values}
-            values = ValueEmitter(self._shape, self._function, None, slot, known)
-            slopes = {key: step.get_value(("slope", key)) for key in self._cell_slopes}
-            for index, group in enumerate(self._shape.groups):
-                if group.varies_in_cell:
-                    self._add_effects(slopes, index, self._load_slot_codes(values, step, index))
-            TermEmitter(self._shape, self._function, step, values).emit_terms(slopes, stored_terms)
+        shape, function = self._shape, self._function
+        if is_separate := has_separate_loss(shape):
+            with self._emit_tile_steps() as (step, slot):
+                self._read_inputs(step, slot).store_inputs()
+            padding = Step(function, function.load_buffer(TILE), self._slot_count, LOSS_WIDTH)
+            padding.put_value(WEIGHT, Traced(self._builder, create_splat(FLOAT, LOSS_WIDTH, 0.0)))
+        steps = self._emit_tile_steps(LOSS_WIDTH if is_separate else REGISTER_WIDTH)
+        with self._emit_outer_sums(self._totals) as sums, steps as (step, slot):
+            if is_separate:
+                terms = TermEmitter(shape, function, step, ValueEmitter(shape, function, None))
+                terms.load_inputs()
+            else:
+                terms = self._read_inputs(step, slot)
+            terms.emit_terms(stored_terms)
             self._add_moments(sums, step)
+
+    def _read_inputs(self, step: Step, slot: Any) -> TermEmitter:
+        known = {value: step.get_value(value) for value in self._cell_values}
+        values = ValueEmitter(self._shape, self._function, None, slot, known)
+        slopes = {key: step.get_value(("slope", key)) for key in self._cell_slopes}
+        for index, group in enumerate(self._shape.groups):
+            if group.varies_in_cell:
+                self._add_effects(slopes, index, self._load_slot_codes(values, step, index))
+        terms = TermEmitter(self._shape, self._function, step, values)
+        terms.read_inputs(slopes)
+        return terms
 
     def _emit_slot_updates(self) -> None:
         with self._emit_tile_cells() as (values, steps), steps as (step, slot):

@@ -22,6 +22,7 @@ from fewround.kernels.vector_ir import (
     build_vector,
     load_scalar,
     load_vector,
+    shuffle_vectors,
     store_vector,
 )
 from fewround.segments.format import LANE_COUNT, MAXIMUM_HEIGHT
@@ -42,12 +43,13 @@ INDEX = ir.IntType(64)
 FLOATS = ir.VectorType(FLOAT, REGISTER_WIDTH)
 ZEROS = FLOATS(None)
 TILE_SLOT_COUNT = 256  # from which a tile takes no further slice
-_CHANNEL_STRIDE = TILE_SLOT_COUNT + (MAXIMUM_HEIGHT + 1) * LANE_COUNT
+LOSS_WIDTH = 4 * REGISTER_WIDTH  # of a separate loop of the loss
+_CHANNEL_STRIDE = TILE_SLOT_COUNT + (MAXIMUM_HEIGHT + 1) * LANE_COUNT + LOSS_WIDTH
 
 
 def count_tile_floats(shape: Shape) -> int:
     channel_count = len(shape.list_values()) + 2 * len(shape.variables) + 4 * shape.class_count
-    return _CHANNEL_STRIDE * (channel_count + 16)
+    return _CHANNEL_STRIDE * (channel_count + 24)
 
 
 class KernelFunction:
@@ -71,11 +73,11 @@ class KernelFunction:
     def load_pointer(self, operand: int, element: Any = FLOAT) -> Any:
         return self.builder.inttoptr(self.load_integer(operand), element.as_pointer())
 
-    def load_constant(self, operand: int) -> Traced:
-        return self.broadcast(self.builder.bitcast(self.load_integer(operand), FLOAT))
+    def load_constant(self, operand: int, width: int = REGISTER_WIDTH) -> Traced:
+        return self.broadcast(self.builder.bitcast(self.load_integer(operand), FLOAT), width)
 
-    def broadcast(self, scalar: Any) -> Traced:
-        return Traced(self.builder, broadcast_scalar(self.builder, scalar, REGISTER_WIDTH))
+    def broadcast(self, scalar: Any, width: int = REGISTER_WIDTH) -> Traced:
+        return Traced(self.builder, broadcast_scalar(self.builder, scalar, width))
 
     def gather_floats(self, table: Any, indices: Sequence[Any]) -> Traced:
         """Scalar loads beat most gather instructions."""
@@ -110,7 +112,12 @@ class KernelFunction:
         return pointer
 
     def add_to_variable(self, pointer: Any, addend: Any) -> None:
+        """`addend` may span several registers."""
         total = Traced(self.builder, self.builder.load(pointer))
+        while isinstance(addend, Traced) and (count := addend.value.type.count) > REGISTER_WIDTH:
+            halves = range(count // 2), range(count // 2, count)
+            vectors = (shuffle_vectors(self.builder, addend.value, addend.value, h) for h in halves)
+            addend = Traced(self.builder, self.builder.fadd(*vectors))
         self.builder.store((total + addend).value, pointer)
 
     def start_loop(self) -> Any:
@@ -140,8 +147,8 @@ class Step:
     The loss's terms are the channels of their names, and the variables those of their numbers.
     """
 
-    def __init__(self, function: KernelFunction, tile: Any, position: Any) -> None:
-        self._function, self._builder = function, function.builder
+    def __init__(self, function: KernelFunction, tile: Any, position: Any, width: int) -> None:
+        self._function, self._builder, self.width = function, function.builder, width
         self._first = self._builder.gep(tile, [position])
         self._values: dict[Any, Any] = {0: 1.0}
 
@@ -162,7 +169,7 @@ class Step:
     def load_value(self, key: Any, offset: Any = None) -> Any:
         assert key in self._function.channels
         pointer = self.locate_channel(key, offset)
-        return Traced(self._builder, load_vector(self._builder, pointer, FLOAT, REGISTER_WIDTH))
+        return Traced(self._builder, load_vector(self._builder, pointer, FLOAT, self.width))
 
     def get_value(self, key: Any) -> Any:
         if key not in self._values:

@@ -24,6 +24,7 @@ from fewround.kernels.fused.shape import (
     NULL_WEIGHT,
     ROW_TERMS,
     Shape,
+    Value,
     pad_width,
 )
 from fewround.kernels.fused.values import ValueEmitter
@@ -38,8 +39,15 @@ from fewround.kernels.vector_ir import (
 )
 from fewround.model.families.families import FAMILIES
 
+WEIGHT = "weight"  # a channel
 _NODES = ir.VectorType(ir.IntType(32), REGISTER_WIDTH)
 _Terms = dict[str, Any]
+
+
+def has_separate_loss(shape: Shape) -> bool:
+    """Return whether the loss is so long that a loop over several vectors hides its latency."""
+    is_single = shape.class_count == 1 and not shape.entry_list
+    return is_single and bool(shape.information_terms) and not shape.is_proportional
 
 
 class TermEmitter:
@@ -49,17 +57,21 @@ class TermEmitter:
         self._shape, self._function, self._builder = shape, function, function.builder
         self._step, self._values = step, values
         self._is_counted: Any = None
+        self._roles: dict[str, Any] = {"response": 0.0, "exposure": 1.0, "offset": 0.0}
 
-    def emit_terms(self, slopes: dict[int, Any], stored_terms: Container[str]) -> None:
-        """Put the variables and the terms in the step. `slopes` lacks those of the partition.
+    def read_inputs(self, slopes: dict[int, Any]) -> None:
+        """Put the variables in the step. `slopes` lacks those of the partition.
 
-        A slot that adds nothing has zeros for both: a product would keep an invalid value.
+        A slot that adds nothing has zeros for its variables and terms, which may be invalid.
         """
         shape, values = self._shape, self._values
-        class_weights = self._load_class_weights()
-        weight, multipliers = sum(class_weights), list(map(values.get_value, shape.weights))
+        self._class_weights = self._load_class_weights()
+        self._weight, multipliers = (
+            sum(self._class_weights),
+            list(map(values.get_value, shape.weights)),
+        )
         conditions = map(values.get_value, filter(None, (*shape.conditions, shape.exposure)))
-        nonzeros = [*[weight] * bool(shape.history_codes), *multipliers, *conditions]
+        nonzeros = [*[self._weight] * bool(shape.history_codes), *multipliers, *conditions]
         self._is_counted = functools.reduce(operator.and_, (item != 0.0 for item in nonzeros))
         self._multiplier = functools.reduce(operator.mul, multipliers, 1.0)
         self._predictor = slopes.get(0, 0.0) + values.load_slope(0)
@@ -67,19 +79,36 @@ class TermEmitter:
             variable = self._is_counted.select(values.get_value(value), 0.0)
             self._step.put_value(number, variable)
             self._predictor += (slopes.get(number, 0.0) + values.load_slope(number)) * variable
-        self._response = values.get_value(shape.response) if shape.response else 0.0
-        exposure = values.get_value(shape.exposure) if shape.exposure else 1.0
-        offset = values.get_value(shape.offset) if shape.offset else 0.0
+        self._roles |= {name: values.get_value(value) for name, value in self._list_roles()}
+
+    def _list_roles(self) -> list[tuple[str, Value]]:
+        return [(name, value) for name in self._roles if (value := getattr(self._shape, name))]
+
+    def store_inputs(self) -> None:
+        """Pass the result of `read_inputs` to a later loop. It needs `has_separate_loss`."""
+        self._step.put_value("predictor", self._predictor)
+        self._step.put_value(WEIGHT, self._is_counted.select(self._weight * self._multiplier, 0.0))
+        for name, _ in self._list_roles():
+            self._step.put_value(name, self._roles[name])
+
+    def load_inputs(self) -> None:
+        self._predictor, self._weight = map(self._step.get_value, ("predictor", WEIGHT))
+        self._is_counted, self._multiplier = self._weight != 0.0, 1.0
+        self._roles |= {name: self._step.get_value(name) for name, _ in self._list_roles()}
+
+    def emit_terms(self, stored_terms: Container[str]) -> None:
+        """Put the terms in the step."""
+        shape, exposure, offset = self._shape, self._roles["exposure"], self._roles["offset"]
         if shape.entry_list:
             terms = self._sum_entry_lists(exposure, offset)
         else:
-            terms = self._evaluate_null_model(weight, exposure, offset)
+            terms = self._evaluate_null_model(self._weight, exposure, offset)
             if shape.class_count == 1:
-                terms |= self._evaluate_model(weight, exposure, offset)
+                terms |= self._evaluate_model(self._weight, exposure, offset)
             elif shape.is_proportional:
-                terms |= self._scale_classes(class_weights, exposure, offset)
+                terms |= self._scale_classes(self._class_weights, exposure, offset)
             else:
-                terms |= self._sum_classes(class_weights, exposure, offset)
+                terms |= self._sum_classes(self._class_weights, exposure, offset)
         for name, term in terms.items():
             self._step.put_value(name, term, name in stored_terms)
 
@@ -112,8 +141,8 @@ class TermEmitter:
     def _evaluate_rows(self, predictor: Any, exposure: Any) -> Any:
         shape = self._shape
         family = next(f for f in FAMILIES if (f.name, f.link) == (shape.family, shape.link))
-        parameter: Any = self._function.load_constant(shape.parameter)
-        return family.row_function(self._response, predictor, exposure, parameter)
+        parameter: Any = self._function.load_constant(shape.parameter, self._step.width)
+        return family.row_function(self._roles["response"], predictor, exposure, parameter)
 
     def _apply_weight(self, weight: Any, terms: _Terms) -> _Terms:
         is_counted, weight = self._is_counted, weight * self._multiplier
@@ -132,7 +161,7 @@ class TermEmitter:
         if shape.has_null_weight:
             factor = self._evaluate_rows(offset, exposure)[2] if shape.is_proportional else 1.0
             return self._apply_weight(weight, {NULL_WEIGHT: factor})
-        intercept = self._values.load_slope(len(shape.variables) + 1)
+        intercept = self._values.load_slope(len(shape.variables) + 1, self._step.width)
         score, observed, _, deviance, _ = self._evaluate_rows(intercept + offset, exposure)
         terms = zip(NULL_TERMS, (score, observed, deviance), strict=True)
         return self._apply_weight(weight, dict(terms))

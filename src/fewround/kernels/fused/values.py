@@ -90,11 +90,11 @@ class ValueEmitter:
     def enter_step(self, slot: Any) -> "ValueEmitter":
         return ValueEmitter(self._shape, self._function, self._lane_codes, slot)
 
-    def load_slope(self, variable: int) -> Traced:
+    def load_slope(self, variable: int, width: int = REGISTER_WIDTH) -> Traced:
         """Return that of the partition."""
         function, stride = self._function, len(self._shape.variables) + 2
         slopes = function.advance_pointer(function.load_buffer(SLOPES), function.partition, stride)
-        return self._function.broadcast(load_scalar(self._builder, slopes, variable))
+        return self._function.broadcast(load_scalar(self._builder, slopes, variable), width)
 
     def load_codes(self, codes: Codes) -> list[Any]:
         """Return a scalar for each lane."""
