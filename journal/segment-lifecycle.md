@@ -43,7 +43,7 @@ Files with other columns or types go into other segments. Without that, a column
 |---|---|---|
 | A large delivery | In the commit, from its decode | The first fit fell from 1.5 to 0.26 at 50 million rows, and from 72 to 1.2 at 400 million |
 | A night | After its first job, from the columns that the commit cached | The main job does not wait for the builder |
-| A night for eight or more responses | In the commit | Its columns did not fit in the cache, so 50 models decoded them repeatedly. At 400 million rows their night fell from 44 to 34, in one run each |
+| A night for eight or more responses | In the commit | Its columns did not fit in the cache, so 50 models decoded them repeatedly. At 400 million rows two nights took 34 and 46 instead of 44 and 47, in one run each whose fits were not checked |
 | A dataset with a key | After its first job | Its commit decodes only the key |
 | Rows beyond the column cache, without a segment | Before the job's first pass | A fit would decode them three times |
 | Replicas | In idle time, to disk only | See below |
@@ -95,7 +95,8 @@ if it had a major page fault, and otherwise repeats its work from Parquet. A fil
 ## Takeovers
 
 Three one-core workers had 48 million policy-months with two replicas. Packing the replicas took 5.2 in idle time, and doubled the disk cache. A fit took 0.36 to 0.40, and the first three
-after a worker was killed 0.54 to 0.60, without a decode. Borrowed rows without a segment are packed beside the jobs after four jobs have decoded them.
+after a worker was killed 0.54 to 0.60, without a decode. A task ignores a segment of which it selects fewer rows than a third of its slots: with an eighth, a takeover of 125,000 independent rows
+scanned a replica's million in every pass. Borrowed rows without a segment are packed beside the jobs after four jobs have decoded them.
 
 ## Memory
 

@@ -278,6 +278,15 @@ async def test_replica_takes_over_without_a_decode(create_worker):
 
 
 @run_in_event_loop
+async def test_small_share_of_a_segment_is_read_from_files_and_then_packed_alone(create_worker):
+    worker = create_worker()
+    ranges = worker.write_files({str(index): draw_month(index, 0) for index in range(8)})
+    await worker.commit_rows(ranges)
+    counts = [await worker.run_job(ranges[:1], borrowed_block_ids=ranges[0][:1]) for _ in range(5)]
+    assert counts == [ROW_COUNT] * 4 + [0]
+
+
+@run_in_event_loop
 async def test_replicas_never_take_the_space_of_own_rows(create_worker):
     worker = create_worker()
     own = await commit_months(worker, [0])

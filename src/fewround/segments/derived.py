@@ -16,7 +16,7 @@ from fewround.segments.format import Segment
 # It holds the sample, and the sampled events of a few responses.
 _MINIMUM_CAPACITY_BYTES = 2**20
 _MAXIMUM_CAPACITY_BYTES = 2**26
-_CAPACITY_BYTES_PER_ROW = 4
+_CAPACITY_BYTES_PER_ROW = 64  # the sample of a small dataset has most of its rows
 _OBJECT_BYTES = 64
 
 _Value = TypeVar("_Value")

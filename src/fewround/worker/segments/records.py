@@ -14,7 +14,8 @@ from fewround.segments.format import SPARSE_ROLES, ColumnPlan, Role, SegmentHint
 Ranges = tuple[RowRange, ...]
 
 # A pass visits every slot, so for fewer selected rows per merged row the files are faster.
-_MINIMUM_ROWS_PER_MERGED_ROW = 1 / 8
+# A job's passes then cost less than one decode and further passes over cached columns.
+_MINIMUM_ROWS_PER_MERGED_ROW = 1 / 3
 
 
 class BufferRecord(Struct, frozen=True, array_like=True):
