@@ -71,6 +71,7 @@ TERM_CASES = [
     "bs(age, df=4) * fuel + bs(mileage, degree=1, df=3) * cover",
     "bs(value, df=3):bs(mileage, df=3) + brand",
     "I(value > 10) + I(power * age) + fillna(income, 3) + C(channel, missing='none') + fuel",
+    "I(start - birth) + I(year(start) - power) + I(issued - start) + fuel",
     "C(year) + region + brand + fuel + value",
     "C(month) + region * value + C(age)",
     "month + I(month ** 2) + brand + mileage",

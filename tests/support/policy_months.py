@@ -7,7 +7,21 @@ from fewround.segments.format import SegmentHints
 from tests.support.rows import create_source
 from tests.support.segments import build_source_segment
 
-NUMBERS = frozenset({"age", "value", "mileage", "discount", "income", "share", "weight", "premium"})
+NUMBERS = frozenset(
+    {
+        "age",
+        "value",
+        "mileage",
+        "discount",
+        "income",
+        "share",
+        "weight",
+        "premium",
+        "start",
+        "birth",
+        "issued",
+    }
+)
 HINTS = SegmentHints(
     key_names=NUMBERS | {"region", "brand", "power", "fuel", "cover", "channel", "territory"},
     measure_names=frozenset({"exposure"}),
@@ -43,6 +57,12 @@ def create_monthly_frames(policy_count=14_000, month_count=8, seed=0):
             "premium": generator.gamma(3.0, 0.5, policy_count),
         }
     )
+    days = generator.integers(0, 700, (2, policy_count)).astype("m8[D]")
+    policies["start"], policies["birth"] = (
+        np.datetime64("2021-01-01") + days[0],
+        np.datetime64("1970-01-01") + 15 * days[1],
+    )
+    policies["issued"] = policies.start - generator.integers(0, 900, policy_count).astype("m8[h]")
     policies.loc[generator.random(policy_count) < 0.1, "income"] = np.nan
     first_months = generator.integers(-5, month_count, policy_count)
     last_months = first_months + generator.integers(5, 12, policy_count)

@@ -15,7 +15,7 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from fewround.columns.construction import slice_column
-from fewround.columns.operations import select_rows
+from fewround.columns.operations import NUMERIC_KINDS, select_rows
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
 from fewround.kernels.fused.domains import Domain
@@ -181,8 +181,9 @@ class PartInputs:
             return expression.operator in (*FUNCTIONS, "spline", "polynomial", "power", "lookup")
         name = str(expression.constants[0])
         groups = self._constants, self._part.columns, *(d.columns for d in self.domains.values())
-        column = next(group[name] for group in groups if name in group)
-        return column.kind in ("integer", "float", "boolean") and not column.stored_type
+        first = slice_column(next(group[name] for group in groups if name in group), 0, 1)
+        domain = Domain(self._design, 1, {name: replace(first, nulls=None)}, {})
+        return domain.evaluate_column(expression).kind in NUMERIC_KINDS
 
     def _load_column(self, expression: Expression) -> Value | None:
         """Return None if the model's type of the column converts its values."""
@@ -229,7 +230,7 @@ def _tabulate_column(column: Column) -> Column | None:
     """Return the value of each of `column.values` as a code, without nulls, if they are few."""
     values, changes = column.values, {"nulls": None, "bounds": None, "is_dictionary_exact": False}
     if column.dictionary is not None:
-        codes = np.arange(len(column.dictionary), dtype=values.dtype)
+        codes = np.arange(min(len(column.dictionary), 256**values.itemsize), dtype=values.dtype)
         return replace(column, values=codes, **changes)  # type: ignore[arg-type]
     if values.dtype.kind not in "iu" or values.itemsize > 2:
         return None
