@@ -78,6 +78,10 @@ slot, which allowed 9 million in a worker's 1 GiB. Its commit of independent row
 gathered into the memory of the previous one. That takes 36 bytes, parts have up to 28 million slots, and the same commit
 took 7.4 core-seconds.
 
+Raising a worker's segments from 17 to 25 million independent rows took a round from 4.4 to 3.8 ns per slot, and the
+peak at 400 million monthly rows from 2.5 to 2.8 GiB. One part of 50 million would have 0.29 cells per slot instead of
+0.37, and I estimate 12% less time. It needs 1.8 GB, or a spill file that a commit cannot afford, so it was not built.
+
 ## What each change gains
 
 24 million rows, in ns per source row without the writes: medians of 5 alternating runs, with one thing taken out.
@@ -112,6 +116,9 @@ peaked at 1.7 GiB with its decoder. A worker reads one cohort's months at a time
 packing. That is 3.5 ns at 37 GB/s. I estimate 130 instructions and 0.4 mispredicted branches, or about 13 ns on a
 quiet core. The builder's best runs took 29 ns, of which the merge had 9 and the prediction 5. Decoding and hashing the
 same rows takes longer than building, so I stopped there.
+
+A night's totals for each file add 13 values to the three nodes of each slot. As vectors, with a copy of the empty node
+for each lane, that step of a night of late claims in 50 million rows took 0.45 core-seconds instead of 0.76, in one profile each.
 
 ## Layouts that gained too little
 

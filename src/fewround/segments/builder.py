@@ -64,10 +64,6 @@ class SegmentBuilder:
         counts = (batch.row_count for batch in self._first_batches)
         return self._packer.row_count if self._packer else sum(counts)
 
-    @property
-    def merged_row_count(self) -> int:
-        return self._packer.merged_row_count if self._packer else self.row_count
-
     def add_batch(self, batch: Batch) -> None:
         """Add rows. Adjacent ranges of one block become one source."""
         if self._packer is None and self._start_with_plan(batch):

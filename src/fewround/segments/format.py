@@ -25,7 +25,6 @@ from fewround.protocol.rows import Column
 
 LANE_COUNT = 8
 MAXIMUM_HEIGHT = 32
-MAXIMUM_INNER_GROUP_COUNT = 3
 MAXIMUM_NODE_DEPTH = 1024  # the entries of one node
 INNER_CODE_COUNT = 2**8
 OUTER_CODE_COUNT = 2**16

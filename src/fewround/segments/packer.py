@@ -81,10 +81,6 @@ class Packer:
     def row_count(self) -> int:
         return self._flow.row_count
 
-    @property
-    def merged_row_count(self) -> int:
-        return self._flow.record_count
-
     def check_size(self) -> None:
         for name, coder in (self._coders | self._entries.coders).items():
             is_text = name in self._types and self._types[name].kind == "string"

@@ -57,10 +57,6 @@ class RecordFlow:
     def trie(self) -> Trie:
         return self._table.trie
 
-    @property
-    def record_count(self) -> int:
-        return self._packed_count + self._staging.record_count + self._table.record_count
-
     def start_period(self) -> None:
         """Keep the records of the period that ends here until the next one has ended."""
         self._previous_period_start, self._period_start = self._period_start, self.row_count
