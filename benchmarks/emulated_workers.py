@@ -17,13 +17,14 @@ import aiohttp
 import numpy as np
 import uvloop
 import xxhash
+from msgspec import Raw
 from msgspec.structs import replace
 
 from fewround.node import limit_library_threads
 from fewround.passes.registry import PROTOCOL_VERSION, inspect_request
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol import messages
-from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.aggregate import Aggregate, compact_aggregate
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry
 from fewround.protocol.file_table import find_changed_groups, hash_files
@@ -34,12 +35,15 @@ from fewround.protocol.hash_samples import (
     add_rate_margin,
 )
 from fewround.protocol.packing import get_file_range, hash_range
+from fewround.protocol.request_deltas import RequestDeltas
 from fewround.storage.reader import BlockReader
 from fewround.storage.scanner import Scanner
 from fewround.tls import create_worker_context
 from fewround.worker.runner import TaskRunner
+from fewround.worker.uploads import Uploader
 
 _REPORT_DELAY_SECONDS = 2.0  # from a worker's last task to the report of its own ranges
+_KEPT_REPLY_COUNT = 64
 _NO_FILES = np.zeros(0, np.int64)
 _FILE_RECORD = np.dtype([("id", "V16"), ("rows", "i8"), ("key", "u8"), ("digest", "u8")])
 
@@ -95,6 +99,7 @@ class SharedState:
         self.generator = np.random.default_rng()
         self.files = {}  # by worker index
         self._replies = {}
+        self._inspected = None, False
         self._lock = asyncio.Lock()
 
     async def yield_to_heartbeats(self):
@@ -102,11 +107,24 @@ class SharedState:
         async with self._lock:
             await asyncio.sleep(0)
 
+    def is_hashing(self, task):
+        """Return whether `task` has a `HashRequest`. Each exchange's request is decoded once."""
+        if task.token != self._inspected[0]:
+            self._inspected = task.token, isinstance(inspect_request(task.request), HashRequest)
+        return self._inspected[1]
+
     def compute_reply(self, task):
         if task.token not in self._replies:
             task = replace(task, ranges=self.ranges, packed_ranges=None)
-            self._replies[task.token] = asyncio.ensure_future(self.runner.run_task(task))
+            self._replies[task.token] = asyncio.ensure_future(self._encode_reply(task))
+            if len(self._replies) > _KEPT_REPLY_COUNT:
+                del self._replies[next(iter(self._replies))]
         return self._replies[task.token]
+
+    async def _encode_reply(self, task):
+        """Return the encoded aggregate. Real workers encode theirs at the same time."""
+        reply = await self.runner.run_task(task)
+        return Raw(encode_value(compact_aggregate(reply.aggregate)))
 
 
 def create_samples(ranges, maximum_hash, generator):
@@ -186,6 +204,7 @@ class EmulatedWorker:
         self.sent_counts = None  # `count` and `moved_count` of this connection's last inventory
         self.known_groups = ()
         self.reported_positions, self.report_timer = _NO_FILES, None
+        self.request_deltas, self.uploader = RequestDeltas(), Uploader(socket.send_bytes)
         self.tasks = asyncio.TaskGroup()
         self.requests = set()  # the scans and tasks in progress
         self.started_tasks = {}  # by token and index, the start time and the row count
@@ -230,8 +249,11 @@ class EmulatedWorker:
                 await self.send_message(messages.Heartbeat(progress, probed_at=sent_at))
             case messages.Scan():
                 self.start_request(message.scan_id, self.answer_scan(message))
+            case messages.UploadGrant():
+                await self.uploader.record_grant(message)
             case messages.Task(token, index):
-                is_hashing = isinstance(inspect_request(message.request), HashRequest)
+                message = self.request_deltas.unpack_task(message)
+                is_hashing = self.state.is_hashing(message)
                 answer = self.answer_hash_request if is_hashing else self.run_task
                 self.start_request((token, index), answer(message))
 
@@ -304,14 +326,19 @@ class EmulatedWorker:
             self.started_tasks[task.token, task.index] = time.monotonic(), row_count
             await asyncio.sleep(seconds)
             del self.started_tasks[task.token, task.index]
-        reply = await asyncio.shield(future)
-        if reply.aggregate.sums.nbytes > 2**17:
+        aggregate = await asyncio.shield(future)
+        if 2**17 < len(aggregate) < messages.MINIMUM_UPLOAD_BYTES:
             await self.state.yield_to_heartbeats()
-        await self.send_message(
-            replace(reply, index=task.index, row_count=row_count, seconds=seconds)
+        fields = task.token, task.index, row_count, seconds
+        head = encode_value(("Contribution", *fields, None))[:-1]  # the aggregate is its last field
+        await self.uploader.send_reply(
+            messages.Contribution(*fields, Aggregate()),
+            len(head) + len(aggregate),
+            lambda: head + aggregate,
         )
 
     def describe_progress(self):
+        yield from self.uploader.waiting_tasks
         for (token, index), (start_time, row_count) in self.started_tasks.items():
             seconds = min(time.monotonic() - start_time, self.state.task_seconds)
             done_count = int(row_count * seconds / self.state.task_seconds)
@@ -324,7 +351,7 @@ class EmulatedWorker:
         await asyncio.sleep(self.index / self.state.dataset.worker_count)
         while True:
             self.state.dataset.check_presence(self.index)
-            await self.send_message(messages.Heartbeat())
+            await self.send_message(messages.Heartbeat(tuple(self.describe_progress())))
             await asyncio.sleep(messages.IDLE_HEARTBEAT_SECONDS)
 
     async def send_message(self, message):

@@ -84,7 +84,7 @@ async def test_nothing_is_delivered_after_a_closure_or_an_invalid_delta():
 @run_in_event_loop
 async def test_part_of_a_message_counts_as_a_heartbeat():
     socket, received = Mock(receive_frame=asyncio.Queue().get), asyncio.Queue()
-    socket.observe_reads.side_effect = lambda on_read: on_read(1000)
+    socket.observe_reads.side_effect = lambda on_read: on_read()
     receiving = DirectConnection(socket).receive_messages(lambda x, _: received.put_nowait(x))
     task = asyncio.create_task(receiving)
     assert await asyncio.wait_for(received.get(), 30) == Heartbeat(is_uploading=True)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fewround.coordinator.core import events, exchange, work_budget
+from fewround.coordinator.core import events, reply_sums, work_budget
 from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
 from fewround.coordinator.core.machine import Core
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
@@ -349,13 +349,13 @@ def test_task_is_repeated_only_for_its_own_worker():
 
 
 def test_sums_beyond_the_memory_limit_are_added_on_arrival(monkeypatch):
-    monkeypatch.setattr(exchange, "_MAXIMUM_HELD_BYTES", 16)
+    monkeypatch.setattr(reply_sums, "_MAXIMUM_HELD_BYTES", 16)
     scenario = Scenario(w="a", x="b", y="c", z="d")
     scenario.start_exchange()
     for index, worker in enumerate("zxwy"):
         scenario.complete_task(worker, total=10.0**index)
     aggregates = [entry.aggregate for entry in scenario.outputs[0].contributions]
-    assert sum(aggregate.sums.size for aggregate in aggregates) == 2
+    assert sum(aggregate.sums.size for aggregate in aggregates) == 1
     assert merge_aggregates(aggregates).sums.tolist() == [1111]
 
 

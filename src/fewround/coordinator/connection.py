@@ -19,9 +19,11 @@ from fewround.protocol.messages import (
     Heartbeat,
     Scan,
     ScanReply,
+    Task,
     WorkerMessage,
     decode_worker_message,
 )
+from fewround.protocol.request_deltas import RequestDeltas
 
 HandleMessage = Callable[[WorkerMessage, int], None]
 
@@ -49,6 +51,7 @@ class WorkerConnection(ABC):
         self.instance_id = credentials.instance_id
         self.last_message_time = time.monotonic()
         self._deltas = InventoryDeltas()
+        self._requests = RequestDeltas()
         self._backlog: deque[bytes | memoryview] = deque()
         self._backlog_task: asyncio.Task[None] | None = None
 
@@ -68,6 +71,8 @@ class WorkerConnection(ABC):
         self._deltas.known_files = known_files
 
     def _encode_message(self, message: CoordinatorMessage) -> bytes:
+        if isinstance(message, Task):
+            return encode_value(self._requests.pack_task(message))
         return encode_value(
             self._deltas.pack_scan(message) if isinstance(message, Scan) else message
         )
@@ -145,7 +150,7 @@ class DirectConnection(WorkerConnection):
             self._upload_report, self.last_message_time = None, time.monotonic()
             handle_message(Heartbeat(is_uploading=True), 0)
 
-        def schedule_report(_: int) -> None:
+        def schedule_report() -> None:
             if not self._upload_report:
                 self._upload_report = loop.call_later(_UPLOAD_REPORT_SECONDS, report_upload)
 

@@ -287,5 +287,5 @@ class Execution:
 def _merge_replies(result: ResumeProgram) -> Aggregate:
     reply = merge_aggregates([entry.aggregate for entry in result.contributions])
     for entry in result.contributions:
-        entry.aggregate.sums = NO_SUMS  # the records outlive the arrays, which can be large
+        entry.aggregate.sums, entry.aggregate.pattern = NO_SUMS, None  # the records outlive them
     return reply

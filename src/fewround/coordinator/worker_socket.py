@@ -7,21 +7,27 @@ import ssl
 import struct
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 import structlog
 from aiohttp import WSMsgType, web
 from aiohttp.http_exceptions import HttpProcessingError
 from aiohttp.log import server_logger
-from msgspec import Struct
+from msgspec import DecodeError, Struct
 
+from fewround.coordinator.upload_budget import Upload, get_upload_budget
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
-from fewround.protocol.messages import PING_SECONDS
+from fewround.protocol.codec import create_decoder, encode_value
+from fewround.protocol.messages import PING_SECONDS, UploadGrant, UploadRequest
 
 # A worker that reconnects may get a task and a scan for every job at once.
 _MAXIMUM_BUFFERED_BYTES = 8 * MAXIMUM_MESSAGE_BYTES
 _SHUTDOWN_SECONDS = 0.5
+_UPLOAD_REQUEST_PREFIX = encode_value(UploadRequest(0, 0))[:-2]
 
 logger = structlog.get_logger()
+
+_decode_upload_request = create_decoder(UploadRequest).decode
 
 
 class Credentials(Struct, frozen=True):
@@ -77,6 +83,8 @@ class WorkerSocket:
         )
         self._request = request
         self._transport = request.transport
+        self._budget = get_upload_budget(asyncio.get_running_loop())
+        self._upload: Upload | None = None
 
     async def answer_handshake(self, rejection: Rejection | None) -> web.Response | None:
         """Open the WebSocket, or return the response that the request gets instead."""
@@ -89,9 +97,14 @@ class WorkerSocket:
             body=reply.body, status=reply.status_code, content_type="application/json"
         )
 
-    def observe_reads(self, on_read: Callable[[int], None]) -> None:
+    def observe_reads(self, on_read: Callable[[], None]) -> None:
+        def record_read(byte_count: int) -> None:
+            if self._upload:
+                self._upload.received_bytes += byte_count
+            on_read()
+
         if self._transport and not self._transport.is_closing():
-            TransportObserver(self._transport, on_read)
+            TransportObserver(self._transport, record_read)
 
     def send_frame(self, content: bytes | memoryview) -> None:
         """The frame is written here, since aiohttp's coroutine would need a task and a queue."""
@@ -102,7 +115,37 @@ class WorkerSocket:
                 self.close()
 
     async def receive_frame(self) -> bytes | None:
-        """Return None when the connection closes or a frame is not binary."""
+        """Return None when the connection closes or a frame is not binary.
+
+        An upload counts against the budget until the call after the one that returns it.
+        """
+        if self._upload and self._upload.is_complete:
+            self._finish_upload()
+        while (content := await self._read_frame()) and content.startswith(_UPLOAD_REQUEST_PREFIX):
+            try:
+                request = _decode_upload_request(content)
+            except DecodeError:
+                break  # the coordinator reports it
+            self._finish_upload()
+            if request.byte_count:
+                grant = encode_value(UploadGrant(request.upload_id))
+                self._upload = Upload(request.byte_count, partial(self.send_frame, grant))
+                self._budget.add_upload(self._upload)
+        if self._upload and content and len(content) == self._upload.byte_count:
+            self._upload.is_complete = True
+        return content
+
+    def close(self) -> None:
+        if self._transport:
+            self._transport.abort()
+        self._finish_upload()
+
+    def _finish_upload(self) -> None:
+        if upload := self._upload:
+            self._upload = None
+            self._budget.finish_upload(upload)
+
+    async def _read_frame(self) -> bytes | None:
         try:
             frame = await self.response.receive()
         except ConnectionError:  # from the reply to a ping
@@ -118,10 +161,6 @@ class WorkerSocket:
                 error=f"{frame.type.name}: {cause!s:.200}",
             )
         return None
-
-    def close(self) -> None:
-        if self._transport:
-            self._transport.abort()
 
 
 def read_authorization(request: web.Request) -> bytes:

@@ -18,11 +18,13 @@ from typing import Any, TypeVar, cast
 
 import numpy as np
 from msgspec import Struct, field
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fewround.errors import ReasonCode
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.hash_samples import HashSample
+from fewround.protocol.sparse_sums import BlockPattern, RunningSum, drop_zero_blocks
 
 FloatArray = NDArray[np.float64]
 Label = bool | int | float | str | None
@@ -71,10 +73,13 @@ class Aggregate(Struct, array_like=True):
     labels: dict[str, set[Label]] = {}
     errors: list[DataError] = []  # an aggregate with errors needs no other field
     samples: list[tuple[RowRange, HashSample]] = []
+    # In a reply, the blocks of which `sums` consists. `merge_aggregates` restores the others.
+    pattern: BlockPattern | None = None
 
     @property
     def shape(self) -> tuple[int, int]:
-        return self.sums.size if self.sums.ndim == 1 else -1, len(self.maxima)
+        size = self.pattern.size if self.pattern else self.sums.size
+        return size if self.sums.ndim == 1 else -1, len(self.maxima)
 
     def estimate_bytes(self) -> int:
         """Return about the memory of its sums and labels."""
@@ -127,6 +132,12 @@ def unpack_result(aggregate: Aggregate, template: Result) -> Result:
     return cast(Result, _replace_leaves(template, iter(leaves)))
 
 
+def compact_aggregate(aggregate: Aggregate) -> Aggregate:
+    """Return `aggregate` without its blocks of zeros, if it has many."""
+    sums, pattern = drop_zero_blocks(aggregate.sums)
+    return replace(aggregate, sums=sums, pattern=pattern) if pattern else aggregate
+
+
 def merge_aggregates(aggregates: Sequence[Aggregate]) -> Aggregate:
     """Return the aggregate of the union of disjoint row sets, adding pairwise in their order."""
     merged = Aggregate(errors=[error for aggregate in aggregates for error in aggregate.errors])
@@ -137,7 +148,13 @@ def merge_aggregates(aggregates: Sequence[Aggregate]) -> Aggregate:
         if aggregate.labels != merged.labels:  # most workers have seen the same ones
             for name, labels in aggregate.labels.items():
                 merged.labels.setdefault(name, set()).update(labels)
-    if arrays := [aggregate.sums for aggregate in aggregates if aggregate.sums.size]:
+    if patterns := [aggregate.pattern for aggregate in aggregates if aggregate.pattern]:
+        total = RunningSum(patterns[0].size)
+        for aggregate in aggregates:
+            if aggregate.sums.size:
+                total.add_sums(aggregate.sums, aggregate.pattern)
+        merged.sums = total.compute_total()
+    elif arrays := [aggregate.sums for aggregate in aggregates if aggregate.sums.size]:
         merged.sums = _add_pairwise(arrays)
     merged.maxima = list(map(max, zip(*(item.maxima for item in aggregates), strict=True)))
     return merged

@@ -12,9 +12,10 @@ from fewround.limits import MAXIMUM_MESSAGE_BYTES
 _ARRAY_DECODER = msgspec.msgpack.Decoder(tuple[tuple[int, ...], memoryview])
 _PLANES_DECODER = msgspec.msgpack.Decoder(tuple[tuple[int, ...], list[memoryview]])
 _ARRAY_EXTENSION, _COMPRESSED_EXTENSION = 1, 2
-# From this size on, an array travels as its eight byte planes, each compressed. Sums by level have
-# many zeros and short mantissas. The sums of a dense model of 250 parameters are smaller.
+# From this size on, an array may travel as its eight byte planes, each compressed. Sums by level
+# have many zeros and short mantissas. The sums of a dense model of 250 parameters are smaller.
 _MINIMUM_COMPRESSED_BYTES = 2**18
+_MAXIMUM_COMPRESSED_SHARE = 1 / 3  # above it, decompression takes longer than the transfer
 
 
 def _encode_array(value: Any) -> Any:
@@ -26,8 +27,9 @@ def _encode_array(value: Any) -> Any:
     if _MINIMUM_COMPRESSED_BYTES <= array.nbytes <= MAXIMUM_MESSAGE_BYTES:
         compressor, planes = zstandard.ZstdCompressor(1), array.ravel().view("u1").reshape(-1, 8).T
         frames = [compressor.compress(plane.tobytes()) for plane in planes]
-        content = msgspec.msgpack.encode((value.shape, frames))
-        return msgspec.msgpack.Ext(_COMPRESSED_EXTENSION, content)
+        if sum(map(len, frames)) <= _MAXIMUM_COMPRESSED_SHARE * array.nbytes:
+            content = msgspec.msgpack.encode((value.shape, frames))
+            return msgspec.msgpack.Ext(_COMPRESSED_EXTENSION, content)
     content = msgspec.msgpack.encode((value.shape, array.tobytes()))
     return msgspec.msgpack.Ext(_ARRAY_EXTENSION, content)
 

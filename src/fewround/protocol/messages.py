@@ -8,6 +8,7 @@ from msgspec import Meta, Raw, Struct
 from msgspec.structs import replace
 
 from fewround.configuration import Zone
+from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.datasets import FileGroup, Inventory, StoreRevision, TableFiles
@@ -22,6 +23,7 @@ CONNECT_PATH = "/v1/workers/connect"
 PING_SECONDS = 10.0
 MAXIMUM_RECONNECT_SECONDS = 0.75
 IDLE_HEARTBEAT_SECONDS = 1.0
+MINIMUM_UPLOAD_BYTES = 2**19  # a `Contribution` of this size waits for an `UploadGrant`
 
 
 class Token(Struct, frozen=True, array_like=True, gc=False):
@@ -84,6 +86,7 @@ class Task(_Message, frozen=True):
     core_ranges: tuple[
         tuple[RowRange, ...], ...
     ] = ()  # likewise: the rows that each core must read
+    is_request_packed: bool = False  # on the wire; see `RequestDeltas`
 
 
 class PreparationRequest(_Message, frozen=True):
@@ -109,6 +112,20 @@ class ReleaseRequest(_Message, frozen=True):
 class Cancellation(_Message, frozen=True):
     token: Token
     index: int
+
+
+class UploadRequest(_Message, frozen=True):
+    """Announces a large `Contribution`, and replaces the connection's earlier request.
+
+    The process that has the socket answers it, so it is no `WorkerMessage`.
+    """
+
+    upload_id: int
+    byte_count: Annotated[int, Meta(ge=0, le=MAXIMUM_MESSAGE_BYTES)]  # 0 announces nothing
+
+
+class UploadGrant(_Message, frozen=True):
+    upload_id: int
 
 
 class Registration(_Message, frozen=True):
@@ -200,6 +217,8 @@ class Contribution(_Message, frozen=True):
         numbers = (self.seconds, *self.aggregate.maxima)
         if not all(map(math.isfinite, numbers)):
             raise ValueError("contribution has a value that is not finite")
+        if pattern := self.aggregate.pattern:
+            pattern.check_values(self.aggregate.sums)
 
 
 def merge_contributions(replies: Sequence[Contribution], seconds: float) -> Contribution:
@@ -276,6 +295,7 @@ CoordinatorMessage = (
     | PreparationRequest
     | ListingRequest
     | ShareUpdate
+    | UploadGrant
 )
 WorkerMessage = (
     Registration

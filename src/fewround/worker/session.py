@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.registry import inspect_request
 from fewround.passes.row_hashes import HashRequest
-from fewround.protocol.aggregate import Aggregate, DataError
+from fewround.protocol.aggregate import Aggregate, DataError, compact_aggregate
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileProblem, Inventory
 from fewround.protocol.inventory_deltas import InventoryDeltas
@@ -40,11 +40,13 @@ from fewround.protocol.messages import (
     Task,
     TaskFailure,
     TaskRequest,
+    UploadGrant,
     WorkerMessage,
     decode_coordinator_message,
     decode_worker_message,
 )
 from fewround.protocol.packing import RangeUnpacker
+from fewround.protocol.request_deltas import RequestDeltas
 from fewround.protocol.shares import Failure
 from fewround.store.revision_file import RevisionFile
 from fewround.worker.attempts import TaskAttempts
@@ -56,6 +58,7 @@ from fewround.worker.preparation import Preparation
 from fewround.worker.retained_tasks import RetainedTasks
 from fewround.worker.shares import ShareService
 from fewround.worker.tasks import TaskService
+from fewround.worker.uploads import Uploader
 
 # It covers a coordinator's restart. A worker without a leader for longer may have missed writes.
 _RECENT_CONTACT_SECONDS = 30.0
@@ -90,6 +93,8 @@ class Session:
         self._sent_at = 0.0
         self._contact_at = -math.inf  # the last heartbeat of an unbroken series since registration
         self._deltas = InventoryDeltas()
+        self._request_deltas = RequestDeltas()
+        self._uploader = Uploader(self._send_frame)
         self._unpacker = RangeUnpacker(Inventory())
         self._reported_ranges: Mapping[str, list[RowRange]] = {}  # by dataset
 
@@ -121,7 +126,9 @@ class Session:
         worker = self._worker
         match message:
             case Task():
-                await self._start_task(message)
+                await self._start_task(self._request_deltas.unpack_task(message))
+            case UploadGrant():
+                await self._uploader.record_grant(message)
             case Scan():
                 if message.leader_state:
                     self._record_leader_state(message.leader_state)
@@ -196,7 +203,11 @@ class Session:
 
     async def _run_task(self, task: Task) -> None:
         reply = await self._worker.retained_tasks.run_task(task, self, self._attempt_task)
-        await self._send_message(reply)
+        content = encode_message(reply)
+        if isinstance(reply, Contribution):
+            await self._uploader.send_reply(reply, len(content), lambda: content)
+        else:
+            await self._send_frame(content)
 
     async def _attempt_task(self, task: Task) -> Contribution | TaskFailure:
         try:
@@ -245,16 +256,22 @@ class Session:
         tasks = self._worker.tasks
         progress = tasks.describe_progress() if self._requests else ()
         progress = self._worker.retained_tasks.translate_progress(progress)
+        progress += tuple(self._uploader.waiting_tasks)
         await self._send_message(Heartbeat(progress, tasks.segments.is_resuming, probed_at))
 
     async def _send_message(self, message: WorkerMessage) -> None:
+        await self._send_frame(encode_message(message))
+
+    async def _send_frame(self, content: bytes) -> None:
         self._sent_at = time.monotonic()
-        await self._socket.send_bytes(encode_message(message))
+        await self._socket.send_bytes(content)
 
 
 def encode_message(message: WorkerMessage) -> bytes:
     """Encode `message`, or the reason why not if the coordinator would reject it on every try."""
     try:
+        if isinstance(message, Contribution):
+            message = replace(message, aggregate=compact_aggregate(message.aggregate))
         content = encode_value(message)
         if len(content) < MAXIMUM_MESSAGE_BYTES:
             if isinstance(message, Contribution | ScanReply):

@@ -21,13 +21,14 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.inventory_scan import RETRANSMISSION_SECONDS
 from fewround.coordinator.core.parts import Part, borrow_ranges, create_part
+from fewround.coordinator.core.reply_sums import ReplySums
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
 from fewround.coordinator.core.scheduler import Candidate, divide_rows
 from fewround.coordinator.core.stragglers import StragglerPolicy
 from fewround.coordinator.core.takeovers import lend_parts
 from fewround.coordinator.core.work_budget import WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
-from fewround.protocol.aggregate import NO_SUMS, Aggregate, FloatArray
+from fewround.protocol.aggregate import NO_SUMS
 from fewround.protocol.messages import (
     Cancellation,
     Contribution,
@@ -44,8 +45,6 @@ from fewround.protocol.messages import (
 _RETRY_SECONDS = 1.0
 _LENT_RANGES_PER_BLOCK = 16  # they take as long as the assignment of one block
 _MAXIMUM_FAILURE_COUNT = 3  # of one worker in one exchange, without unreadable blocks
-# Beyond this size, sums are added as they arrive, so their last bits depend on that order.
-_MAXIMUM_HELD_BYTES = 2**28
 _MINIMUM_TIMED_SECONDS = 0.05  # shorter tasks measure overhead, not speed
 # Of a task's rows, as work. With less they are merged, and moving any costs more than it balances.
 _MINIMUM_TIMED_SHARE = 0.25
@@ -72,6 +71,7 @@ class ExchangeRun:
         self.failure_messages: dict[str, str] = {}  # by worker
         self.rows_per_second: dict[str, float] = {}
         self.has_releases = False
+        self.sums = ReplySums(request.reply_shape[0])
         self._policy = StragglerPolicy(request, job.snapshot.row_count, registry, locations)
         self._job = job
         self._request = request
@@ -90,8 +90,6 @@ class ExchangeRun:
         self._has_deferred_rows = False  # `_schedule_rows` has left some to its next call
         # Only tasks with a lower index measure speed; the others also decode.
         self._repeated_task_count = 0
-        self._reply_bytes = 8 * request.reply_shape[0]
-        self._held_sums: list[FloatArray] = []
         # The registry version that the tasks reflect; None once they must be scheduled again.
         self._scheduled_version: int | None = None
 
@@ -150,6 +148,8 @@ class ExchangeRun:
             return None
         self.outstanding.pop(message.index, None)
         assignment.service_seconds = self._registry.record_reply(worker, assignment.assigned_at)
+        if assignment.progress and assignment.progress.row_count == message.row_count:
+            assignment.service_seconds = message.seconds  # its reply has waited for a grant
         if assignment.part.borrowed_block_ids:
             self._registry.record_borrowed_blocks(worker, assignment.part.borrowed_block_ids)
         if not (original := assignment.original):
@@ -252,7 +252,7 @@ class ExchangeRun:
         self.accepted[message.index] = AcceptedContribution(
             entry.worker, message.token, entry.part, message.aggregate, message.seconds
         )
-        self._limit_held_sums(message.aggregate)
+        self.sums.add_reply(message.aggregate, len(self.outstanding))
         self._policy.record_reply(entry.part, message.seconds)
         is_timed = message.index < self._repeated_task_count and not entry.was_suspect
         work = message.row_count - message.saved_row_count
@@ -307,6 +307,9 @@ class ExchangeRun:
                 )
             ):
                 withdrawn += self._remove_hedges(entry)
+        for hedge in withdrawn:
+            if hedge.reply:
+                hedge.reply.aggregate.sums = NO_SUMS  # it can no longer count
         return self.cancel_tasks(self.outstanding.keys() & {x.task.index for x in withdrawn})
 
     def _promote_hedges(self, entry: Assignment) -> None:
@@ -343,15 +346,6 @@ class ExchangeRun:
         if parts.pop("", None):
             self._scheduled_version = None
         return parts
-
-    def _limit_held_sums(self, aggregate: Aggregate) -> None:
-        if aggregate.errors:
-            return
-        if len(self._held_sums) * self._reply_bytes < _MAXIMUM_HELD_BYTES:
-            self._held_sums.append(aggregate.sums)
-            return
-        self._held_sums[-1] += aggregate.sums
-        aggregate.sums = NO_SUMS
 
     def _is_assigned(self, worker: str, message: Contribution | TaskFailure) -> bool:
         is_known = 0 <= message.index < len(self._assignments)

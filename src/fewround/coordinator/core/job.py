@@ -277,6 +277,7 @@ class JobRun:
             if exchange.coverage.has_part(entry.part) and entry.state is not TaskState.SUPERSEDED
         ]
         cancellations = self.cancel_tasks()
+        exchange.sums.return_total()
         accepted = sorted(exchange.accepted.values(), key=lambda entry: entry.ranges[0])
         discarded = {discard.value: self._discarded.pop(discard, 0) for discard in Discard}
         coverage = exchange.coverage

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import socket
 from contextlib import suppress
+from functools import partial
 
 from aiohttp import web
 from msgspec import Raw
@@ -21,7 +22,6 @@ from fewround.coordinator.relays.records import (
     SharedRequest,
     TaskDelivery,
 )
-from fewround.coordinator.relays.uploads import UploadMeter, Uploads
 from fewround.coordinator.worker_socket import Rejection, WorkerSocket, serve_socket, start_runner
 from fewround.node import run_node
 from fewround.protocol.codec import create_decoder, encode_value
@@ -47,7 +47,7 @@ class Relay:
         self._admissions: dict[int, asyncio.Future[Rejection | None]] = {}
         self._sockets: dict[int, WorkerSocket] = {}
         self._request = Raw()
-        self._uploads = Uploads()
+        self._uploading_ids: set[int] = set()  # they have new bytes of an unfinished message
         self._large_message_lock = asyncio.Lock()
         self._waiting_ids: set[int] = set()  # their large messages wait for the coordinator
 
@@ -59,12 +59,12 @@ class Relay:
             return response
         if request.transport is None:  # the worker has disconnected
             return worker.response
-        meter = UploadMeter(self._uploads, connection_id, request.transport)
+        worker.observe_reads(partial(self._uploading_ids.add, connection_id))
         self._sockets[connection_id] = worker
         self.channel.send_record(ConnectionOpened(connection_id, worker.credentials))
         try:
             while await self._forward_frame(connection_id, worker):
-                meter.finish_message()
+                self._uploading_ids.discard(connection_id)
         finally:
             self._sockets.pop(connection_id).close()
             self.channel.send_record(ConnectionClosed(connection_id))
@@ -72,10 +72,9 @@ class Relay:
 
     def report_uploads(self) -> None:
         """Send a heartbeat for each worker whose reply is arriving or waits here."""
-        uploads = self._uploads
-        for connection_id in self._waiting_ids | uploads.paused_ids | uploads.active_ids:
+        for connection_id in self._waiting_ids | self._uploading_ids:
             self.channel.send_record(Delivery(connection_id, _UPLOAD_HEARTBEAT))
-        uploads.active_ids.clear()
+        self._uploading_ids.clear()
 
     async def _forward_frame(self, connection_id: int, worker: WorkerSocket) -> bool:
         if (content := await worker.receive_frame()) is None:

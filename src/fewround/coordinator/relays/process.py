@@ -124,7 +124,7 @@ class _RelayedConnection(WorkerConnection):
 
     def send_message(self, message: CoordinatorMessage) -> int:
         if isinstance(message, Task):
-            return self._relay.send_task(self._id, message)
+            return self._relay.send_task(self._id, self._requests.pack_task(message))
         content = self._encode_message(message)
         self._relay.channel.send_record(Delivery(self._id, memoryview(content)), len(content))
         return len(content)
