@@ -26,7 +26,7 @@ class RowBlock(RowCache):
 
     def __init__(self, rows, indices):
         super().__init__()
-        self.row_count = len(indices)
+        self.indices, self.row_count = indices, len(indices)
         self.seed = int(indices[0]) if len(indices) else 0
         self.read_row_count = 0
         self.batches = [

@@ -8,6 +8,7 @@ import argparse
 import itertools
 import multiprocessing
 import time
+from functools import partial
 
 import numpy as np
 import pandas as pd
@@ -18,9 +19,13 @@ from benchmarks.study.datasets import create_dataset
 from benchmarks.study.grid import CLAIM_RATES, VARIANTS, create_setting, list_heavy_tailed_settings
 from benchmarks.study.reference import step_to_reference
 from benchmarks.study.tables import format_range, format_rate, format_rounds, format_table
+from fewround.passes.segment_hints import create_design_hints
 from fewround.programs.binding.binding import BoundDesign
 from fewround.programs.fit import fit_design
 from fewround.protocol.specification import FitOptions
+from tests.support.rows import create_source, run_program
+from tests.support.segment_sources import SegmentedSource
+from tests.support.segments import build_source_segment
 
 SIZES = (("rows", 8, 500_000), ("rows", 8, 1_000_000))
 OTHER_FAMILIES = ("binomial", "gamma", "tweedie", "negative_binomial")
@@ -28,12 +33,29 @@ READING_EXCHANGES = ("round", "partial_score", "line_search", "separation")
 OPTIONS = FitOptions()
 
 
-def measure_fit(setting, replicate):
+def run_on_segments(dataset, program, cost):
+    """Run `program` on one worker that has a segment of each block, and so a sparser sample."""
+    hints, exchanges = create_design_hints(dataset.design), []
+    tables = (dataset.table.take(block.indices) for block in dataset.driver.blocks)
+    sources = [create_source(table, str(index)) for index, table in enumerate(tables)]
+    segments = [build_source_segment([source], hints) for source in sources]
+    results = []
+
+    def keep_result():
+        results.append((yield from program))
+
+    run_program(keep_result(), [SegmentedSource(sources, segments)], exchanges)
+    cost.exchange_counts.update(exchange.name for exchange in exchanges)
+    return results[0]
+
+
+def measure_fit(setting, replicate, uses_segments):
     with threadpool_limits(1):
         dataset, cost = create_dataset(setting, replicate), Cost()
         bound = BoundDesign(dataset.design, len(dataset.table), 0, dataset.driver.pooled.totals, [])
         start_time = time.process_time()
-        result = dataset.driver.run_program(fit_design(bound, OPTIONS), cost)
+        run = partial(run_on_segments, dataset) if uses_segments else dataset.driver.run_program
+        result = run(fit_design(bound, OPTIONS), cost)
         seconds = time.process_time() - start_time
         estimates = np.array([item.estimate for item in result.coefficients])
         errors = np.array([item.standard_error for item in result.coefficients])
@@ -78,10 +100,11 @@ def main():
     parser.add_argument("tails", choices=("heavy", "light"))
     parser.add_argument("--replicates", type=int, default=5)
     parser.add_argument("--processes", type=int, default=8, help="3 GiB each")
+    parser.add_argument("--segments", action="store_true", help="one worker has packed all rows")
     arguments = parser.parse_args()
     is_heavy = arguments.tails == "heavy"
     settings = list_heavy_tailed_settings() if is_heavy else list_light_tailed_settings()
-    tasks = itertools.product(settings, range(arguments.replicates))
+    tasks = itertools.product(settings, range(arguments.replicates), [arguments.segments])
     with multiprocessing.get_context("spawn").Pool(arguments.processes) as pool:
         frame = pd.DataFrame(pool.starmap(measure_fit, tasks, chunksize=1))
     rows = [
