@@ -66,7 +66,8 @@ def test_ordinary_delivery_passes_with_one_exchange_over_its_files(settings):
     assert get_limits(document)["delivery_ratio"]["bound"] == 1.5
     unlimited = run_night(previous, NEW, Bounds(), exchanges=plain)
     assert {limit["status"] for limit in get_limits(unlimited).values()} == {"not_set"}
-    assert [item.name for item in limited] == [*(item.name for item in plain), "new_parts"]
+    shared_names = [item.name for item in plain if item.name != "new_blocks"]
+    assert [item.name for item in limited] == [*shared_names, "new_parts"]
     assert limited[-1].block_ids == NEW.keys()
     assert ("rate_change" in [item.name for item in limited]) == bool(settings)
 

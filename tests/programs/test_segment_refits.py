@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 from fewround.kernels.fused import plan
-from fewround.passes.refit import deliveries
+from fewround.passes.refit import deliveries, segment_sums
 from fewround.passes.refit.rate_changes import FittedModel
 from fewround.programs.binding.binding import bind_design
 from fewround.programs.fit import fit_model
@@ -134,6 +134,44 @@ def test_nights_agree_with_those_from_files(tmp_path, options):
             assert abs(item["estimate"] - other["estimate"]) < 2e-3 * other["standard_error"]
             assert item["standard_error"] == pytest.approx(other["standard_error"], rel=0.02)
         previous = actual
+
+
+def test_late_claims_reuse_the_sums_of_the_merged_rows(tmp_path, monkeypatch):
+    """The rewritten segment has new blocks and others, and only a new basis takes a pass."""
+    first = [create_month(month) for month in range(MONTH_COUNT)]
+    second = [create_month(month, int(month == 3)) for month in range(MONTH_COUNT)]
+    monkeypatch.setattr(SegmentedSource, "slots_id", tmp_path.name.encode())
+    estimates, sum_rows = [], segment_sums._sum_rows
+
+    def record_pass(basis, *arguments):
+        estimates.append(basis.estimate.tobytes())
+        return sum_rows(basis, *arguments)
+
+    monkeypatch.setattr(segment_sums, "_sum_rows", record_pass)
+    model = ModelSpecification(exposure="exposure", **MODELS[0])
+    segments = [build_source_segment(first, HINTS)]
+    previous, _ = run_job(fit_model(model, FitOptions()), first, segments, tmp_path / "segments")
+    program = refit_model(load_saved_fit(previous), [], Bounds())
+    previous, _ = run_job(program, first, segments, tmp_path / "segments")
+    blocks = [Block(second[3].block_id, "3.parquet", POLICY_COUNT)]
+    monkeypatch.setattr(SegmentedSource, "new_block_ids", [blocks[0].id])
+    earlier_estimates = set(estimates)
+    estimates.clear()
+    (actual, read_count), (expected, _) = (
+        run_job(refit_model(load_saved_fit(previous), blocks, Bounds(0.5)), second, *arguments)
+        for arguments in (
+            ([build_source_segment(second, HINTS)], tmp_path / "segments"),
+            ([], tmp_path / "files"),
+        )
+    )
+    assert earlier_estimates
+    assert earlier_estimates.isdisjoint(estimates)
+    assert read_count <= POLICY_COUNT  # the totals of the new block
+    assert_close(actual["deviance"], expected["deviance"])
+    for name in ("rate_change", "new_blocks", "limits"):
+        assert_close(actual["changes"][name], expected["changes"][name], name)
+    for item, other in zip(actual["coefficients"], expected["coefficients"], strict=True):
+        assert abs(item["estimate"] - other["estimate"]) < 2e-3 * other["standard_error"]
 
 
 @pytest.mark.parametrize(

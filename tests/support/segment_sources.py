@@ -14,6 +14,7 @@ class SegmentedSource(SegmentSource):
     """
 
     borrowed_block_ids = new_block_ids = ()
+    slots_id = b""  # of every segment
 
     def __init__(self, sources, segments, ranges=None, parent=None):
         self.sources, self.segments, self._root = sources, segments, parent or self
@@ -30,7 +31,9 @@ class SegmentedSource(SegmentSource):
         remaining, selections = RemainingRows(self.ranges), []
         for segment in self.segments:
             is_selected = remaining.select_sources(segment.sources)
-            selection = SegmentSelection(segment, is_selected, str(id(segment)))
+            selection = SegmentSelection(
+                segment, is_selected, str(id(segment)), self._root.slots_id
+            )
             if is_selected.any() and can_use(selection):
                 selections.append(selection)
                 remaining.remove_ranges(selection.ranges)

@@ -38,6 +38,7 @@ class SegmentSelection:
     segment: Segment
     is_selected: NDArray[np.bool_]  # by source
     segment_id: str = ""  # equal only for segments with equal content, so it can be a cache key
+    slots_id: bytes = b""  # likewise for all but the sparse table and the sources; empty if unknown
 
     @property
     def ranges(self) -> list[RowRange]:

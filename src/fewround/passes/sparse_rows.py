@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from fewround.columns.construction import slice_column
 from fewround.columns.operations import RowIndices
 from fewround.columns.row_loops import gather_entries
-from fewround.expressions.nodes import list_columns
+from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.design.design import Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.passes.contract import SegmentSelection, split_rows
@@ -52,6 +52,19 @@ def clear_sparse_columns(segment: Segment, batch: Batch) -> Batch:
     names = segment.fill_columns.keys() & batch.columns
     columns = {name: repeat_row(segment.fill_columns[name], batch.row_count) for name in names}
     return replace(batch, columns={**batch.columns, **columns}, masks={})
+
+
+def has_sparse_response(segment: Segment, roles: Roles) -> bool:
+    """Return whether the response must be zero in the valid rows outside the sparse table."""
+
+    def is_zero_by_default(expression: Expression) -> bool:
+        if expression.operator == "column":
+            return segment.roles.get(str(expression.constants[0])) == "sparse"
+        if combine := {"add": all, "multiply": any}.get(expression.operator):
+            return combine(map(is_zero_by_default, expression.arguments))
+        return expression.operator == "divide" and is_zero_by_default(expression.arguments[0])
+
+    return roles.response is not None and is_zero_by_default(roles.response.expression)
 
 
 def find_required_names(segment: Segment, roles: Roles) -> list[str]:

@@ -29,6 +29,7 @@ _MEMBER_COUNT = 32  # the small ranges of an entry, and the entries of a subtota
 # An entry that exceeds both limits would cost about as much to load as its rows.
 _MAXIMUM_ENTRY_BYTES_PER_RANGE = 2**18
 _MAXIMUM_ENTRY_BYTES_PER_ROW = 4
+MIXED = "mixed"  # the class of an entry with new blocks and others
 _DECODING_COST = 8  # of a row, in merged rows of a pass
 _MAXIMUM_MEMBER_BYTES = 2**21  # the members of a subtotal stay in memory until it is complete
 
@@ -44,7 +45,7 @@ class BlockSource(RowSource, Protocol):
 
     @property
     def new_block_ids(self) -> Sequence[str]:
-        """They share no entry with other blocks."""
+        """They share no entry with other blocks, unless they share a packed segment."""
 
     def select_ranges(self, ranges: Sequence[RowRange], next_range: RowRange | None) -> RowSource:
         """`next_range` will be read afterwards, so it is worth prefetching."""
@@ -101,7 +102,9 @@ class BlockRequest(SegmentRequest[Result], Generic[Result, Entry], frozen=True):
     def combine_entries(
         self, entries: Iterable[tuple[str, Hashable, Entry]], read: ReadRows
     ) -> Aggregate:
-        """Each of `entries` follows its first block's id and whether that is new, and is read-only.
+        """Each of `entries` follows its first block's id and its class, and is read-only.
+
+        The class is whether the blocks are new, or `MIXED`.
 
         `read` is complete once they are exhausted.
         """
@@ -169,10 +172,12 @@ class _BlockRun:
                 _MAXIMUM_ENTRY_BYTES_PER_RANGE * len(group),
                 _MAXIMUM_ENTRY_BYTES_PER_ROW * rows.row_count,
             )
+            block_class = classes[group[0]] if len({classes[x] for x in group}) == 1 else MIXED
             if is_storable and len(content := encode_value(entry)) <= limit:
                 self._results.save_segment(0, group, content)
-                self._add_member(0, classes[group[0]], group, entry, len(content))
-            yield group[0][0], classes[group[0]], entry
+                if block_class is not MIXED:
+                    self._add_member(0, block_class, group, entry, len(content))
+            yield group[0][0], block_class, entry
 
     def _locate_blocks(self, ranges: list[RowRange]) -> dict[str, int]:
         """Return, by block id, the index of a packed segment that has rows of `ranges`."""
@@ -183,7 +188,10 @@ class _BlockRun:
         return {rows[0]: index for index, item in enumerate(selections) for rows in item.ranges}
 
     def _group_ranges(self, classes: dict[RowRange, Hashable]) -> list[list[RowRange]]:
-        """The rows of one packed segment share an entry, since a pass reads all of them."""
+        """The rows of one packed segment share an entry, since a pass reads all of them.
+
+        That includes new blocks, which a segment has together with others after late claims.
+        """
         groups: list[list[RowRange]] = []
         open_groups: dict[Hashable, list[RowRange]] = {}
         segment_indices = self._locate_blocks(list(classes))
@@ -193,7 +201,7 @@ class _BlockRun:
             if is_large or not self._request.shares_entries:
                 groups.append([rows])
                 continue
-            key = block_class, rows[0] in self._borrowed_ids, index
+            key = index is None and block_class, rows[0] in self._borrowed_ids, index
             if not (group := open_groups.setdefault(key, [])):
                 groups.append(group)
             group.append(rows)

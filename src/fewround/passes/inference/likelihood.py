@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from fewround.columns.operations import get_float_values
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression
 from fewround.kernels.fused.accumulator import SegmentAccumulator, can_sum_segment
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.sums import SumsOptions
@@ -20,9 +19,9 @@ from fewround.passes.contract import DesignRequest, SegmentSelection
 from fewround.passes.encoded_rows import find_response_classes
 from fewround.passes.merged_rows import has_sparse_input, iterate_encoded_rows
 from fewround.passes.segment_hints import create_design_hints
-from fewround.passes.sparse_rows import iterate_sparse_rows, list_role_names
+from fewround.passes.sparse_rows import has_sparse_response, iterate_sparse_rows, list_role_names
 from fewround.protocol.aggregate import FloatArray
-from fewround.segments.format import SPARSE_ROLES, Segment, SegmentHints
+from fewround.segments.format import SPARSE_ROLES, SegmentHints
 
 # An outlier's mean can overflow at the estimate; actual over expected is then zero to rounding.
 MAXIMUM_MEAN = 1e250
@@ -76,7 +75,7 @@ class LikelihoodRequest(DesignRequest[LikelihoodResult], frozen=True):
             return False
         if not can_sum_segment(design, segment) or has_sparse_input(segment, design):
             return False
-        return bool(design.roles.response and _is_zero(segment, design.roles.response.expression))
+        return has_sparse_response(segment, design.roles)
 
     def add_segments(
         self,
@@ -118,13 +117,3 @@ class LikelihoodRequest(DesignRequest[LikelihoodResult], frozen=True):
             result.interpolation_errors += errors
         else:
             result.overflow_count += 1
-
-
-def _is_zero(segment: Segment, expression: Expression) -> bool:
-    """Return whether `expression` must be zero in the valid rows outside the sparse table."""
-    if expression.operator == "column":
-        return segment.roles.get(str(expression.constants[0])) == "sparse"
-    combine = {"add": all, "multiply": any}.get(expression.operator)
-    if combine:
-        return combine(_is_zero(segment, argument) for argument in expression.arguments)
-    return expression.operator == "divide" and _is_zero(segment, expression.arguments[0])

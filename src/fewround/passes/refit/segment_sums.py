@@ -1,5 +1,6 @@
 """The sums of each stratum of a segment's rows. The fused kernel sums the common levels."""
 
+import dataclasses
 from collections.abc import Callable, Mapping
 
 import numpy as np
@@ -9,19 +10,31 @@ from fewround.columns.operations import get_values
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns
 from fewround.kernels.fused.accumulator import SegmentAccumulator
-from fewround.kernels.sums import SumsOptions
+from fewround.kernels.sums import Sums, SumsOptions
+from fewround.lru import LruCache
 from fewround.model.design.design import Design, Roles
 from fewround.model.design.encoding import Encoder
 from fewround.model.design.strata import SumsBasis
 from fewround.model.families.families import get_family
 from fewround.passes.contract import SegmentSelection
 from fewround.passes.entry_conditions import create_entry_batch
+from fewround.passes.merged_rows import has_sparse_input
 from fewround.passes.refit.stratum_sums import StratumAccumulator
-from fewround.passes.sparse_rows import clear_sparse_columns, iterate_sparse_rows, list_role_names
+from fewround.passes.shared_cache import compute_key
+from fewround.passes.sparse_rows import (
+    clear_sparse_columns,
+    has_sparse_response,
+    iterate_sparse_rows,
+    list_role_names,
+)
+from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import Label
 from fewround.segments.format import SPARSE_ROLES
 from fewround.segments.reader import iterate_merged_batches
 from fewround.segments.statistics import Mask
+
+# They outlive a segment, which a worker replaces for late claims. Each has some tens of kilobytes.
+_SLOT_SUMS = LruCache[bytes, Sums](2**25, lambda sums: sums.hessian.nbytes + 2**10)
 
 
 def add_segment_strata(
@@ -35,20 +48,21 @@ def add_segment_strata(
     if (extended := accumulator.extend_design(labels)) is None:
         return False
     has_other_labels = _find_other_sources(basis, *extended, selection)
-    if (is_common := selection.is_selected & ~has_other_labels).any():
-        options = SumsOptions(True, False, basis.null_intercept, False)
-        family = get_family(basis.design.specification)
-        fused = SegmentAccumulator(basis.design, family, basis.estimate, options)
-        fused.add_segment(segment, is_common, check_interrupt)
-        accumulator.add_sums((), fused.compute_sums())
-    if not has_other_labels.any():
-        return True
     names = [name for name in Encoder(basis.design).column_names if name in segment.roles]
-    for batch, counts in iterate_merged_batches(segment, has_other_labels, names):
-        check_interrupt()
-        if not accumulator.add_batch(batch, labels, counts):
-            return False
-    others = SegmentSelection(segment, has_other_labels)
+    keeps_slots = has_sparse_response(segment, basis.design.roles) and not has_sparse_input(
+        segment, basis.design
+    )
+    if (is_common := selection.is_selected & ~has_other_labels).any():
+        common = dataclasses.replace(selection, is_selected=is_common)
+        sum_rows = _load_slot_sums if keeps_slots else _sum_rows
+        accumulator.add_sums((), sum_rows(basis, common, check_interrupt))
+    if has_other_labels.any():
+        for batch, counts in iterate_merged_batches(segment, has_other_labels, names):
+            check_interrupt()
+            if not accumulator.add_batch(batch, labels, counts):
+                return False
+    # The rows whose claims the sums still lack.
+    others = selection if keeps_slots else SegmentSelection(segment, has_other_labels)
     sparse_names = list_role_names(segment, names, *SPARSE_ROLES)
     defaults = StratumAccumulator(basis)
     for batch in iterate_sparse_rows(others, sparse_names, names, check_interrupt):
@@ -58,6 +72,32 @@ def add_segment_strata(
     if not accumulator.subtract_sums(defaults):
         raise RefusalError("invalid_value", "The sparse rows dominate the sums.")
     return True
+
+
+def _load_slot_sums(
+    basis: SumsBasis, selection: SegmentSelection, check_interrupt: Callable[[], None]
+) -> Sums:
+    """Return the sums of the merged rows without their claims, which late claims do not change."""
+    roles = basis.design.roles
+    key = compute_key(
+        selection.slots_id, selection.is_selected.tobytes(), basis, list_zone_rules(roles)
+    )
+    if not selection.slots_id or (sums := _SLOT_SUMS.get_value(key)) is None:
+        design = replace(basis.design, roles=replace(roles, response=None))
+        sums = _sum_rows(replace(basis, design=design), selection, check_interrupt)
+        if selection.slots_id:
+            _SLOT_SUMS.put_value(key, sums)
+    return sums
+
+
+def _sum_rows(
+    basis: SumsBasis, selection: SegmentSelection, check_interrupt: Callable[[], None]
+) -> Sums:
+    options = SumsOptions(True, False, basis.null_intercept, False)
+    family = get_family(basis.design.specification)
+    fused = SegmentAccumulator(basis.design, family, basis.estimate, options)
+    fused.add_segment(selection.segment, selection.is_selected, check_interrupt)
+    return fused.compute_sums()
 
 
 def _find_other_sources(

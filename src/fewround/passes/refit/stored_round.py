@@ -28,7 +28,7 @@ from fewround.passes.refit.stratum_sums import (
     exceeds_memory_limit,
 )
 from fewround.passes.segment_hints import create_design_hints
-from fewround.passes.stored_results import BlockRequest, ReadRows, is_worth_a_pass
+from fewround.passes.stored_results import MIXED, BlockRequest, ReadRows, is_worth_a_pass
 from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import (
     NO_SUMS,
@@ -79,6 +79,7 @@ class StoredRoundResult:
     new_expected: float = 0.0
     failure_count: int = 0  # if it is positive, only `validation` and `read` are complete
     unprepared_count: int = 0  # if it is positive, no field is complete
+    mixed_count: int = 0  # if it is positive, the totals of the new blocks are incomplete
     segment_count: int = 0  # of the entries that include segments
     read: ReadRows = field(default_factory=ReadRows)
 
@@ -203,7 +204,8 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
             if not entry.is_complete:
                 result.failure_count += 1
                 continue
-            is_new = bool(block_class)
+            is_new = block_class is True
+            result.mixed_count += block_class == MIXED
             result.null_sums += entry.null_sums
             result.segment_count += entry.is_merged
             if is_new:

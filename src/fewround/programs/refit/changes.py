@@ -97,6 +97,9 @@ def describe_changes(
     else:
         sums = _derive_change_sums(current.design, current.estimate - start, inverse_root)
         sums.actual, sums.expected = known.all_rows if known else (yield from _score_rows(earlier))
+    max_rate_change, max_delivery_ratio, deliveries = bounds
+    if max_delivery_ratio is None and max_rate_change is not None:
+        max_delivery_ratio = DEFAULT_MAX_DELIVERY_RATIO
     rate_change = rms_change = experience = None
     scale = 1.0  # of a row's change
     if not sums.unscored_count:
@@ -104,18 +107,15 @@ def describe_changes(
             rate_change = sums.actual / fit.actual_over_expected / sums.expected - 1
             scale = sums.expected / sums.weight if fit.model.link == "identity" else 1.0
             rms_change = math.sqrt(sums.squares / sums.weight) / scale
-        if new_blocks is not None:
-            experience = yield from score_delivery(
-                earlier, fit, new_blocks, previous.recent_deliveries, known and known.new_blocks
+        totals = known and known.new_blocks
+        if new_blocks and max_delivery_ratio is not None:
+            experience = yield from score_parts(previous, earlier, fit, new_blocks, totals)
+            experience.deliveries = yield from _score_deliveries(
+                previous, earlier, fit, new_blocks, deliveries
             )
-    max_rate_change, max_delivery_ratio, deliveries = bounds
-    if max_delivery_ratio is None and max_rate_change is not None:
-        max_delivery_ratio = DEFAULT_MAX_DELIVERY_RATIO
-    if max_delivery_ratio is not None and new_blocks and experience:
-        experience = yield from score_parts(previous, earlier, fit, new_blocks, experience)
-        experience.deliveries = yield from _score_deliveries(
-            previous, earlier, fit, new_blocks, deliveries
-        )
+        elif new_blocks is not None:
+            recent = previous.recent_deliveries
+            experience = yield from score_delivery(earlier, fit, new_blocks, recent, totals)
     mean, rms, delivery = limits = [
         create_limit("mean_rate_change", rate_change, max_rate_change),
         create_limit("rms_rate_change", rms_change, max_rate_change),
@@ -168,10 +168,7 @@ def _score_deliveries(
     figures = {}
     for name, blocks in groups.items():
         if blocks and len(blocks) < len(new_blocks):
-            totals = yield from score_delivery(
-                earlier, fit, blocks, previous.recent_deliveries, None
-            )
-            figures[name] = yield from score_parts(previous, earlier, fit, blocks, totals)
+            figures[name] = yield from score_parts(previous, earlier, fit, blocks, None)
     return figures or None
 
 

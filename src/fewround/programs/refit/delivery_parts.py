@@ -10,7 +10,12 @@ from msgspec.structs import replace
 from fewround.model.design.saved import add_operand_ranges
 from fewround.passes.refit.deliveries import BlockTotals, DeliveryRequest
 from fewround.passes.refit.rate_changes import FittedModel
-from fewround.programs.refit.delivery_ratio import bound_ratios, compute_usual_ratio, widen_ratios
+from fewround.programs.refit.delivery_ratio import (
+    bound_ratios,
+    compute_usual_ratio,
+    score_delivery,
+    widen_ratios,
+)
 from fewround.programs.refit.delivery_units import find_rescaled_columns, select_unit_columns
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
@@ -31,9 +36,10 @@ def score_parts(
     earlier: FittedModel,
     fit: FitResult,
     blocks: Sequence[Block],
-    totals: NewBlocks,
+    poisson_totals: tuple[int, float, float] | None,
 ) -> Steps[NewBlocks]:
-    """Add `part_ratio` and `rescaled_columns` to the `totals` of `blocks`."""
+    """Like `score_delivery`, with `part_ratio` and `rescaled_columns`."""
+    all_blocks = blocks
     blocks = heapq.nsmallest(_MAXIMUM_FILE_COUNT, blocks, key=lambda x: x.id)  # ids are hashes
     design, recent = add_operand_ranges(earlier.design, previous), previous.recent_deliveries
     design, columns = select_unit_columns(design)
@@ -46,6 +52,8 @@ def score_parts(
         variable_indices=tuple(columns),
     )
     sums = yield from run_exchange("new_parts", request, block_ids=frozenset(x.id for x in blocks))
+    all_sums = sums if len(blocks) == len(all_blocks) else None
+    totals = yield from score_delivery(earlier, fit, all_blocks, recent, poisson_totals, all_sums)
     names, magnitudes = find_rescaled_columns(design, columns, sums, recent)
     ratios = [
         _compute_part_ratio(earlier, fit, sums, order, recent) for order in _list_orders(blocks)

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.model.families.families import Family, get_family
-from fewround.passes.refit.deliveries import DeliveryRequest
+from fewround.passes.refit.deliveries import BlockTotals, DeliveryRequest
 from fewround.passes.refit.rate_changes import FittedModel
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Block
@@ -39,19 +39,23 @@ def score_delivery(
     blocks: Sequence[Block],
     recent: Sequence[Delivery],
     poisson_totals: tuple[int, float, float] | None,
+    sums: BlockTotals | None = None,
 ) -> Steps[NewBlocks]:
-    """A round may give `poisson_totals`: the fitted rows, actual and expected of `blocks`."""
+    """A round may give `poisson_totals`: the fitted rows, actual and expected of `blocks`.
+
+    Otherwise `sums`, which must cover exactly `blocks`, replace the exchange.
+    """
     fitted_row_count, actual, expected = poisson_totals or (0, 0.0, 0.0)
     variance, error_variance = expected, 0.0
     if blocks and (poisson_totals is None or earlier.sparse_periods):
-        block_ids = frozenset(block.id for block in blocks)
-        request = DeliveryRequest(earlier, variance_model=fit.model)  # that of `fit.dispersion`
-        sums = yield from run_exchange("new_blocks", request, block_ids=block_ids)
-        actual, expected, variance = sums.actual.item(), sums.expected.item(), sums.variance.item()
-        fitted_row_count = sums.row_count
-        error_variance = earlier.compute_error_variance(
-            sums.period_expected / (expected or 1)
-        ).item()
+        if sums is None:
+            block_ids = frozenset(block.id for block in blocks)
+            request = DeliveryRequest(earlier, variance_model=fit.model)  # as `fit.dispersion`
+            sums = yield from run_exchange("new_blocks", request, block_ids=block_ids)
+        actual, expected = float(sums.actual.sum()), float(sums.expected.sum())
+        variance, fitted_row_count = float(sums.variance.sum()), sums.row_count
+        shares = sums.period_expected.sum(axis=0, keepdims=True) / (expected or 1)
+        error_variance = earlier.compute_error_variance(shares).item()
     result = NewBlocks(
         block_count=len(blocks),
         row_count=sum(block.row_count for block in blocks),

@@ -202,7 +202,7 @@ class StoredRefit:
         if not bounds.bound_magnitude(request.previous.displacement) <= _MAXIMUM_EXPANSION:
             return None
         totals = result.new_row_count, result.new_actual, result.new_expected
-        new = None if self._new_ids is None else totals
+        new = None if self._new_ids is None or result.mixed_count else totals
         return PreviousTotals(
             (result.validation.totals.response_total, result.previous_expected), new
         )

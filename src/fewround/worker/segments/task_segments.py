@@ -40,7 +40,9 @@ class TaskSegments(ExitStack):
             if not (opened := is_held and self._cache.open_segment(record, guard)):
                 return False
             self._offered[record.id] = opened
-            selection = SegmentSelection(opened.segment, is_selected, record.id)
+            selection = SegmentSelection(
+                opened.segment, is_selected, record.id, record.buffers[0].checksum
+            )
             if is_accepted := can_use(selection):
                 self._selections[record.id] = selection
             return is_accepted
