@@ -8,7 +8,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from fewround.errors import RefusalError
 from fewround.model.formula.parser import parse_model
+from fewround.passes import segment_sample
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.passes.pilot.sampling import Sampling
 from fewround.passes.sparse_rows import find_required_rows
@@ -18,6 +20,7 @@ from fewround.protocol.exchange import run_exchange
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from fewround.segments.format import SegmentHints
 from fewround.segments.sampling import sample_rows, sample_sparse_rows
+from tests.support.fits import complete_document
 from tests.support.rows import answer_types, create_source, run_program
 from tests.support.segment_sources import SegmentedSource
 from tests.support.segments import build_source_segment, count_batch_rows
@@ -40,7 +43,7 @@ MODELS = [
 
 
 @functools.cache
-def create_book():
+def create_book(minimum_rare_claim_count=0):
     """Return the months' sources and their segment. A level is rare, and `value` has a tail."""
     generator = np.random.default_rng(0)
     regions = generator.choice(["a", "b", "c", "rare"], POLICY_COUNT, p=[0.5, 0.3, 0.199, 0.001])
@@ -49,6 +52,7 @@ def create_book():
     for month in range(MONTH_COUNT):
         exposures = np.where(generator.random(POLICY_COUNT) < 0.05, 0.5, 1.0)
         claims = generator.poisson(0.04 * exposures * np.exp(0.4 * ages + (regions == "rare")))
+        claims = np.maximum(claims, minimum_rare_claim_count * (regions == "rare"))
         columns = {"region": regions, "age": ages, "value": values, "exposure": exposures}
         columns |= {"claims": claims, "amount": claims * generator.gamma(2, 0.5, POLICY_COUNT)}
         table = pa.table(columns | {"month": np.full(POLICY_COUNT, month)})
@@ -113,6 +117,40 @@ def test_rare_and_extreme_rows_are_drawn_more_often(is_sparse_table):
     largest = max(row[1] for row in rows)  # the bits of a positive float have its order
     for is_boosted in (lambda row: row[0] == "rare", lambda row: row[1] == largest):
         assert sum(map(is_boosted, drawn)) > 2 * share * sum(map(is_boosted, rows))
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"formula": "I(claims == 0) ~ age", "family": "binomial", "link": "probit"},
+        {"formula": "I(claims == 0) ~ age", "family": "binomial"},
+        {"formula": "I(claims + 1) ~ age", "family": "gamma"},
+        {"formula": "exposure ~ age", "where": "claims == 0"},
+        {"formula": "claims ~ age", "where": "value > 8"},
+    ],
+    ids=str,
+)
+def test_pilot_is_near_the_estimate_if_rows_without_claims_matter(options, monkeypatch):
+    """Their response is positive, or `where` selects too few of them for a segment's sample."""
+    drawn_row_count = 2**4 if "value" in options.get("where", "") else 2**14
+    monkeypatch.setattr(segment_sample, "_MAXIMUM_DRAWN_ROW_COUNT", drawn_row_count)
+    sources, segment = create_book()
+    source = SegmentedSource(sources, [segment])
+    program = fit_model(ModelSpecification(**options), FitOptions())
+    fit = complete_document(run_program(answer_types(program, [source]), [source]))
+    estimate = [item["estimate"] for item in fit["coefficients"]]
+    np.testing.assert_allclose(fit["manifest"]["pilot"]["estimate"], estimate, atol=0.05)
+    assert len(fit["manifest"]["rounds"]) <= 2
+
+
+def test_level_with_only_claims_separates_a_response_of_rows_without_claims(monkeypatch):
+    monkeypatch.setattr(segment_sample, "_MAXIMUM_DRAWN_ROW_COUNT", 2**14)
+    sources, segment = create_book(minimum_rare_claim_count=1)
+    source = SegmentedSource(sources, [segment])
+    program = fit_model(ModelSpecification(formula="I(claims == 0) ~ region"), FitOptions())
+    with pytest.raises(RefusalError) as raised:
+        run_program(answer_types(program, [source]), [source])
+    assert raised.value.reason.code == "separation"
 
 
 def test_severity_model_reads_only_the_sparse_table():

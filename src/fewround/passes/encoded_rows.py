@@ -30,7 +30,7 @@ def find_informative_rows(batch: EncodedBatch) -> NDArray[np.bool_]:
     is_informative = np.ones(batch.row_count, dtype=np.bool_)
     for column in (batch.exposure, batch.weights):
         if column is not None:
-            is_informative &= get_values(column) > 0
+            is_informative &= get_values(column) != 0  # a sample can have negative weights
     return is_informative
 
 

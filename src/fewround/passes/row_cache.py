@@ -70,6 +70,8 @@ class RowCache:
         try:
             sample = draw_segment_sample(design, sampling, selections, source.check_interrupt)
         except RefusalError:
+            sample = None
+        if sample is None:
             return None
         if others.row_count:
             other_sample = self.get_part_cache(others).load_sample(others, design, sampling)

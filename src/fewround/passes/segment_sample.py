@@ -28,6 +28,7 @@ from fewround.segments.sampling import (
 )
 
 _MAXIMUM_DRAWN_ROW_COUNT = 2**21  # before `where` selects any
+_MINIMUM_SELECTED_ROW_COUNT = 2**11  # of those; the files give a sample of any `where`
 
 
 def can_sample_segment(design: Design, selection: SegmentSelection) -> bool:
@@ -43,8 +44,8 @@ def draw_segment_sample(
     sampling: Sampling,
     selections: Sequence[SegmentSelection],
     check_interrupt: Callable[[], None],
-) -> Sample:
-    """`can_sample_segment` must accept each of `selections`."""
+) -> Sample | None:
+    """Return None if `where` selects too few rows. `can_sample_segment` must accept each one."""
     all_names = Encoder(design, checks_values=False).column_names
     names = [[x for x in all_names if x in item.segment.roles] for item in selections]
     row_count = sum(selection.row_count for selection in selections)
@@ -53,11 +54,14 @@ def draw_segment_sample(
         request.read_segments(selections, check_interrupt), request.create_result()
     )
     selected_count = totals.observation_count
+    drawn_interval = row_count / _MAXIMUM_DRAWN_ROW_COUNT
+    if drawn_interval > 1 and 0 < selected_count < _MINIMUM_SELECTED_ROW_COUNT * drawn_interval:
+        return None
     sampler = Sampler(design, sampling, row_count)
     interval = max(
         min(sampling.interval, row_count / sampling.minimum_row_count),
         selected_count / sampling.segment_row_count,
-        row_count / _MAXIMUM_DRAWN_ROW_COUNT,
+        drawn_interval,
         compute_minimum_interval(design, sampling, row_count),
     )
     event_count: float = sum(map(count_sparse_rows, (item.segment for item in selections), names))

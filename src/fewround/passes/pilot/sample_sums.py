@@ -49,6 +49,8 @@ class SampleSums:
     response_total: float = 0.0
     offset_total: float = 0.0
     prior_weight_total: float = 0.0  # without the base
+    # If it is positive, `class_grams[0]` may include rows that do not exist; see `segment_sample`.
+    subtracted_event_count: int = 0
     offsets: Range = field(default_factory=Range)  # of the sample, with a log link
 
     @cached_property
@@ -128,6 +130,7 @@ def sum_subsample(design: Design, subsample: Subsample | None, offset_center: fl
         result.class_counts[index] = counts.sum()
         if index == 0:  # every other row has a zero response or weight
             result.response_sums, result.response_total = sums.gradient, responses.sum()
+            result.subtracted_event_count = int(np.count_nonzero(counts < 0))
     return result
 
 

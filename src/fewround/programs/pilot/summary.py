@@ -123,6 +123,8 @@ def bind_objective(
 
 def _is_identified_by_events(objective: Objective, summary: Summary) -> bool:
     """Return whether the events determine every direction that no penalty shrinks."""
+    if summary.subtracted_event_count:
+        return False
     if (penalty := objective.penalty) is None:
         return summary.event_decomposition.is_well_conditioned
     basis = penalty.to_parameters[:, ~penalty.is_shrunk]
