@@ -124,6 +124,7 @@ def test_refit_adds_and_drops_levels():
         b"1,2\n2,3\n",
         b"\xef\xbb\xbffrom,to\r\n1,2\r\n\r\n2,3",
         b'"a";"b"\n"1"; "2"\n2 ;3\n;\n',
+        b"a,b,\n1,2,\n2,3,\n",
         b"a\tb\r1\t2\r2\t3\r",
     ],
 )

@@ -40,7 +40,7 @@ def read_pair_file(path: str) -> list[list[str]]:
         raise refuse_file(f"cannot be read: {error.strerror}") from None
     except UnicodeDecodeError:
         raise refuse_file("is not UTF-8 text. Save it as CSV with that encoding") from None
-    lines = text.splitlines()
+    lines = text.splitlines(keepends=True)
     if len(text) > MAXIMUM_REQUEST_BYTES or len(lines) > MAXIMUM_GRAPH_PAIR_COUNT:
         raise refuse_file(f"has more than {MAXIMUM_GRAPH_PAIR_COUNT:,} lines or 32 MiB")
     first = next((line for line in lines if line.strip()), "")
@@ -50,11 +50,11 @@ def read_pair_file(path: str) -> list[list[str]]:
         for fields in reader:
             if not any(pair := [item.strip() for item in fields]):
                 continue
-            if len(pair) != 2 or not all(pair):
+            if len(pair) < 2 or not all(pair[:2]) or any(pair[2:]):
                 raise csv.Error
-            pairs.append(pair)
+            pairs.append(pair[:2])
     except csv.Error:
-        problem = f"does not have two labels, separated by a comma, in line {reader.line_num:,}"
+        problem = f"does not have exactly two labels in line {reader.line_num:,}, as in `1011,1012`"
         raise refuse_file(problem) from None
     if pairs[1:] and {label for pair in pairs[1:] for label in pair}.isdisjoint(pairs[0]):
         del pairs[0]

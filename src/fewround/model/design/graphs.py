@@ -7,7 +7,7 @@ from fewround.columns.text import match_unicode_forms
 from fewround.protocol.aggregate import Label
 from fewround.protocol.specification import Graph
 
-_INTEGER = re.compile(r"-?[0-9]{1,18}")
+_INTEGER = re.compile(r"(-?[0-9]{1,18})(\.0+)?")
 
 
 def list_graph_labels(graph: Graph, levels: Sequence[Label]) -> list[Label]:
@@ -20,6 +20,8 @@ def list_graph_labels(graph: Graph, levels: Sequence[Label]) -> list[Label]:
     if all(isinstance(level, str) for level in levels):
         forms += map(str, distinct)
     else:
-        forms += (int(key) if _INTEGER.fullmatch(str(key)) else key for key in distinct)
+        forms += (
+            int(found[1]) if (found := _INTEGER.fullmatch(str(key))) else key for key in distinct
+        )
     matches = dict(zip(distinct, match_unicode_forms(forms, levels), strict=True))
     return [matches[label] for label in labels]
