@@ -54,6 +54,19 @@ def test_other_binomial_links_are_refused():
         fewround.fit(ROWS, f"has_claim ~ {POSTCODE}", family="binomial", link="probit")
 
 
+def test_variance_of_levels_with_one_row_is_not_estimated_beside_a_dispersion():
+    rows = ROWS.head(3000)
+    with pytest.raises(RefusalError, match="has one row"):
+        fewround.fit(rows, "margin ~ C(policy, credibility=auto)", family="gaussian")
+    assert fewround.fit(rows, "margin ~ C(policy, credibility=2)", family="gaussian").result.wide
+
+
+@pytest.mark.parametrize("term", ["C(postcode)", POSTCODE])
+def test_exact_fit_is_named(term):
+    with pytest.raises(RefusalError, match="determine the response exactly"):
+        fewround.fit(ROWS, f"longitude ~ age + {term}", family="gaussian")
+
+
 def test_column_that_an_unshrunk_factor_determines_is_named():
     for column in ("region", "longitude"):
         with pytest.raises(RefusalError, match=f"determine a combination of .*{column}") as refusal:

@@ -30,7 +30,7 @@ from fewround.programs.newton.rounds import Doubts
 from fewround.programs.pilot.pilot import Pilot
 from fewround.programs.review.metrics import evaluate_holdout
 from fewround.programs.wide.accuracy import WideSolution
-from fewround.programs.wide.layout import bind_layout
+from fewround.programs.wide.layout import Layout, bind_layout
 from fewround.programs.wide.objective import create_wide_objective
 from fewround.programs.wide.rounds import run_wide_rounds
 from fewround.programs.wide.start import convert_any_start
@@ -67,13 +67,8 @@ def fit_wide_terms(
     is_estimated = any(item.term.credibility == "auto" for item in layout.terms)
     if is_estimated and dense.totals.saturated_log_likelihoods is None:
         dense = yield from sum_saturated_likelihoods(dense)
-    free_count = layout.size - sum(len(item.design_indices) for item in layout.terms if item.prior)
-    if dense.has_estimated_dispersion and dense.totals.observation_count <= free_count:
-        message = (
-            f"The dispersion needs more rows than the model's {free_count:,} unshrunk parameters."
-            " Shrink the wide factor with credibility=auto."
-        )
-        raise RefusalError("invalid_model", message, [block.factor.name for block in layout.blocks])
+    if dense.has_estimated_dispersion:
+        _check_residual_count(layout, dense.totals.observation_count)
     objective = create_wide_objective(dense, layout)
     estimate = objective.extend_estimate(pilot.estimate)
     if start is not None and entry.method == "start":
@@ -87,6 +82,25 @@ def fit_wide_terms(
         diagnostics=_describe_diagnostics(solution, rounds, tolerance),
     )
     return (yield from _describe_fit(bound, solution, null_fit.deviance, manifest))
+
+
+def _check_residual_count(layout: Layout, row_count: int) -> None:
+    """Refuse a model whose rows cannot determine its dispersion."""
+    free_count = layout.size - sum(len(item.design_indices) for item in layout.terms if item.prior)
+    if row_count <= free_count:
+        message = (
+            f"The dispersion needs more rows than the model's {free_count:,} unshrunk parameters."
+            " Shrink the wide factor with credibility=auto."
+        )
+        raise RefusalError("invalid_model", message, [block.factor.name for block in layout.blocks])
+    for item in layout.terms:
+        is_ridge = item.prior is not None and item.prior.centered is None
+        if is_ridge and item.term.credibility == "auto" and len(item.design_indices) >= row_count:
+            message = (
+                f"Each level of {item.term.name} has one row, so its variance cannot be told from"
+                " the dispersion. Remove the term, or give its credibility as a number."
+            )
+            raise RefusalError("invalid_model", message, [item.term.name])
 
 
 def _describe_fit(

@@ -56,6 +56,7 @@ from fewround.protocol.aggregate import NO_SUMS, FloatArray
 from fewround.protocol.exchange import Steps
 
 _START_DEVIANCE_RATIO = 1.5  # as in `newton.rounds`
+_EXACT_FIT_DEVIANCE = 1e-10  # relative; it only chooses the text of a refusal
 _HISTORY_LENGTH = 20
 _STATIONARY_LOG_CHANGE = 2e-3  # of a strength between rounds, as in `newton.strengths`
 _SEARCH_COUNT = 8  # after so many rounds with new strengths, each doubles that limit
@@ -116,7 +117,7 @@ def run_wide_rounds(
             return iteration.step.solution, rounds
         null_estimate = objective.compute_null_estimate()
         if error is None or np.array_equal(estimate, null_estimate):
-            raise _explain_failure(iteration, error, source.has_curvature)
+            raise _explain_failure(iteration, error, source.has_curvature, null_deviance)
         estimate = null_estimate  # a start can saturate rows that the pooled fit does not
 
 
@@ -322,7 +323,10 @@ def _describe_variances(posterior: Posterior, information: Information) -> Varia
 
 
 def _explain_failure(
-    iteration: WideIteration, error: SingularMatrixError | None, had_curvature: bool
+    iteration: WideIteration,
+    error: SingularMatrixError | None,
+    had_curvature: bool,
+    null_deviance: float,
 ) -> RefusalError:
     """A matrix that is singular at the first border is aliased. A later one has saturated rows."""
     layout, step = iteration.objective.layout, iteration.step
@@ -343,8 +347,15 @@ def _explain_failure(
     if step is not None and (sizes := np.abs(step.step)).max() > 0.1:
         indices = layout.design_indices[np.flatnonzero(sizes > sizes.max() / 2)[:100]]
         names = [layout.split.design.parameter_names[index] for index in indices]
-    remedy = f"Raise the tolerance, or shrink {factors} with credibility=auto."
-    if names:
+    remedy = "Raise the tolerance."
+    if unshrunk := [item.term.name for item in layout.terms if item.prior is None]:
+        remedy = f"Raise the tolerance, or shrink {' and '.join(unshrunk)} with credibility=auto."
+    if step is not None and step.sums.deviance <= _EXACT_FIT_DEVIANCE * null_deviance:
+        remedy = (
+            "The terms determine the response exactly, so there is no dispersion to estimate."
+            " Remove any term that was computed from the response."
+        )
+    elif names:
         remedy = (
             f"The estimates of {abbreviate_names(names)} keep moving, as under separation. Shrink"
             " those terms with credibility=auto, or remove them."
