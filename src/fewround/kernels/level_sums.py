@@ -12,16 +12,14 @@ from fewround.kernels.intrinsics import call_address, get_pointer
 from fewround.kernels.losses import ALL_TERMS, TOTAL_COUNT, compile_loss
 from fewround.kernels.tile import (
     EXPECTED,
-    EXPOSURE,
     OBSERVED,
     ONES,
-    PREDICTOR,
-    RESPONSE,
     SCORE,
     TILE_ROW_COUNT,
     WEIGHTS,
     create_tile,
     get_column,
+    load_loss_inputs,
 )
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.families.families import FAMILIES, Family
@@ -146,12 +144,7 @@ def _evaluate_tiles(
     tile = get_pointer(tile_array)
     for start in range(0, len(predictors), TILE_ROW_COUNT):
         count = min(TILE_ROW_COUNT, len(predictors) - start)
-        for row in range(count):
-            index = np.uint64(start + row)
-            get_column(tile, PREDICTOR)[row] = predictors[index]
-            get_column(tile, RESPONSE)[row] = response[index]
-            get_column(tile, EXPOSURE)[row] = exposure[index] if len(exposure) else 1.0
-            get_column(tile, WEIGHTS)[row] = weights[index] if len(weights) else 1.0
+        load_loss_inputs(tile, start, count, predictors, response, exposure, weights)
         for row in range(count, TILE_ROW_COUNT):
             get_column(tile, WEIGHTS)[row] = 0.0
         call_address(loss_address, (ALL_TERMS, tile, count, parameter, get_pointer(totals)))

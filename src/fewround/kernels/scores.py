@@ -11,15 +11,12 @@ from fewround.kernels.intrinsics import call_address, get_pointer
 from fewround.kernels.losses import SCORE_ONLY, compile_loss
 from fewround.kernels.predictor import compute_predictor
 from fewround.kernels.tile import (
-    EXPOSURE,
     ONES,
-    PREDICTOR,
-    RESPONSE,
     SCORE,
     TILE_ROW_COUNT,
-    WEIGHTS,
     create_tile,
     get_column,
+    load_loss_inputs,
 )
 from fewround.model.design.design import Design, EncodedBatch, Term
 from fewround.model.families.families import get_family
@@ -94,12 +91,7 @@ def _convert_to_scores(
     tile = get_pointer(tile_array)
     for start in range(0, len(predictors), TILE_ROW_COUNT):
         count = min(TILE_ROW_COUNT, len(predictors) - start)
-        for row in range(count):
-            index = np.uint64(start + row)
-            get_column(tile, PREDICTOR)[row] = predictors[index]
-            get_column(tile, RESPONSE)[row] = response[index]
-            get_column(tile, EXPOSURE)[row] = exposure[index] if len(exposure) else 1.0
-            get_column(tile, WEIGHTS)[row] = weights[index] if len(weights) else 1.0
+        load_loss_inputs(tile, start, count, predictors, response, exposure, weights)
         call_address(loss_address, (SCORE_ONLY, tile, count, parameter, tile))
         for row in range(count):
             predictors[np.uint64(start + row)] = get_column(tile, SCORE)[row]

@@ -53,6 +53,25 @@ def get_codes(tile: Pointer, index: int) -> Pointer:
     return cast_pointer(get_column(tile, index), np.uint16)
 
 
+@define_inline
+def load_loss_inputs(
+    tile: Pointer,
+    start: int,
+    count: int,
+    predictors: FloatArray,
+    response: FloatArray,
+    exposure: FloatArray,
+    weights: FloatArray,
+) -> None:
+    """Copy `count` rows from `start` into `tile`. An empty `exposure` or `weights` is all ones."""
+    for row in range(count):
+        index = np.uint64(start + row)
+        get_column(tile, PREDICTOR)[row] = predictors[index]
+        get_column(tile, RESPONSE)[row] = response[index]
+        get_column(tile, EXPOSURE)[row] = exposure[index] if len(exposure) else 1.0
+        get_column(tile, WEIGHTS)[row] = weights[index] if len(weights) else 1.0
+
+
 def iterate_rows(builder: Any, count: Any, width: int) -> Any:
     return emit_loop(builder, count.type(0), count, width)
 

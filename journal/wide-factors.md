@@ -1,0 +1,59 @@
+# Wide factors
+
+A model had at most 2,000 parameters, because each worker sent a dense Hessian. Postcodes and vehicle models need
+50,000. The method is in [the manual](../docs/wide-factors.md#method). All times are from 4 cores of a shared machine,
+at a load of 35 to 50.
+
+## One driver
+
+The line search, the restarts and the round limit stay in `newton/driver.py`, which now asks a `StepSource` for each
+step and verdict. The search for strengths is shared in the same way, through `StrengthSearch`. A wide fit's result is the
+estimate of its last round, not one step beyond it, because only the score there is exact.
+
+## The cross table is never sent
+
+The table of 40,000 by 10,000 levels has about one row in each occupied cell, so sending it is sending the rows. The
+completion of the two borders stands for it, and exact scores with Anderson's acceleration remove its error. The price
+is that the standard errors of two factors are estimates, which the result states.
+
+Squared row weights for each level would correct their first-order error, which is 1/(2n) if unshrunk levels have n
+rows. It is not built: the error is below 0.8% in every case that we measured, and the correction is no bound either.
+
+## What made the proof usable
+
+| Problem | Choice | Gain |
+|---|---|---|
+| The inverse of the ridge minorant bounds a row's norm R by about 225 | The priors bound each deviation too, and the smaller bound counts | R is about 5 |
+| A border with 20 bits of mantissa had ρ = 0.98, which forced a third, unrounded border | Means of exactly 0 or 1, such as a region's column within a postcode, are left out of the rounding term | ρ = 0.10, and two borders |
+| Compensated scores cost 12 ns for each row, beside 30 for the rest | They are requested only when rounding prevents the certificate | Most fits have none |
+| Two unshrunk factors have no ridge | The exact rows of the largest levels, the hubs, are the minorant. Each factor is fitted against its largest level | A proof for fixed effects |
+
+A single factor's border is not rounded, since its standard errors are proven. A small second unshrunk factor stays dense
+for the same reason.
+
+## Graphs
+
+A ridge of 10⁻⁶ would have made the intrinsic prior proper, but the intercept's standard error would then depend on that
+constant. The main part has an exact zero sum instead, and each island has a ridge divided by its size. QDLDL factorizes the level
+block, and Takahashi's recursion gives the traces that REML needs. For a grid of 40,000 postcodes with the BYM model, one
+trial of the strengths takes 0.65 s, and 21 trials are 15 of the fit's 21 s. That is the worst remaining gap.
+
+Wide fits omit the [Laplace term](smooths.md#the-quadratic-model-is-not-enough), which needs each row's leverage. The
+strengths of smooths then differed by at most 1.4% from those of the dense method.
+
+`s(lon, lat)` is a tensor product with one strength, so it needed no new basis. On 60,000 simulated rows, the root mean
+square error of the effect was 0.046 against 0.050 for mgcv's thin plate spline with 49 columns, and 0.049 against
+0.051 with 100.
+
+## Frozen effects
+
+A frozen refit rewrites the wide terms as lookups in the offset, and is then an ordinary refit. So stored sums, limits
+and merged levels needed no second implementation.
+
+## What did not help
+
+- A branch-free search for heavy cells was hardly faster than the 24 ns for each row and factor of the plain one. It now
+  reads about 100 rows of each level instead. The proof does not depend on which cells it finds.
+
+## Measurements
+
