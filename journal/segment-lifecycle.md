@@ -14,7 +14,7 @@ They repeat to about 20%. `benchmarks/dense_workers.py` defines the cases.
 
 A task names row ranges. It takes from a segment each *source* that lies whole within them, and reads the rest from files
 (`passes.contract.split_rows`). No step trusts a plan: the parent's catalog may be outdated, and a core then reads files. So an earlier snapshot,
-a borrowed file, a released range and a hedge need no rule of their own. Before each task the core checks that every selected file is unchanged.
+a borrowed file, a released range and a hedge need no rule of their own. Once in each job, the core checks that every selected file is unchanged. Doing so, and choosing the segments, in every task took 100 ms of a fit of 4,000 files.
 
 A first hook gave a request all segments and a callback for the other rows. The sample and the stored sums needed the division deep inside their
 own loops, so it became a function of the row source.

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
+from itertools import compress
 from typing import Any, Generic, TypeVar
 
 import numpy as np
@@ -42,7 +43,7 @@ class SegmentSelection:
 
     @property
     def ranges(self) -> list[RowRange]:
-        return [self.segment.sources[index] for index in np.flatnonzero(self.is_selected)]
+        return list(compress(self.segment.sources, self.is_selected.tolist()))
 
     @property
     def row_count(self) -> int:

@@ -6,7 +6,7 @@ import shutil
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Sequence, Set
+from collections.abc import Hashable, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -69,6 +69,7 @@ class TaskRunner:
         self._executor = ThreadPoolExecutor(sys.maxsize)
         # By job id and row ranges.
         self._row_caches: defaultdict[str, dict[tuple[RowRange, ...], RowCache]] = defaultdict(dict)
+        self._held_keys: defaultdict[str, set[Hashable]] = defaultdict(set)  # by job id
         self._reserved_entries: dict[str, list[QueueEntry]] = {}  # by job id
         self._quiet_entries: defaultdict[str, list[QueueEntry]] = defaultdict(list)  # by job id
         self._block_ids: defaultdict[str, set[str]] = defaultdict(set)  # by job id
@@ -81,6 +82,8 @@ class TaskRunner:
     def retain_jobs(self, job_ids: Set[str]) -> None:
         for job_id in self._row_caches.keys() - job_ids:
             del self._row_caches[job_id]
+        for job_id in self._held_keys.keys() - job_ids:
+            del self._held_keys[job_id]
         for job_id in self._scans.keys() - job_ids:
             del self._scans[job_id]
         for job_id in self._block_ids.keys() - job_ids:
@@ -203,11 +206,13 @@ class TaskRunner:
         cache = RowCache(self._shared_cache)
         cache = self._row_caches[task.token.job_id].setdefault(ranges, cache)
         return asyncio.wrap_future(
-            self._executor.submit(self._compute_aggregate, request, rows, cache)
+            self._executor.submit(
+                self._compute_aggregate, request, rows, cache, self._held_keys[task.token.job_id]
+            )
         )
 
     def _compute_aggregate(
-        self, request: Request[Any], rows: TaskRows, cache: RowCache
+        self, request: Request[Any], rows: TaskRows, cache: RowCache, held_keys: set[Hashable]
     ) -> tuple[Aggregate, int]:
         """Return the result and its `Contribution.saved_row_count`."""
         if not request.waits_for_core:
@@ -217,22 +222,22 @@ class TaskRunner:
             if isinstance(request, PackRequest):
                 return self._pack_rows(request, rows, cache), 0
             if isinstance(request, LoadRequest):
-                segments = TaskSegments(self._segments, rows.dataset, request.names)
+                segments = TaskSegments(self._segments, rows.dataset, request.names, held_keys)
                 replace(rows, segments=segments).split_rows(lambda _: True)
                 return pack_result(request.create_result()), 0
-            aggregate, saved_count = self._run_request(request, rows, cache)
+            aggregate, saved_count = self._run_request(request, rows, cache, held_keys)
             return add_zone_rules(aggregate, request), saved_count
         finally:
             self._queue.reserve_core(rows.entry)
 
     def _run_request(
-        self, request: Request[Any], rows: TaskRows, cache: RowCache
+        self, request: Request[Any], rows: TaskRows, cache: RowCache, held_keys: set[Hashable]
     ) -> tuple[Aggregate, int]:
         """Repeat the request without any segment that was damaged while it ran."""
         if (hints := get_segment_hints(request)) is None:
             return run_request(request, rows, cache, self._get_key), 0
         self._reader.record_used_names(rows.dataset, hints.list_names())
-        segments = TaskSegments(self._segments, rows.dataset, hints.list_names())
+        segments = TaskSegments(self._segments, rows.dataset, hints.list_names(), held_keys)
         with segments:
             packed = replace(
                 rows,

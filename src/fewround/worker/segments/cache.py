@@ -3,7 +3,7 @@
 import secrets
 import shutil
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.columns.memory import POOL
+from fewround.lru import LruCache
 from fewround.passes.pack_request import PackRequest
 from fewround.protocol.messages import RowRange
 from fewround.segments.buffers import open_segment
@@ -22,8 +23,11 @@ from fewround.storage.derived_store import DerivedStore, compute_code_version
 from fewround.storage.reader import BlockReader
 from fewround.worker.segments.files import BufferFile, BufferOutput, DiskGuard, PackingError
 from fewround.worker.segments.records import (
+    Choice,
+    Ranges,
     SegmentRecord,
     SourceDigest,
+    choose_segments,
 )
 
 # A segment of a worker's own rows evicts entries that are unused for this long. Those of replicas
@@ -34,6 +38,7 @@ _RECORD_NAME = "record"
 _BUFFER_NAMES = "main", "sparse"
 _RESIDENT_SHARE = 7 / 8  # of the column cache's capacity
 _RESIDENT_SECONDS = 60.0  # after its last use, for which no other buffer displaces one
+_SAVED_DIVISION_COUNT = 32
 
 logger = structlog.get_logger()
 
@@ -62,6 +67,7 @@ class SegmentCache:
         self.store = store
         self._records: dict[str, SegmentRecord] = {}  # of the store, by id
         self._open: dict[str, OpenSegment] = {}  # by id
+        self._divisions = LruCache[Hashable, tuple[list[Choice], Ranges]](_SAVED_DIVISION_COUNT)
 
     def list_records(self) -> list[SegmentRecord]:
         """Return all segments, and close those that have left the store."""
@@ -86,6 +92,15 @@ class SegmentCache:
         for segment_id in segment_ids:
             self.store.remove_segment(segment_id)
             self._close_segment(segment_id)
+
+    def choose_segments(
+        self, records: Sequence[SegmentRecord], ranges: Ranges
+    ) -> tuple[list[Choice], Ranges]:
+        """Return the shared result of `choose_segments`, which takes 3 µs for each range."""
+        key = ranges, frozenset(record.id for record in records)
+        if (division := self._divisions.get_value(key)) is None:
+            self._divisions.put_value(key, division := choose_segments(records, ranges))
+        return division
 
     def open_segment(self, record: SegmentRecord, guard: DiskGuard) -> OpenSegment | None:
         """Return None, and remove the segment, if it is damaged."""

@@ -1,6 +1,7 @@
 """What a worker knows of a segment without opening it, and the choice of a task's segments."""
 
 from collections.abc import Callable, Iterable, Sequence, Set
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -70,7 +71,7 @@ class Choice(NamedTuple):
 
     @property
     def ranges(self) -> Ranges:
-        return tuple(self.record.sources[index] for index in np.flatnonzero(self.is_selected))
+        return tuple(compress(self.record.sources, self.is_selected.tolist()))
 
 
 def choose_segments(

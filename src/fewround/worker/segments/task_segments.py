@@ -1,7 +1,7 @@
 """The segments that one task reads on one core."""
 
 import resource
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Hashable, Sequence, Set
 from contextlib import ExitStack, suppress
 
 from fewround.passes.contract import SegmentFilter, SegmentSelection
@@ -16,13 +16,18 @@ _MERGED_ROW_COST = 0.4  # in a pass, relative to a row of cached columns
 class TaskSegments(ExitStack):
     """It belongs to the task's thread. Its exit unmaps the segments that exceed the cache."""
 
-    def __init__(self, cache: SegmentCache, dataset: str, names: Set[str]) -> None:
-        """It offers only segments that have the columns `names`."""
+    def __init__(
+        self, cache: SegmentCache, dataset: str, names: Set[str], held_keys: set[Hashable]
+    ) -> None:
+        """It offers only segments that have the columns `names`.
+
+        `held_keys` identifies the choices whose files the job has already found unchanged.
+        """
         super().__init__()
         self._cache, self._dataset, self._names = cache, dataset, names
         self._offered: dict[str, OpenSegment] = {}  # by id
         self._selections: dict[str, SegmentSelection] = {}  # by id: the accepted ones
-        self._held_ranges: set[RowRange] = set()  # whose files this task has found unchanged
+        self._held_keys = held_keys
         self._fault_count = _count_major_faults()
         self.callback(cache.release_pages)
 
@@ -33,11 +38,12 @@ class TaskSegments(ExitStack):
 
         def accept_choice(choice: Choice) -> bool:
             record, is_selected = choice
-            unchecked = [rows for rows in choice.ranges if rows not in self._held_ranges]
-            with guard():  # a read of the files reports their change, and has them scanned again
-                if is_held := self._cache.has_unchanged_rows(self._dataset, unchecked):
-                    self._held_ranges.update(unchecked)
-            if not (opened := is_held and self._cache.open_segment(record, guard)):
+            if (key := (record.id, is_selected.tobytes())) not in self._held_keys:
+                with guard():  # a read of the files reports their change, and has them scanned
+                    if not self._cache.has_unchanged_rows(self._dataset, choice.ranges):
+                        return False
+                self._held_keys.add(key)
+            if (opened := self._cache.open_segment(record, guard)) is None:
                 return False
             self._offered[record.id] = opened
             selection = SegmentSelection(
@@ -49,7 +55,9 @@ class TaskSegments(ExitStack):
 
         with guard():
             records = [item for item in self._cache.list_records() if item.has_columns(self._names)]
-        choices, others = choose_segments(records, ranges, accept_choice)
+        choices, others = self._cache.choose_segments(records, tuple(ranges))
+        if not all(map(accept_choice, choices)):
+            choices, others = choose_segments(records, ranges, accept_choice)
         return [self._selections[choice.record.id] for choice in choices], others
 
     def wrap_interrupt(self, check_interrupt: Callable[[], None]) -> Callable[[], None]:
