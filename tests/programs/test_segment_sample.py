@@ -192,3 +192,16 @@ def test_paused_task_does_not_block_the_sparse_rows_of_another():
             )
         finally:
             may_resume.set()
+
+
+@pytest.mark.parametrize(
+    "options", [*MODELS, {"formula": f"claims ~ {TERMS}", "family": "gaussian"}], ids=str
+)
+def test_statistics_of_a_fit_equal_those_from_files(options):
+    sources, segment = create_book(1)
+    actual, expected = (
+        run_program(fit_model(ModelSpecification(**options), FitOptions(tolerance=1e-3)), rows)
+        for rows in ([SegmentedSource(sources, [segment])], sources)
+    )
+    for name in ("deviance", "null_deviance", "log_likelihood", "aic", "dispersion"):
+        assert actual[name] == pytest.approx(expected[name], rel=1e-6), name

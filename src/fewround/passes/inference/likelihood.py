@@ -71,7 +71,10 @@ class LikelihoodRequest(DesignRequest[LikelihoodResult], frozen=True):
     def can_use_segment(self, selection: SegmentSelection) -> bool:
         """The sparse table must have every response, and the fused kernel sums the means."""
         segment, design = selection.segment, self.design
-        if self.estimate is not None and get_family(design.specification).link != "log":
+        family = get_family(design.specification)
+        if self.estimate is not None and family.link != "log":
+            return False
+        if self.grid_length and family.lower_boundary is None:  # a zero response counts too
             return False
         if not can_sum_segment(design, segment) or has_sparse_input(segment, design):
             return False
