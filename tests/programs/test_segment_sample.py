@@ -198,7 +198,7 @@ def test_paused_task_does_not_block_the_sparse_rows_of_another():
     "options", [*MODELS, {"formula": f"claims ~ {TERMS}", "family": "gaussian"}], ids=str
 )
 def test_statistics_of_a_fit_equal_those_from_files(options):
-    sources, segment = create_book(1)
+    sources, segment = create_book()
     actual, expected = (
         run_program(fit_model(ModelSpecification(**options), FitOptions(tolerance=1e-3)), rows)
         for rows in ([SegmentedSource(sources, [segment])], sources)
