@@ -15,12 +15,15 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fewround.expressions.nodes import ONE, Expression, create_column
+from fewround.lru import LruCache
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.rows import Column
 from fewround.protocol.schema import ColumnType
 from fewround.protocol.specification import ModelSpecification
 
 DESIGN_VERSION = 5
+# A refit needs each transform about five times. The size includes an allowance for the key.
+_TRANSFORMS = LruCache[object, FloatArray](2**23, lambda matrix: matrix.nbytes + 2**16)
 
 
 class Input(Struct, frozen=True):
@@ -235,6 +238,13 @@ def get_coefficient_transform(design: Design) -> FloatArray:
     times monomials. With the user's columns U and the working columns W, T = U⁻¹ W.
     """
     assert not any(term.wide for term in design.terms), "see `wide_terms.convert_to_coefficients`"
+    key = design.factors, design.variables, design.terms, design.parameter_names
+    if (transform := _TRANSFORMS.get_value(key)) is None:
+        _TRANSFORMS.put_value(key, transform := _compute_coefficient_transform(design))
+    return transform.copy()
+
+
+def _compute_coefficient_transform(design: Design) -> FloatArray:
     size = len(design.parameter_names)
     user, working = np.zeros((size, size)), np.zeros((size, size))
     multipliers = np.ones(size)

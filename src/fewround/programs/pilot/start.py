@@ -57,6 +57,8 @@ def convert_coefficients(
     """
     working, design = design, restore_cells(design)
     earlier = _move_knots(restore_cells(earlier), design)
+    if _describe_columns(earlier) == _describe_columns(design):
+        return convert_to_working(working, earlier_coefficients)
     size = len(design.parameter_names)
     cells = np.full((len(design.factors), size), -1, np.intp)
     bases = _get_polynomial_bases(earlier) | _get_polynomial_bases(design)
@@ -85,6 +87,13 @@ def convert_coefficients(
         if (residuals := predictors - rows @ coefficients).any():
             coefficients[is_free] += np.linalg.lstsq(rows[:, is_free] / norms, residuals)[0] / norms
     return convert_to_working(working, coefficients)
+
+
+def _describe_columns(design: Design) -> tuple[object, ...]:
+    """Return a value that is equal only if the columns of the user's coefficients are."""
+    factors = [replace(factor, fallback_index=None) for factor in design.factors]
+    variables = [(item.name, item.powers, item.multiplier) for item in design.variables]
+    return design.parameter_names, design.terms, factors, variables
 
 
 def _complete_cells(design: Design, cells: IndexArray) -> list[IndexArray]:
