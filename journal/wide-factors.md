@@ -16,8 +16,17 @@ The table of 40,000 by 10,000 levels has about one row in each occupied cell, so
 completion of the two borders stands for it, and exact scores with Anderson's acceleration remove its error. The price
 is that the standard errors of two factors are estimates, which the result states.
 
-Squared row weights for each level would correct their first-order error, which is 1/(2n) if unshrunk levels have n
-rows. It is not built: the error is below 0.8% in every case that we measured, and the correction is no bound either.
+The completion overstates a factor's information by the other's mean leverage h. An independent tester (a model) showed
+that this ruins REML on sparse rows: with 1.6 rows for each postcode, a standard deviation of 0.4 came out as 0.72, and with
+1.1 rows the search diverged. Standard errors are then too small by h/2. The log of a strength is biased by about h over the
+mean credibility, which is h √(levels / 2) of its standard errors.
+
+| Option | Outcome |
+|---|---|
+| Keep the second factor dense if the rows are sparse | Built. It is exact, but limited to 2,000 levels and to the border's size |
+| Refuse by the predicted bias | Built, for the other cases |
+| A first-order correction from squared row weights | Not built: it is no bound, and fails at the same densities |
+| Send the sparse cross table | Not built: the factor of a random table is dense, which needs a supernodal solver |
 
 ## What made the proof usable
 

@@ -21,6 +21,8 @@ def _list_pairs(source: Any) -> Any:
         return read_pair_file(os.fspath(source))
     if hasattr(source, "to_numpy"):  # a data frame
         source = source.to_numpy()
+    if getattr(source, "dtype", None) == "float64" and (source % 1 == 0).all():
+        source = source.astype("int64")
     return source.tolist() if hasattr(source, "tolist") else list(source)
 
 

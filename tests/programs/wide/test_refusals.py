@@ -6,7 +6,13 @@ import pytest
 import fewround
 from fewround import RefusalError
 from fewround.programs.binding import wide_terms
-from tests.support.wide_models import POSTCODE, VEHICLE, create_territory, list_grid_pairs
+from tests.support.wide_models import (
+    POSTCODE,
+    VEHICLE,
+    check_against_pooled_fit,
+    create_territory,
+    list_grid_pairs,
+)
 
 ROWS = create_territory(60_000, 46, 300, skew=0.2)
 GRAPHS = {"graphs": {"grid": list_grid_pairs(46)}}
@@ -65,6 +71,34 @@ def test_variance_of_levels_with_one_row_is_not_estimated_beside_a_dispersion():
 def test_exact_fit_is_named(term):
     with pytest.raises(RefusalError, match="determine the response exactly"):
         fewround.fit(ROWS, f"longitude ~ age + {term}", family="gaussian")
+
+
+def test_second_factor_of_sparse_rows_is_dense():
+    rows = ROWS.head(6000)
+    fit = fewround.fit(rows, f"margin ~ {POSTCODE} + {VEHICLE}", family="gaussian")
+    assert fit.result.wide.certificate == "exact"
+    check_against_pooled_fit(fit, rows)
+
+
+@pytest.mark.parametrize(
+    ("response", "family", "row_count"),
+    [("margin", "gaussian", 6000), ("cost", "gamma", 4000), ("claims", "poisson", 6000)],
+)
+def test_two_wide_factors_of_sparse_rows_are_refused(response, family, row_count):
+    rows = create_territory(row_count, 70, 4000, rate=3.0, skew=0.0)
+    with pytest.raises(RefusalError, match="rows are too few"):
+        fewround.fit(rows, f"{response} ~ {POSTCODE} + {VEHICLE}", family=family)
+    coarser = f"{response} ~ {POSTCODE} + C(vehicle // 20, credibility=auto)"
+    assert fewround.fit(rows, coarser, family=family).result.wide
+
+
+def test_text_in_the_graph_of_a_numeric_column_is_refused():
+    formula, pairs = "claims ~ mrf(vehicle, graph=chain)", np.arange(300.0)[:, None] + [0, 1]
+    expected = fewround.fit(ROWS, formula, graphs={"chain": pairs}).params
+    texts = pairs.astype(str).tolist()
+    assert fewround.fit(ROWS, formula, graphs={"chain": texts}).params.equals(expected)
+    with pytest.raises(RefusalError, match=r"whole numbers, but .* '#REF!'"):
+        fewround.fit(ROWS, formula, graphs={"chain": [*texts, ["7", "#REF!"]]})
 
 
 def test_column_that_an_unshrunk_factor_determines_is_named():

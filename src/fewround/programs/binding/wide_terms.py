@@ -24,6 +24,7 @@ _MAXIMUM_GROUP_COUNT = 2
 # A factor with more levels is wide if the model needs a wide factor, and has fewer than two.
 _MAXIMUM_DENSE_LEVEL_COUNT = 200
 _DENSE_BORDER_SIZE = 4_000_000
+_SPARSE_ROWS_PER_LEVEL = 25  # see `programs.wide.sparsity`
 
 
 def add_graph_levels(
@@ -44,6 +45,13 @@ def add_graph_levels(
             " Add their pairs. A label without a neighbour is paired with itself."
         )
         raise RefusalError("invalid_value", message, [factor.name])
+    texts = sorted(key for key in labels if isinstance(key, str) and key != factor.missing_label)
+    if texts and observed and all(isinstance(level, int) for level in observed):
+        message = (
+            f"The labels of {factor.name} are whole numbers, but the graph {component.graph!r} has"
+            f" {abbreviate_names(map(repr, texts))}. Correct or remove those pairs."
+        )
+        raise RefusalError("invalid_value", message, [factor.name])
     levels = sorted({*factor.levels, *labels}, key=lambda level: (isinstance(level, str), level))
     if len(levels) > MAXIMUM_WIDE_LEVEL_COUNT:
         raise RefusalError("limit_exceeded", describe_level_limit(factor.name), [factor.name])
@@ -55,6 +63,7 @@ def choose_wide_terms(
     model: ParsedModel,
     factors: Sequence[Factor],
     column_counts: Mapping[str, int],
+    row_count: int,
 ) -> dict[str, WideTerm]:
     """Return the wide terms by name. `column_counts` has each term's number of parameters."""
     level_counts = {factor.name: len(factor.levels) for factor in factors}
@@ -84,10 +93,16 @@ def choose_wide_terms(
         for group in groups[:_MAXIMUM_GROUP_COUNT]
         if is_required(group) or count_levels(group) > _MAXIMUM_DENSE_LEVEL_COUNT
     ]
-    if groups[1:] and not is_required(groups[1]) and all(map(_has_unshrunk_term, groups)):
-        # Two such factors would need hubs, so the second stays dense if the limits allow it.
+    if groups[1:] and not is_required(groups[1]):
+        # The second stays dense, within the limits, if the rows are too few for the completion of
+        # the cross table, or if the proof would need hubs.
+        level_count, size = count_levels(groups[0]), 0
+        if row_count < _SPARSE_ROWS_PER_LEVEL * level_count:
+            size = MAXIMUM_BORDER_SIZE
+        elif all(map(_has_unshrunk_term, groups)):
+            size = _DENSE_BORDER_SIZE
         count = sum(column_counts.values()) - sum(column_counts[term.name] for term in groups[0])
-        if count <= min(MAXIMUM_PARAMETER_COUNT, _DENSE_BORDER_SIZE // count_levels(groups[0])):
+        if count <= min(MAXIMUM_PARAMETER_COUNT, size // level_count):
             del groups[1]
     wide = {
         term.name: WideTerm(group[0].name, term.components[0].graph)

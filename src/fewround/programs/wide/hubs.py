@@ -64,7 +64,7 @@ def create_connection_refusal(blocks: tuple[Block, ...]) -> RefusalError:
     names = [block.factor.name for block in blocks]
     message = (
         f"The rows do not prove that the effects of {' and '.join(names)} are identified: some"
-        " levels of one occur only with a few levels of the other. Shrink one of these factors with"
-        " credibility=auto."
+        " levels of one occur with none of the other's largest levels. Shrink one of these factors"
+        " with credibility=auto."
     )
     return RefusalError("ill_conditioned", message, names)

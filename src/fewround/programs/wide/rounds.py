@@ -44,6 +44,7 @@ from fewround.programs.wide.hubs import create_connection_refusal, find_hub_mino
 from fewround.programs.wide.information import Information
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective
+from fewround.programs.wide.sparsity import check_row_density
 from fewround.programs.wide.steps import (
     adjust_step,
     combine_history,
@@ -114,6 +115,7 @@ def run_wide_rounds(
             rounds.append(RoundOutcome(objective.compute_coefficients(iteration.estimate), None))
             error = singular
         if iteration.state is State.CONVERGED and iteration.step and iteration.step.solution:
+            check_row_density(iteration.step.solution.posterior)
             return iteration.step.solution, rounds
         null_estimate = objective.compute_null_estimate()
         if error is None or np.array_equal(estimate, null_estimate):
@@ -246,6 +248,8 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         self._has_new_strengths = bool(np.abs(changes).max() > limit)
         if self._has_new_strengths:
             self._search_count += 1
+            if self._search_count > _SEARCH_COUNT:  # biased strengths may never settle
+                check_row_density(found)
             self._replace_posterior(found)
 
     def _certify_estimate(
