@@ -1,16 +1,20 @@
 """Faults that a large cluster meets regularly, and during which its jobs must keep ending."""
 
 import contextlib
+import itertools
+import json
 import time
 
 import psutil
 
 from benchmarks.slowdowns import throttle_process
+from tests.history.checker import has_replayed_exchange
 from tests.history.faults import FaultInjector
 from tests.history.workload import RECOVERY_TIMEOUT
 
 ZONE_COUNT = 3
 PROGRESS_JOB_COUNT = 12  # more than the clients have in progress when a fault begins
+LEADER_STOP_LIMIT = 20
 LEADER_KILL_COUNT = 6  # the fifth would fail a job that made no progress
 
 
@@ -60,8 +64,10 @@ class ClusterFaultInjector(FaultInjector):
         self.wait_for_progress("lose_zone")
 
     def inject_rolling_restart(self):
-        """Stop two leaders and two workers with SIGTERM, one after another."""
-        for name in (None, None, *self.generator.sample(self.disks.workers, 2)):
+        """Stop two leaders and two workers with SIGTERM, and more leaders until a fit resumes."""
+        further_leaders = (None for _ in range(LEADER_STOP_LIMIT) if not self.has_resumed_fit())
+        workers = self.generator.sample(self.disks.workers, 2)
+        for name in itertools.chain([None, None], workers, further_leaders):
             action = "stop_worker" if name else "stop_leader"
             process = self.cluster.processes[name := name or self.wait_for_leader()]
             self.record_fault(action, [name])
@@ -69,6 +75,15 @@ class ClusterFaultInjector(FaultInjector):
             self.wait_until(lambda: has_ended(process), f"The end of {name}")  # noqa: B023
             self.wait_for_progress(action, 1)
             self.cluster.start_nodes()
+
+    def has_resumed_fit(self):
+        """A stop resumes only a job that is between its first exchange and its last."""
+        paths = (
+            self.workload.results_directory / f"{x}.json" for x in self.workload.complete_job_ids
+        )
+        return any(
+            has_replayed_exchange(json.loads(path.read_text())["manifest"]) for path in paths
+        )
 
     def inject_repeated_leader_kills(self):
         for _ in range(LEADER_KILL_COUNT):

@@ -53,4 +53,4 @@ def get_commit_name(request):
     """Return the name under which every repetition of `request` has one snapshot, if any."""
     if deliveries := request.get("deliveries"):
         return deliveries[0]["name"]
-    return request.get("idempotency_key")
+    return request.get("name") or request.get("idempotency_key")

@@ -64,6 +64,9 @@ class CommandParser(argparse.ArgumentParser):
         self.stored_values.clear()
         return self.parse_args(words)
 
+    def print_help(self, file: object = None) -> None:
+        print(self.format_help(), end="")  # argparse would ignore an error of the write
+
     def error(self, message: str) -> NoReturn:
         raise UsageError(f"{message}\n`{self.prog} --help` lists the options.")
 
