@@ -330,7 +330,8 @@ class EmulatedWorker:
         if 2**17 < len(aggregate) < messages.MINIMUM_UPLOAD_BYTES:
             await self.state.yield_to_heartbeats()
         fields = task.token, task.index, row_count, seconds
-        head = encode_value(("Contribution", *fields, None))[:-1]  # the aggregate is its last field
+        tag = "SummableContribution" if task.is_summable else "Contribution"
+        head = encode_value((tag, *fields, None))[:-1]  # the aggregate is its last field
         await self.uploader.send_reply(
             messages.Contribution(*fields, Aggregate()),
             len(head) + len(aggregate),

@@ -6,8 +6,10 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import Any, Protocol
 
+import structlog
 from msgspec.structs import replace
 
+from fewround.coordinator import metrics
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
     Event,
@@ -25,6 +27,7 @@ from fewround.coordinator.core.events import (
     WorkerConnected,
 )
 from fewround.coordinator.core.machine import Core
+from fewround.coordinator.core.reply_sums import ExpectedSubtotal
 from fewround.coordinator.core.worker_registry import Liveness
 from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.datasets.table_copies import TableCopies
@@ -44,6 +47,8 @@ from fewround.store.records import DatasetRecord
 _MAXIMUM_VERSION_SCAN_COUNT = 3  # a table may pass the stated version between two scans
 
 SendMessage = Callable[[str, CoordinatorMessage], int]
+
+logger = structlog.get_logger()
 
 
 class SharedStorage(Protocol):
@@ -156,9 +161,21 @@ class Driver:
         return instruction
 
     async def run_exchange(self, request: ExchangeRequested) -> ResumeProgram:
+        """Return the closed exchange with all its sums.
+
+        If a relay has lost some, the exchange is repeated with a new token, and without subtotals.
+        """
         self.handle_event(request)
-        instruction: ResumeProgram = await self._receive_instruction(request.job_id)
-        return instruction
+        result: ResumeProgram = await self._receive_instruction(request.job_id)
+        requests = (item.node.collect_subtotal(result.token) for item in result.subtotals)
+        subtotals = await asyncio.gather(*requests)
+        if all(map(ExpectedSubtotal.record_subtotal, result.subtotals, subtotals)):
+            return result
+        logger.warning("subtotal_lost", job_id=request.job_id)
+        metrics.REPEATED_EXCHANGES.inc()
+        del result, subtotals
+        self._check_leadership()
+        return await self.run_exchange(replace(request, allows_subtotals=False))
 
     def close_job(self, job_id: str) -> None:
         self.handle_event(JobClosed(job_id))

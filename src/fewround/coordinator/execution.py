@@ -274,6 +274,7 @@ class Execution:
                 block_ids=exchange.block_ids,
                 new_block_ids=exchange.new_block_ids,
                 measures_speed=not exchange.request.is_stored,
+                allows_subtotals=True,
             )
         )
         seconds = time.perf_counter() - start_time

@@ -32,6 +32,7 @@ DISCARDED_CONTRIBUTIONS = Counter(
     "fewround_discarded_contributions", "Contributions not counted, by cause", ["cause"]
 )
 REPLAYED_EXCHANGES = Counter("fewround_replayed_exchanges", "Exchanges that a former leader saved")
+REPEATED_EXCHANGES = Counter("fewround_repeated_exchanges", "Exchanges whose sums a relay lost")
 SHARED_JOBS = Counter("fewround_shared_jobs", "Jobs that got the result of an equal job")
 WORKER_BYTES = Counter("fewround_worker_bytes", "Bytes of finished jobs' messages")
 UNDER_REPLICATED_BLOCKS = Gauge(

@@ -86,6 +86,7 @@ class Task(_Message, frozen=True):
     core_ranges: tuple[
         tuple[RowRange, ...], ...
     ] = ()  # likewise: the rows that each core must read
+    is_summable: bool = False  # it asks for a `SummableContribution`
     is_request_packed: bool = False  # on the wire; see `RequestDeltas`
 
 
@@ -221,6 +222,10 @@ class Contribution(_Message, frozen=True):
             pattern.check_values(self.aggregate.sums)
 
 
+class SummableContribution(Contribution, frozen=True):
+    """A relay may keep its sums, since the leader accepts or discards it on arrival."""
+
+
 def merge_contributions(replies: Sequence[Contribution], seconds: float) -> Contribution:
     """Return the reply of a task whose parts gave `replies`."""
     if len(replies) == 1:
@@ -303,6 +308,7 @@ WorkerMessage = (
     | Heartbeat
     | ScanReply
     | Contribution
+    | SummableContribution
     | TaskFailure
     | TaskRequest
     | Release

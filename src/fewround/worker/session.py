@@ -9,7 +9,7 @@ from typing import Any
 
 import aiohttp
 import structlog
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.registry import inspect_request
@@ -37,6 +37,7 @@ from fewround.protocol.messages import (
     Scan,
     ScanReply,
     ShareUpdate,
+    SummableContribution,
     Task,
     TaskFailure,
     TaskRequest,
@@ -203,6 +204,8 @@ class Session:
 
     async def _run_task(self, task: Task) -> None:
         reply = await self._worker.retained_tasks.run_task(task, self, self._attempt_task)
+        if task.is_summable and isinstance(reply, Contribution):
+            reply = SummableContribution(*astuple(reply))
         content = encode_message(reply)
         if isinstance(reply, Contribution):
             await self._uploader.send_reply(reply, len(content), lambda: content)

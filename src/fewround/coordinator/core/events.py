@@ -7,6 +7,7 @@ from typing import NamedTuple, Protocol
 from msgspec import Struct
 
 from fewround.coordinator.core.parts import Part
+from fewround.coordinator.core.reply_sums import ExpectedSubtotal
 from fewround.errors import Reason
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.block_table import PackedBlocks
@@ -114,6 +115,7 @@ class ExchangeRequested(Struct, frozen=True, kw_only=True):
     block_ids: frozenset[str] | None = None  # see `Exchange`
     new_block_ids: frozenset[str] = frozenset()  # see `Exchange`
     measures_speed: bool = True  # False if workers may answer without reading their rows
+    allows_subtotals: bool = False  # whether the requester collects `ResumeProgram.subtotals`
     rank: tuple[int, float] = (0, 0.0)  # of its tasks; the core sets it
 
 
@@ -183,6 +185,7 @@ class ResumeProgram(Struct, frozen=True):
     row_count: int
     discarded: dict[str, int]
     scanned_workers: list[str]  # those that were scanned before the first exchange closed
+    subtotals: Sequence[ExpectedSubtotal] = ()  # `contributions` lack the sums that these have
 
 
 class RefuseJob(Struct, frozen=True):

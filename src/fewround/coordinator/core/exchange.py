@@ -21,7 +21,7 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.inventory_scan import RETRANSMISSION_SECONDS
 from fewround.coordinator.core.parts import Part, borrow_ranges, create_part
-from fewround.coordinator.core.reply_sums import ReplySums
+from fewround.coordinator.core.reply_sums import HeldContribution, ReplySums, get_reply_shape
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
 from fewround.coordinator.core.scheduler import Candidate, divide_rows
 from fewround.coordinator.core.stragglers import StragglerPolicy
@@ -86,6 +86,7 @@ class ExchangeRun:
         self._failed_ranges: dict[tuple[str, str | None], list[RowRange]] = {}
         self._failure_counts: Counter[str] = Counter()
         self._rests: dict[int, Part] = {}  # by id, the ranges that `lend_parts` could not lend
+        self._has_subtotals = False  # relays may add the replies to the plan's tasks
         self._has_overlaps = False  # a reply may invalidate another task
         self._has_deferred_rows = False  # `_schedule_rows` has left some to its next call
         # Only tasks with a lower index measure speed; the others also decode.
@@ -109,13 +110,16 @@ class ExchangeRun:
         return any(self._failure_counts.values())
 
     def start_tasks(
-        self, parts: Iterable[tuple[str, Part]], new_ranges: Iterable[Sequence[RowRange]]
+        self, parts: Sequence[tuple[str, Part]], new_ranges: Iterable[Sequence[RowRange]]
     ) -> list[Send]:
         """Give each of `parts` to its worker if that is plannable, and schedule the other rows.
 
         `new_ranges` has, for each part, its ranges of the request's `new_block_ids`.
         """
         warm = set(self._registry.list_plannable_workers())
+        self._has_subtotals = self._request.allows_subtotals and self.sums.exceeds_memory(
+            len(parts)
+        )
         instructions = [
             self._create_task(worker, part, ranges)
             for (worker, part), ranges in zip(parts, new_ranges, strict=True)
@@ -141,7 +145,8 @@ class ExchangeRun:
             self._apply_release(assignment, message.released_ranges, {})
         if not message.aggregate.errors and (
             message.row_count != assignment.part.row_count
-            or message.aggregate.shape != self._request.reply_shape
+            or get_reply_shape(message) != self._request.reply_shape
+            or (isinstance(message, HeldContribution) and not assignment.task.is_summable)
         ):
             problem = "its reply does not have the requested rows and arrays"
             self.record_failure(worker, TaskFailure(message.token, message.index, None, problem))
@@ -252,7 +257,7 @@ class ExchangeRun:
         self.accepted[message.index] = AcceptedContribution(
             entry.worker, message.token, entry.part, message.aggregate, message.seconds
         )
-        self.sums.add_reply(message.aggregate, len(self.outstanding))
+        self.sums.add_reply(message, len(self.outstanding))
         self._policy.record_reply(entry.part, message.seconds)
         is_timed = message.index < self._repeated_task_count and not entry.was_suspect
         work = message.row_count - message.saved_row_count
@@ -486,6 +491,7 @@ class ExchangeRun:
             Raw(self._request.request),
             borrowed_block_ids=part.borrowed_block_ids,
             new_block_ids=tuple(sorted({rows[0] for rows in new_ranges})),
+            is_summable=self._has_subtotals and not is_takeover,  # so never a hedge
         )
         now = self._registry.now
         assignment = Assignment(worker, task, part, now, now, is_takeover)

@@ -277,7 +277,6 @@ class JobRun:
             if exchange.coverage.has_part(entry.part) and entry.state is not TaskState.SUPERSEDED
         ]
         cancellations = self.cancel_tasks()
-        exchange.sums.return_total()
         accepted = sorted(exchange.accepted.values(), key=lambda entry: entry.ranges[0])
         discarded = {discard.value: self._discarded.pop(discard, 0) for discard in Discard}
         coverage = exchange.coverage
@@ -302,5 +301,6 @@ class JobRun:
                 exchange.covered_row_count,
                 discarded,
                 self._scanned_workers or [],
+                exchange.sums.close(),
             ),
         ]

@@ -1,10 +1,60 @@
-"""The sums of an exchange's accepted replies, in bounded memory."""
+"""The sums of an exchange's accepted replies, in bounded memory, here or in relays."""
+
+from dataclasses import dataclass, field
+from typing import Protocol
 
 from fewround.protocol.aggregate import NO_SUMS, Aggregate
+from fewround.protocol.messages import Contribution, Token
 from fewround.protocol.sparse_sums import RunningSum
 
 # Beyond this size, sums are added as they arrive, so their last bits depend on that order.
 _MAXIMUM_HELD_BYTES = 2**28
+
+
+class Subtotal(Aggregate):
+    """The sums of the replies to the tasks `indices`."""
+
+    indices: list[int] = []  # noqa: RUF012
+
+
+class SummingNode(Protocol):
+    async def collect_subtotal(self, token: Token) -> Subtotal | None:
+        """Return None if the node has failed."""
+
+
+@dataclass(slots=True)
+class HeldSums:
+    """A reply's sums, which stay in `node`. It adds them only if the core accepts the reply."""
+
+    node: SummingNode
+    size: int
+    is_accepted: bool = False  # final once the core has handled the reply
+
+
+class HeldContribution(Contribution, frozen=True, kw_only=True):
+    """A reply without its sums. It is no message, so no worker can send one."""
+
+    held: HeldSums
+
+
+@dataclass(slots=True)
+class ExpectedSubtotal:
+    node: SummingNode
+    size: int
+    carrier: Aggregate  # the reply that gets the subtotal
+    indices: list[int] = field(default_factory=list)  # of the accepted replies, in that order
+
+    def record_subtotal(self, subtotal: Subtotal | None) -> bool:
+        """Return whether `subtotal` has exactly the accepted replies, and then take it."""
+        if not (subtotal and subtotal.indices == self.indices and subtotal.shape[0] == self.size):
+            return False
+        self.carrier.sums, self.carrier.pattern = subtotal.sums, subtotal.pattern
+        return True
+
+
+def get_reply_shape(reply: Contribution) -> tuple[int, int]:
+    size, maximum_count = reply.aggregate.shape
+    return reply.held.size if isinstance(reply, HeldContribution) else size, maximum_count
 
 
 class ReplySums:
@@ -14,10 +64,20 @@ class ReplySums:
         self._held_bytes = 0
         self._total: RunningSum | None = None
         self._carrier: Aggregate | None = None  # the reply that finally gets the total
+        self._subtotals: dict[SummingNode, ExpectedSubtotal] = {}
 
-    def add_reply(self, aggregate: Aggregate, outstanding_count: int) -> None:
-        """Hold `aggregate`, or take its sums. `outstanding_count` such replies are expected."""
-        if aggregate.errors:
+    def exceeds_memory(self, reply_count: int) -> bool:
+        """Return whether this many dense replies would be added as they arrive."""
+        return 8 * self._size * reply_count > _MAXIMUM_HELD_BYTES
+
+    def add_reply(self, reply: Contribution, outstanding_count: int) -> None:
+        """Hold an accepted `reply`, or take its sums. `outstanding_count` more are expected."""
+        if (aggregate := reply.aggregate).errors:
+            return
+        if isinstance(reply, HeldContribution):
+            reply.held.is_accepted, node = True, reply.held.node
+            self._subtotals.setdefault(node, ExpectedSubtotal(node, self._size, aggregate))
+            self._subtotals[node].indices.append(reply.index)
             return
         self._held.append(aggregate)
         self._held_bytes += aggregate.sums.nbytes
@@ -26,11 +86,12 @@ class ReplySums:
                 return
             self._total, self._carrier = RunningSum(self._size), aggregate
         while self._held:
-            reply = self._held.pop()
-            self._total.add_sums(reply.sums, reply.pattern)
-            reply.sums, reply.pattern = NO_SUMS, None
+            addend = self._held.pop()
+            self._total.add_sums(addend.sums, addend.pattern)
+            addend.sums, addend.pattern = NO_SUMS, None
 
-    def return_total(self) -> None:
-        """Give all sums that were taken to one of their replies, once the exchange has closed."""
+    def close(self) -> list[ExpectedSubtotal]:
+        """Give the sums that were taken to one of their replies, and return what relays owe."""
         if self._total and self._carrier:
             self._carrier.sums = self._total.compute_total()
+        return list(self._subtotals.values())

@@ -1,1 +1,1 @@
-"""Child processes that own the workers' sockets and TLS. They decide and store nothing."""
+"""Child processes that own the workers' sockets and TLS. They add sums, and decide nothing."""

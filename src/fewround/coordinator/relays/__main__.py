@@ -7,8 +7,8 @@ from contextlib import suppress
 from functools import partial
 
 from aiohttp import web
-from msgspec import Raw
-from msgspec.structs import replace
+from msgspec import DecodeError, Raw
+from msgspec.structs import astuple, replace
 
 from fewround.children.channel import Channel
 from fewround.children.supervisor import run_spawned_child
@@ -19,13 +19,25 @@ from fewround.coordinator.relays.records import (
     CoordinatorRecord,
     Delivery,
     Handshake,
+    HeldReply,
     SharedRequest,
+    SubtotalReply,
+    SubtotalRequest,
     TaskDelivery,
+    Verdict,
 )
+from fewround.coordinator.relays.subtotals import Subtotals
 from fewround.coordinator.worker_socket import Rejection, WorkerSocket, serve_socket, start_runner
 from fewround.node import run_node
+from fewround.protocol.aggregate import NO_SUMS
 from fewround.protocol.codec import create_decoder, encode_value
-from fewround.protocol.messages import CONNECT_PATH, Heartbeat, Task
+from fewround.protocol.messages import (
+    CONNECT_PATH,
+    Contribution,
+    Heartbeat,
+    SummableContribution,
+    Task,
+)
 from fewround.tls import load_server_context
 
 _BATCH_DELAY_SECONDS = 0.002
@@ -35,7 +47,9 @@ _BUFFER_BYTES = 2**22
 _SMALL_MESSAGE_BYTES = 2**12
 _HEARTBEAT = memoryview(encode_value(Heartbeat()))
 _UPLOAD_HEARTBEAT = memoryview(encode_value(Heartbeat(is_uploading=True)))
+_SUMMABLE_TAG = encode_value(SummableContribution.__struct_config__.tag)
 
+_decode_summable_reply = create_decoder(SummableContribution).decode
 _decode_task = create_decoder(Task).decode
 
 
@@ -50,6 +64,8 @@ class Relay:
         self._uploading_ids: set[int] = set()  # they have new bytes of an unfinished message
         self._large_message_lock = asyncio.Lock()
         self._waiting_ids: set[int] = set()  # their large messages wait for the coordinator
+        self._held_replies: dict[int, tuple[Contribution, asyncio.Event]] = {}  # by connection
+        self._subtotals = Subtotals()
 
     async def connect_worker(self, request: web.Request) -> web.StreamResponse:
         worker, connection_id = WorkerSocket(request), next(self._connection_ids)
@@ -72,13 +88,16 @@ class Relay:
 
     def report_uploads(self) -> None:
         """Send a heartbeat for each worker whose reply is arriving or waits here."""
-        for connection_id in self._waiting_ids | self._uploading_ids:
+        for connection_id in self._waiting_ids | self._uploading_ids | self._held_replies.keys():
             self.channel.send_record(Delivery(connection_id, _UPLOAD_HEARTBEAT))
         self._uploading_ids.clear()
 
     async def _forward_frame(self, connection_id: int, worker: WorkerSocket) -> bool:
         if (content := await worker.receive_frame()) is None:
             return False
+        if reply := _find_summable_reply(content):
+            await self._hold_reply(connection_id, reply, len(content))
+            return True
         if len(content) < _SMALL_MESSAGE_BYTES:
             await self.channel.writable.wait()
         else:  # one at a time, so that small messages pass between them
@@ -90,9 +109,30 @@ class Relay:
         self.channel.send_record(Delivery(connection_id, memoryview(content)), len(content), delay)
         return True
 
+    async def _hold_reply(self, connection_id: int, reply: Contribution, byte_count: int) -> None:
+        """Return after its `Verdict`, so that a reply counts against the budget until then."""
+        token, index, row_count, seconds, aggregate, *fields = astuple(reply)
+        rest = replace(aggregate, sums=NO_SUMS, pattern=None)
+        header = Contribution(token, index, row_count, seconds, rest, *fields)
+        self._held_replies[connection_id] = reply, (is_decided := asyncio.Event())
+        record = HeldReply(connection_id, header, aggregate.shape[0], byte_count)
+        self.channel.send_record(record, 0, _BATCH_DELAY_SECONDS)
+        await is_decided.wait()
+
     def _handle_record(self, record: CoordinatorRecord) -> None:
         if isinstance(record, SharedRequest):
             self._request = record.request
+        elif isinstance(record, Verdict):
+            reply, is_decided = self._held_replies.pop(record.connection_id)
+            is_decided.set()
+            if record.is_accepted:
+                self._subtotals.add_reply(reply)
+        elif isinstance(record, SubtotalRequest):
+            if record.is_discarded:
+                self._subtotals.discard_subtotal(record.token)
+            else:
+                subtotal = self._subtotals.pop_subtotal(record.token)
+                self.channel.send_batch(SubtotalReply(record.token, subtotal))
         elif isinstance(record, Admission):
             with suppress(asyncio.InvalidStateError):  # its handler was cancelled
                 self._admissions.pop(record.connection_id).set_result(record.rejection)
@@ -104,6 +144,16 @@ class Relay:
                 worker.send_frame(record.content)
             else:
                 worker.close()
+
+
+def _find_summable_reply(content: bytes) -> Contribution | None:
+    """Return None for any other message, and for a malformed one, which the coordinator reports."""
+    if content.startswith(_SUMMABLE_TAG, 1):  # after the header of its array
+        with suppress(DecodeError, ValueError, RecursionError):
+            reply: Contribution = _decode_summable_reply(content)
+            if reply.aggregate.shape[0] > 0 and not reply.aggregate.errors:
+                return reply
+    return None
 
 
 async def serve_workers(parent: socket.socket, files: list[str]) -> None:

@@ -2,16 +2,18 @@
 
 import asyncio
 import socket
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
 import structlog
 from msgspec import Raw
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from fewround.children.channel import Channel
 from fewround.children.supervisor import spawn_child, supervise_child
 from fewround.coordinator.connection import HandleMessage, WorkerConnection
+from fewround.coordinator.core.reply_sums import HeldContribution, HeldSums, Subtotal
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.relays.records import (
     Admission,
@@ -19,16 +21,21 @@ from fewround.coordinator.relays.records import (
     ConnectionOpened,
     Delivery,
     Handshake,
+    HeldReply,
     RelayRecord,
     SharedRequest,
+    SubtotalReply,
+    SubtotalRequest,
     TaskDelivery,
+    Verdict,
 )
 from fewround.coordinator.service import Coordinator
 from fewround.coordinator.worker_socket import Credentials, Rejection
 from fewround.protocol.codec import create_decoder, encode_value
-from fewround.protocol.messages import CoordinatorMessage, Task
+from fewround.protocol.messages import CoordinatorMessage, Task, Token
 
 _TIMEOUT_SECONDS = 15.0, SILENT_SECONDS  # for the start, and for silence after it
+_CLEANUP_SECONDS = 1.0
 _NO_REQUEST = Raw(encode_value(None))
 
 CheckWorker = Callable[[Credentials], Rejection | None]
@@ -48,6 +55,8 @@ class RelayProcess:
         self._socket_sink: socket.socket | None = None
         self._request = Raw()
         self._tasks: set[asyncio.Task[None]] = set()
+        self._open_tokens: set[Token] = set()  # of the relay's subtotals
+        self._collections: dict[Token, asyncio.Future[Subtotal | None]] = {}
 
     async def run(self) -> None:
         """Start the process, and return when it has failed."""
@@ -65,6 +74,9 @@ class RelayProcess:
             logger.error("relay_not_started", error=str(error))
         finally:
             self.started.set()
+            self._open_tokens.clear()
+            for token in list(self._collections):
+                self._finish_collection(token, None)
             for connection in list(self.connections.values()):
                 connection.close()
 
@@ -84,6 +96,41 @@ class RelayProcess:
         self.channel.send_record(TaskDelivery(connection_id, memoryview(content)), len(content))
         return len(content) + len(task.request) - len(_NO_REQUEST)
 
+    async def collect_subtotal(self, token: Token) -> Subtotal | None:
+        """Return the sum of the exchange's accepted replies, or None once the relay has failed."""
+        if token not in self._open_tokens:
+            return None
+        self._open_tokens.remove(token)
+        collection = self._collections[token] = asyncio.get_running_loop().create_future()
+        self.channel.send_batch(SubtotalRequest(token))
+        return await collection
+
+    def _finish_collection(self, token: Token, subtotal: Subtotal | None) -> None:
+        if not (collection := self._collections.pop(token)).cancelled():
+            collection.set_result(subtotal)
+
+    def _decide_reply(self, record: HeldReply) -> None:
+        held, token = HeldSums(self, record.size), record.reply.token
+        if connection := self.connections.get(record.connection_id):
+            reply = HeldContribution(*astuple(record.reply), held=held)
+            connection.handle_reply(reply, record.byte_count)
+        self.channel.send_record(Verdict(record.connection_id, held.is_accepted))
+        if held.is_accepted and token not in self._open_tokens:
+            self._open_tokens.add(token)
+            self._discard_obsolete_subtotal(token)
+
+    def _discard_obsolete_subtotal(self, token: Token) -> None:
+        """Repeat itself until the subtotal is collected, or its job or its leadership has ended."""
+        if token not in self._open_tokens:
+            return
+        core = leader.driver.core if (leader := self._coordinator.leader) else None
+        if core and core.epoch == token.epoch and token.job_id in core.jobs:
+            loop = asyncio.get_running_loop()
+            loop.call_later(_CLEANUP_SECONDS, self._discard_obsolete_subtotal, token)
+        else:
+            self._open_tokens.remove(token)
+            self.channel.send_record(SubtotalRequest(token, is_discarded=True))
+
     async def _supervise_process(self, process_id: int, connection: socket.socket) -> None:
         logger.info("relay_started", pid=process_id)
         decode_batch = create_decoder(list[RelayRecord]).decode
@@ -96,6 +143,10 @@ class RelayProcess:
         if isinstance(record, Delivery):
             if connection := self.connections.get(record.connection_id):
                 connection.handle_frame(record.content)
+        elif isinstance(record, HeldReply):
+            self._decide_reply(record)
+        elif isinstance(record, SubtotalReply):
+            self._finish_collection(record.token, record.subtotal)
         elif isinstance(record, Handshake):
             rejection = self._check_worker(record.credentials)
             self.channel.send_record(Admission(record.connection_id, rejection))
@@ -144,6 +195,14 @@ class _RelayedConnection(WorkerConnection):
         except Exception:
             logger.exception("message_failed", worker=self.name)
         self.close()
+
+    def handle_reply(self, reply: HeldContribution, byte_count: int) -> None:
+        self.last_message_time = time.monotonic()
+        try:
+            self._handle_message(reply, byte_count)
+        except Exception:
+            logger.exception("message_failed", worker=self.name)
+            self.close()
 
     def close(self) -> None:
         self._discard_backlog()

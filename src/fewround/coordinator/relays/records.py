@@ -2,7 +2,9 @@
 
 from msgspec import Raw, Struct
 
+from fewround.coordinator.core.reply_sums import Subtotal
 from fewround.coordinator.worker_socket import Credentials, Rejection
+from fewround.protocol.messages import Contribution, Token
 
 
 class _Record(Struct, array_like=True, tag=True, gc=False):
@@ -52,5 +54,39 @@ class TaskDelivery(_Record):
     content: memoryview
 
 
-RelayRecord = Delivery | ConnectionClosed | Handshake | ConnectionOpened
-CoordinatorRecord = Delivery | ConnectionClosed | Admission | SharedRequest | TaskDelivery
+class HeldReply(_Record):
+    """A reply without its `size` sums. The connection waits for its `Verdict`."""
+
+    connection_id: int
+    reply: Contribution
+    size: int
+    byte_count: int  # as the worker has sent it
+
+
+class Verdict(_Record):
+    connection_id: int
+    is_accepted: bool
+
+
+class SubtotalRequest(_Record):
+    """Ends the subtotal of an exchange. `SubtotalReply` answers, unless it `is_discarded`."""
+
+    token: Token
+    is_discarded: bool = False
+
+
+class SubtotalReply(_Record):
+    token: Token
+    subtotal: Subtotal | None
+
+
+RelayRecord = Delivery | ConnectionClosed | Handshake | ConnectionOpened | HeldReply | SubtotalReply
+CoordinatorRecord = (
+    Delivery
+    | ConnectionClosed
+    | Admission
+    | SharedRequest
+    | TaskDelivery
+    | Verdict
+    | SubtotalRequest
+)
