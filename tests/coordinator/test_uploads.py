@@ -27,7 +27,7 @@ CONTENT = bytes(MINIMUM_UPLOAD_BYTES)
 TIMEOUT_SECONDS = 30
 
 
-def start_uploads(count, byte_count=2**22):
+def start_uploads(count, byte_count=2**20):
     budget, granted = UploadBudget(), []
     uploads = [Upload(byte_count, lambda i=index: granted.append(i)) for index in range(count)]
     for upload in uploads:

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import lru_cache
 
-_BUDGET_BYTES = 2**26
+_BUDGET_BYTES = 2**24  # reading more at once delays the replies to probes, which causes hedges
 _MINIMUM_UPLOAD_COUNT = 3  # whatever their size, so that one slow link does not hold up the others
 # An upload that advances by less in one interval no longer counts: its worker is paused or cut off.
 _STALL_BYTES, _STALL_SECONDS = 2**16, 0.5
