@@ -28,6 +28,7 @@ def parse_arguments():
     hooks = run.add_mutually_exclusive_group()
     hooks.add_argument("--cache-bytes", type=int, help="of each worker; adds interrupted writes")
     hooks.add_argument("--small-limits", action="store_true", help="use relays and divided tasks")
+    hooks.add_argument("--wide-replies", action="store_true", help="also let relays add all sums")
     run.add_argument("--nightly", action="store_true", help="add a partitioned, typed dataset")
     run.add_argument("--zones", action="store_true", help="add lost zones and slow nodes")
     run.add_argument("--shared", action="store_true", help="fit a Delta table in MinIO instead")
@@ -109,6 +110,7 @@ def main():
             previous_interpreter=arguments.upgrade_from,
             has_nightly_dataset=arguments.nightly,
             has_zones=arguments.zones,
+            has_wide_replies=arguments.wide_replies,
             pause_factor=arguments.pause_factor,
             **schedule,
             **size,

@@ -46,6 +46,7 @@ class LocalCluster:
             state_directory.with_name("triggers"),
         )
         self.interpreter = sys.executable
+        self.has_wide_replies = False  # it needs `has_small_limits`
         self.processes = {}
         self.roles = {}
 
@@ -57,6 +58,8 @@ class LocalCluster:
             directory = SMALL_LIMITS_DIRECTORY if self.has_small_limits else CACHE_HOOKS_DIRECTORY
             paths = [str(directory), environment.get("PYTHONPATH")]
             environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
+        if self.has_wide_replies:
+            environment["HISTORY_WIDE_REPLIES"] = "1"
         if self.cache_bytes:
             self.trigger_directory.mkdir(exist_ok=True)
             share_bytes = min(4 * self.cache_bytes, self.cache_bytes + PROCESS_BYTES)

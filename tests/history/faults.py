@@ -216,6 +216,14 @@ class FaultInjector:
     def inject_relay_pause(self):
         self.pause_children("pause_relays", self.find_leader()[0], long_seconds=6)
 
+    def inject_subtotal_loss(self):
+        """Fail the relays while a paused worker keeps exchanges open, so that they have sums."""
+        (leader,), workers = self.find_leader(), self.draw_nodes("worker")[:1]
+        self.pause_nodes("stall_workers", workers)
+        time.sleep(self.generator.uniform(0.02, 0.1))
+        self.record_fault("kill_relays", [leader])
+        send_to_processes(self.cluster.list_children(leader), psutil.Process.kill)
+
     def inject_slow_worker(self):
         """Let a worker compute for a small share of the time, while it reports its progress."""
         worker = self.draw_nodes("worker")[0]

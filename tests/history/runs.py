@@ -25,7 +25,7 @@ from tests.history.workload import RECOVERY_TIMEOUT, Workload
 HISTORY_NAME = "history.jsonl"
 MINIMUM_FIT_COUNT = 20
 LOG_EVENTS = (
-    *("ranges_released", "relay_ended", "relay_unresponsive"),
+    *("ranges_released", "relay_ended", "relay_unresponsive", "subtotal_lost"),
     *("child_ended", "child_unresponsive", "Traceback"),
     *("layout_built", "layout_rejected", "sums_not_stored"),
     *("leader_slow", "worker_slow", "worker_recovered", "exchange_log_diverged"),
@@ -86,6 +86,20 @@ def inject_faults(injector, workload, seconds, other_injectors):
             each.run_episode(each.draw_faults())
 
 
+def lose_subtotals(injector, workload):
+    """Kill the relays of a busy leader until it has repeated an exchange for that."""
+    deadline = time.monotonic() + RECOVERY_TIMEOUT
+    while not injector.cluster.count_log_events(["subtotal_lost"]):
+        expected_count = len(workload.complete_job_ids) + 3
+        while len(workload.complete_job_ids) < expected_count:
+            if time.monotonic() > deadline:
+                raise TimeoutError("No exchange lost a subtotal")
+            time.sleep(0.05)
+        injector.run_episode([injector.inject_subtotal_loss])
+        if not injector.cluster.count_log_events(["subtotal_lost"]):
+            injector.run_episode([injector.inject_leader_kill])  # the next one has new relays
+
+
 def run_before_upgrade(injector, workload, seconds):
     """Fit and restate files on the previous release, and upgrade while jobs are running."""
     disks, cluster, refit_share = injector.disks, injector.cluster, workload.refit_share
@@ -124,6 +138,7 @@ def run_local(
     month_count=1,
     cache_bytes=None,
     has_zones=False,
+    has_wide_replies=False,
 ):
     """Inject faults for `seconds`, heal them, kill and restart all nodes, and read everything.
 
@@ -134,11 +149,12 @@ def run_local(
         data_root,
         output_directory / "state",
         coordinator_count,
-        has_small_limits,
+        has_small_limits or has_wide_replies,
         cache_bytes,
         ZONE_COUNT * has_zones,
     )
     cluster.interpreter = previous_interpreter or sys.executable
+    cluster.has_wide_replies = has_wide_replies
     with open_recorder(output_directory) as recorder, contextlib.ExitStack() as cleanup:
         for index in range(worker_count):
             (data_root / data.get_worker_name(index)).mkdir(parents=True)
@@ -180,6 +196,8 @@ def run_local(
             other_injectors.append(ClusterFaultInjector(recorder, cluster, disks, workload, seed))
             for fault in other_injectors[-1].list_faults():
                 other_injectors[-1].run_episode([fault])
+        if has_wide_replies:
+            lose_subtotals(injector, workload)
         inject_faults(injector, workload, seconds, other_injectors)
         if nightly:
             nightly.workload.stop_clients()

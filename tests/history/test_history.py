@@ -55,3 +55,14 @@ def test_promises_hold_and_jobs_end_without_a_zone_and_beside_slow_nodes(tmp_pat
     summary = summarize_history(history)
     assert summary["faults"].keys() >= {"lose_zone", "stop_leader", "slow_leader", "slow_worker"}
     assert summary["resumed_fits"] > 0
+
+
+def test_promises_hold_when_summing_relays_fail(tmp_path):
+    events = run_local(
+        tmp_path, 6, 0, 1, worker_count=3, base_row_count=50_000, has_wide_replies=True
+    )
+    history = History(events)
+    assert find_violations(history) == {}, f"The history and the logs are in {tmp_path}"
+    summary = summarize_history(history)
+    assert summary["checked_fits"] >= MINIMUM_FIT_COUNT
+    assert summary["log_events"]["subtotal_lost"] > 0

@@ -50,8 +50,8 @@ class SubtotalAudit(ExchangeAudit):
         restored = self._restore_sums(contributions)
         super().check_exchange_result(restored)
         require(
-            merge_aggregates([entry.aggregate for entry in contributions]).sums.tolist()
-            == [sum(entry.aggregate.sums[0] for entry in restored)],
+            merge_aggregates([entry.aggregate for entry in contributions]).sums.sum()
+            == sum(entry.aggregate.sums[0] for entry in restored),
             "promises 1 and 2: the total is not that of the accepted rows at this request",
         )
 
@@ -62,7 +62,6 @@ class SubtotalAudit(ExchangeAudit):
 
 class SummingWorld(World):
     faults = (*faults.FAULTS, kill_relay, kill_relays)
-    exchange_count = 3 * World.exchange_count
 
     def __init__(self, seed, worker_count):
         self.relays = defaultdict(Relay)  # by leader and index

@@ -57,7 +57,7 @@ class RequestDeltas:
 
 @functools.lru_cache(maxsize=4)
 def _compress_request(base: bytes, request: bytes) -> Raw:
-    size_log = (len(base) + len(request)).bit_length()
+    size_log = max((len(base) + len(request)).bit_length(), zstandard.WINDOWLOG_MIN)
     parameters = zstandard.ZstdCompressionParameters.from_level(
         1,
         window_log=min(size_log, MAXIMUM_MESSAGE_BYTES.bit_length() - 1),

@@ -5,6 +5,7 @@ has several stored sums. Each released range is logged, so that a run can count 
 """
 
 import importlib
+import os
 import sys
 
 NODE_MODULES = {"fewround.cluster.launcher", "fewround.worker.child"}
@@ -15,10 +16,18 @@ LIMITS = {
     "worker.tasks": {"_MINIMUM_STEP_ROWS_PER_CORE": 1000},
     "passes.stored_results": {"ENTRY_ROW_COUNT": 2**16},
 }
+# Every request is packed, and every reply is sparse, waits for a grant and is added by a relay.
+WIDE_REPLY_LIMITS = {
+    "coordinator.core.reply_sums": {"_MAXIMUM_HELD_BYTES": 0},
+    "protocol.request_deltas": {"_MINIMUM_PACKED_BYTES": 0},
+    "protocol.sparse_sums": {"_MINIMUM_SPARSE_BYTES": 1, "_MAXIMUM_KEPT_SHARE": 1},
+    "worker.uploads": {"MINIMUM_UPLOAD_BYTES": 0},
+}
 
 
 def apply_limits():
-    for module_name, limits in LIMITS.items():
+    extra_limits = WIDE_REPLY_LIMITS if "HISTORY_WIDE_REPLIES" in os.environ else {}
+    for module_name, limits in (LIMITS | extra_limits).items():
         module = importlib.import_module(f"fewround.{module_name}")
         for name, value in limits.items():
             if not hasattr(module, name):

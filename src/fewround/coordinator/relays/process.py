@@ -101,9 +101,9 @@ class RelayProcess:
         if token not in self._open_tokens:
             return None
         self._open_tokens.remove(token)
-        collection = self._collections[token] = asyncio.get_running_loop().create_future()
+        self._collections[token] = asyncio.get_running_loop().create_future()
         self.channel.send_batch(SubtotalRequest(token))
-        return await collection
+        return await self._collections[token]
 
     def _finish_collection(self, token: Token, subtotal: Subtotal | None) -> None:
         if not (collection := self._collections.pop(token)).cancelled():

@@ -29,15 +29,22 @@ def correct_pilot(pilot: Pilot, summary: Summary, tolerance: float) -> Steps[Pil
     if plan.share > _MAXIMUM_SCORE_SHARE:
         entry = structs.replace(pilot.entry, score_share=1.0, is_first_hessian_sampled=True)
         return replace(pilot, entry=entry, hessian_sampling=sampling)
-    estimate, row_count = yield from take_score_step(
-        "partial_score",
-        pilot.objective,
-        sampling,
-        pilot.estimate,
-        Thinned(plan.share),
-        accepts_quorum=True,
-        quorum_share=max(plan.quorum_share, QUORUM_SHARE),
-    )
+    rows, quorum_share = Thinned(plan.share), max(plan.quorum_share, QUORUM_SHARE)
+    if pilot.chord:
+        step = yield from pilot.chord.take_step(
+            "partial_score", pilot.estimate, rows, quorum_share=quorum_share
+        )
+        estimate, row_count = step.estimate, step.thinned_row_count
+    else:
+        estimate, row_count = yield from take_score_step(
+            "partial_score",
+            pilot.objective,
+            sampling,
+            pilot.estimate,
+            rows,
+            accepts_quorum=True,
+            quorum_share=quorum_share,
+        )
     entry = structs.replace(
         pilot.entry, score_share=min(row_count / sampling.pooled_row_count, 1.0)
     )

@@ -1,7 +1,7 @@
 """The estimate of a fit's first round, from local fits or from the pooled sample."""
 
 import math
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Literal
 
 import numpy as np
@@ -15,8 +15,9 @@ from fewround.passes.pilot.tails import list_heavy_variables
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.penalized_step import solve_penalized_step
 from fewround.programs.newton.quadratic_model import create_quadratic_model
+from fewround.programs.pilot.chord_steps import Chord, create_chord
 from fewround.programs.pilot.local_fits import run_local_fits, solve_summary_fits
-from fewround.programs.pilot.sample_steps import BIAS_LIMIT, refine_estimate
+from fewround.programs.pilot.sample_steps import BIAS_LIMIT, Refinement, refine_estimate
 from fewround.programs.pilot.sampling_interval import BREAK_EVEN_INTERVAL, PilotNoise
 from fewround.programs.pilot.summary import Summary
 from fewround.protocol.aggregate import FloatArray
@@ -35,6 +36,7 @@ class Pilot:
     entry: PilotEntry  # for the manifest
     is_unbiased: bool = False  # whether sampling causes nearly all of its error
     noise: PilotNoise = field(default_factory=PilotNoise)
+    chord: Chord | None = None  # if a partial score should have no Hessian
     # The arguments of `run_rounds`.
     hessian_sampling: Sampling | None = None
     tail_sampling: Sampling | None = None
@@ -64,7 +66,7 @@ def find_pilot(objective: Objective, summary: Summary, settings: Settings) -> St
     """Run the local fits, then Newton steps on the pooled sample while they can save a round."""
     if objective.penalty is not None:
         return (yield from _find_penalized_pilot(objective, objective.penalty, summary))
-    sampling, tail_sampling = summary.sampling, None
+    sampling, tail_sampling, chord = summary.sampling, None, None
     bias_limit = _choose_bias_limit(objective, summary)
     local, bias, noise = solve_summary_fits(objective, summary), math.inf, PilotNoise()
     estimate = local.estimate if local else summary.compute_anchor(objective)
@@ -76,6 +78,7 @@ def find_pilot(objective: Objective, summary: Summary, settings: Settings) -> St
         noise = PilotNoise(local.sums.row_count / sampling.pooled_row_count, anchor_count)
         estimate, bias = local.estimate, local.bias
         names = names if local.is_sparse and bias >= bias_limit else []
+        chord = create_chord(objective, sampling, local.sums)
         entry.method, entry.pairs = "local_fits", local.pairs
         entry.sample_row_count = local.sums.sample_row_count
         entry.evaluated_row_count = local.sums.evaluated_row_count
@@ -84,7 +87,19 @@ def find_pilot(objective: Objective, summary: Summary, settings: Settings) -> St
     else:
         names, entry.order = ["pilot", *names], None
         tail_sampling = sampling if sampling.interval > 1 else None
-    steps = yield from refine_estimate(objective, sampling, estimate, names)
+    steps = Refinement(objective, estimate)
+    if chord and names:
+        steps = yield from chord.refine_estimate(estimate, len(names))
+        chord = chord if math.isfinite(steps.bias) else None
+    if not chord:
+        chords = steps
+        steps = yield from refine_estimate(objective, sampling, chords.estimate, names)
+        names = ["refinement"] * chords.exchange_count + names
+        steps = replace(
+            steps,
+            exchange_count=chords.exchange_count + steps.exchange_count,
+            evaluated_row_count=chords.evaluated_row_count + steps.evaluated_row_count,
+        )
     entry.sampling_interval = sampling.interval
     entry.sample_row_count = entry.sample_row_count or steps.sample_row_count
     entry.evaluated_row_count = (entry.evaluated_row_count or 0) + steps.evaluated_row_count
@@ -92,7 +107,9 @@ def find_pilot(objective: Objective, summary: Summary, settings: Settings) -> St
     entry.score_share, entry.is_first_hessian_sampled = 0.0, False
     is_unbiased = min(bias, steps.bias) < bias_limit
     noise = PilotNoise() if steps.exchange_count else noise
-    return Pilot(objective, steps.estimate, entry, is_unbiased, noise, tail_sampling=tail_sampling)
+    return Pilot(
+        objective, steps.estimate, entry, is_unbiased, noise, chord, tail_sampling=tail_sampling
+    )
 
 
 def _choose_bias_limit(objective: Objective, summary: Summary) -> float:
