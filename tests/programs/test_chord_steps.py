@@ -7,6 +7,7 @@ import pandas as pd
 import pytest
 
 from fewround.model.matrices import Decomposition
+from fewround.passes.pilot import summary
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.fit import fit_model
 from fewround.programs.pilot import chord_steps, pilot
@@ -29,9 +30,10 @@ def create_claims(level_difference):
     return pd.DataFrame({"a": levels, "x": x, "y": counts})
 
 
-def fit_claims(frame):
+def fit_claims(frame, exchanges=None):
     """Return the checked result, and each step of the pilot with whether it had a Hessian."""
-    sources, exchanges = [create_source(block) for block in split_rows(frame, [1, 1])], []
+    sources = [create_source(block) for block in split_rows(frame, [1, 1])]
+    exchanges = [] if exchanges is None else exchanges
     program = fit_model(ModelSpecification(formula=FORMULA), FitOptions(), settings=SPARSE)
     result = run_program(program, sources, exchanges)
     check_against_oracle(result, fit_dense(frame, FORMULA))
@@ -49,6 +51,25 @@ def test_steps_without_hessians_cost_no_round(monkeypatch, difference, name):
     result, chords = fit_claims(frame)
     assert chords == [(step_name, False) for step_name, _ in steps]
     assert get_round_count(result) == get_round_count(expected)
+
+
+def test_summary_without_cross_products_gives_the_same_pilot(monkeypatch):
+    frame = create_claims(0.4)
+    expected, expected_steps = fit_claims(frame)
+    monkeypatch.setattr(summary, "_MINIMUM_ABRIDGED_PARAMETER_COUNT", 0)
+    result, steps = fit_claims(frame)
+    assert steps == expected_steps and get_round_count(result) == get_round_count(expected)
+    assert result["coefficients"] == expected["coefficients"]
+
+
+def test_abridged_summary_is_repeated_for_a_pooled_anchor(monkeypatch):
+    monkeypatch.setattr(pilot, "solve_summary_fits", lambda *_: None)
+    frame, exchanges = create_claims(0), []
+    expected, _ = fit_claims(frame)
+    monkeypatch.setattr(summary, "_MINIMUM_ABRIDGED_PARAMETER_COUNT", 0)
+    result, _ = fit_claims(frame, exchanges)
+    assert [item.name for item in exchanges].count("summary") == 2
+    assert result["manifest"]["pilot"] == expected["manifest"]["pilot"]
 
 
 def test_newton_steps_follow_chord_steps_that_shrink_slowly(monkeypatch):

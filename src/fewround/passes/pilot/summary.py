@@ -1,13 +1,14 @@
 """The first pass over the sample: its cross products, and local fits around a task's own anchor."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
 
 from fewround.model.design.predictor_bounds import PredictorBounds, create_predictor_bounds
 from fewround.model.families.families import get_family
+from fewround.model.matrices import pack_triangle
 from fewround.passes.pilot.anchor import compute_anchor
 from fewround.passes.pilot.local_fits import (
     LocalFitter,
@@ -28,6 +29,8 @@ from fewround.protocol.aggregate import FloatArray, merge_aggregates, pack_resul
 _MINIMUM_EVENTS_PER_PARAMETER = 16
 # In events. A task's rows may lack levels, and then have singular cross products.
 _ANCHOR_RIDGE = 0.1
+# With this many parameters, a task with local fits omits the X'WX that only a pooled anchor needs.
+_MINIMUM_ABRIDGED_PARAMETER_COUNT = 256
 
 
 @dataclass(slots=True)
@@ -37,6 +40,7 @@ class SummaryResult:
     unfitted_weights: FloatArray  # the column sums X'W1 of the tasks without fits
     row_count: int = 0  # this and `segment_row_count` are those of `Sample`
     segment_row_count: int = 0
+    abridged_count: int = 0  # the tasks whose X'WX is zero outside the constant's rows and columns
 
 
 class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
@@ -72,6 +76,10 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
                 )
             if not result.fits.task_count:
                 result.unfitted_weights = sums.gram @ bounds.constant
+            elif len(bounds.constant) >= _MINIMUM_ABRIDGED_PARAMETER_COUNT and bounds.has_constant:
+                is_kept = np.logical_or.outer(bounds.constant, bounds.constant)
+                result.sums = replace(sums, packed_gram=pack_triangle(sums.gram * is_kept))
+                result.abridged_count = 1
 
     def _create_fitter(
         self,

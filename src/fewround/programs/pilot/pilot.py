@@ -19,7 +19,7 @@ from fewround.programs.pilot.chord_steps import Chord, create_chord
 from fewround.programs.pilot.local_fits import run_local_fits, solve_summary_fits
 from fewround.programs.pilot.sample_steps import BIAS_LIMIT, Refinement, refine_estimate
 from fewround.programs.pilot.sampling_interval import BREAK_EVEN_INTERVAL, PilotNoise
-from fewround.programs.pilot.summary import Summary
+from fewround.programs.pilot.summary import Summary, summarize_rows
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
 from fewround.protocol.results import PilotEntry
@@ -69,6 +69,8 @@ def find_pilot(objective: Objective, summary: Summary, settings: Settings) -> St
     sampling, tail_sampling, chord = summary.sampling, None, None
     bias_limit = _choose_bias_limit(objective, summary)
     local, bias, noise = solve_summary_fits(objective, summary), math.inf, PilotNoise()
+    if not local and summary.is_abridged:
+        summary = yield from summarize_rows(objective.design, sampling, accepts_quorum=True)
     estimate = local.estimate if local else summary.compute_anchor(objective)
     names = ["refinement"] * settings.refinement_limit
     entry = PilotEntry(method="pooled_sample", **structs.asdict(settings))

@@ -134,8 +134,7 @@ class RoundForecast:
         steps = (errors.draw_first_step() for _ in range(_DRAW_COUNT))
         if all(self.predict_certificate(step) for step in steps):
             return None
-        scores = summary.gram @ estimate / summary.weight_total
-        predictor_variance = float(estimate @ scores - (bounds.constant @ scores) ** 2)
+        predictor_variance = summary.measure_variance(bounds, estimate)
         spread = _INFORMATION_SPREAD * math.exp(min(predictor_variance, 20.0))
         errors = _SamplingErrors(bounds, summary, interval, spread, self.noise)
         steps = (_HESSIAN_ERROR_MARGIN * errors.draw_second_step() for _ in range(_DRAW_COUNT))

@@ -42,9 +42,19 @@ class Summary(SampleSums):
     offset_center: float
     fits: PilotResult | None  # around each task's own anchor
     unfitted_weights: FloatArray  # see `SummaryResult`
+    is_abridged: bool = False  # True if `gram` is right only in its product with the constant
 
     def compute_anchor(self, objective: Objective, ridge: FloatArray | None = None) -> FloatArray:
+        assert not self.is_abridged
         return compute_anchor(objective.design, objective.bounds, self, self.offset_center, ridge)
+
+    def measure_variance(self, bounds: PredictorBounds, estimate: FloatArray) -> float:
+        """Return the variance of the predictor over the rows, or at least over the events."""
+        gram, total = self.gram, self.weight_total
+        if self.is_abridged:
+            gram, total = self.event_gram, self.class_counts.min()
+        scores = gram @ estimate / total
+        return float(estimate @ scores - (bounds.constant @ scores) ** 2)
 
     def measure_interval(self, bounds: PredictorBounds) -> int:
         """Return the mean interval, which segments or a task's memory may have raised."""
@@ -150,4 +160,5 @@ def summarize_rows(
         offset_center=request.offset_center,
         fits=result.fits,
         unfitted_weights=result.unfitted_weights / (share or 1.0),
+        is_abridged=result.abridged_count > 0,
     )
