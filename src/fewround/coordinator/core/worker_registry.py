@@ -105,6 +105,7 @@ class WorkerRegistry:
 
     def remove_worker(self, name: str) -> None:
         self._last_message_times[name] = self._workers.pop(name).last_message_time
+        self._due_probes.pop(name, None)
         self.slow_workers.remove_worker(name)
         self.version += 1
 

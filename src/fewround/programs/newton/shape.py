@@ -82,6 +82,8 @@ def maximize_shape_likelihood(
         objective = replace(
             objective, design=design, family=get_family(specification), totals=totals
         )
+        if request.with_moments and sums.mean_total == 0:  # a distant start; the rounds replace it
+            return objective, None
         slope = shape * sums.slope
         information = -(shape * shape * sums.curvature + slope)
         if shape >= limit and slope > 0:
