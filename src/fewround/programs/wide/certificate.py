@@ -85,7 +85,7 @@ def _bound_cross_table(
             ratio += item.prior.bound_information(own_weights) / strength
             limits[item.parameters] = item.prior.deviations / math.sqrt(strength)
         ratios.append(max(ratio, EPSILON))
-    conditional = np.sqrt(completion.conditional_inverse.diagonal())
+    conditional = np.sqrt(completion.overlap.diagonal())
     limits[: len(conditional)] = conditional * (1 + sum(map(math.sqrt, ratios)))
     return -math.expm1(-sum(math.log1p(1 / ratio) for ratio in ratios) / 2), limits
 

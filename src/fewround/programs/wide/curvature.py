@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
+from scipy import sparse
 from scipy.linalg.lapack import dpotrf, dtrtri
 
 from fewround.programs.wide.level_solver import LevelSolver, SingularMatrixError, SparseMatrix
@@ -16,6 +17,7 @@ from fewround.protocol.aggregate import FloatArray
 
 # Of the inverse of a Schur complement that is scaled like A. A larger one is rounding error.
 MAXIMUM_INFLATION = 1e12
+_SPARSE_WIDTH = 200  # from here on, a sparse product is faster at a density of up to 2%
 
 
 class DependentColumnsError(SingularMatrixError):
@@ -43,7 +45,7 @@ class BorderedMatrix:
     ) -> None:
         self.solver, self.parameters = solver, parameters
         self._solved = solver.solve(border)
-        self._gram = border.T @ self._solved
+        self._gram = _multiply_columns(border, self._solved)
         self.inverse, determinant = invert_corner(corner - self._gram, scales, negative_count)
         self.log_determinant = determinant + solver.log_determinant
         self.dense_inflation = float(self.inverse.diagonal() @ scales**2)
@@ -72,7 +74,7 @@ class BorderedMatrix:
         start = parameters.start - self.parameters.start
         solved = self._solved[start : start + part.shape[0]]
         is_identity = part.nnz == part.shape[0] and (part.diagonal() == 1).all()
-        products = solved.T @ (solved if is_identity else part @ solved)
+        products = _multiply_columns(solved, solved if is_identity else part @ solved)
         return self.solver.compute_trace(part, start) + float(np.vdot(self.inverse, products))
 
 
@@ -81,17 +83,17 @@ class WideCurvature:
 
     def __init__(self, dense: FloatArray, parts: Sequence[BorderedMatrix]) -> None:
         self.dense, self.parts, size = dense, parts, len(dense)
-        self.conditional_inverse, determinant = invert_corner(dense, np.sqrt(dense.diagonal()))
-        self._overlap = (len(parts) - 1) * self.conditional_inverse
-        self.dense_inverse = sum(part.inverse[:size, :size] for part in parts) - self._overlap
-        determinants = sum(part.log_determinant for part in parts)
-        self.log_determinant = determinants - (len(parts) - 1) * determinant
+        self.overlap, determinant = np.zeros((size, size)), 0.0  # A⁻¹, which both parts have
+        if len(parts) == 2:
+            self.overlap, determinant = invert_corner(dense, np.sqrt(dense.diagonal()))
+        self.dense_inverse = sum(part.inverse[:size, :size] for part in parts) - self.overlap
+        self.log_determinant = sum(part.log_determinant for part in parts) - determinant
 
     def solve(self, vector: FloatArray) -> FloatArray:
         """`vector` may also be a matrix with a column for each."""
         matrix, size = vector.reshape(len(vector), -1), len(self.dense)
         output = np.zeros(matrix.shape)
-        output[:size] = -self._overlap @ matrix[:size]
+        output[:size] = -(self.overlap @ matrix[:size])
         for part in self.parts:
             part.add_solution(matrix, size, output)
         return output.reshape(vector.shape)
@@ -104,6 +106,16 @@ class WideCurvature:
         """Return the trace of the inverse times the penalty `matrix` of `parameters`."""
         part = next(item for item in self.parts if parameters.stop <= item.parameters.stop)
         return part.compute_trace(matrix, parameters)
+
+
+def _multiply_columns(first: FloatArray, second: FloatArray) -> FloatArray:
+    """Return `first.T @ second`. A large dense factor of few rows makes a border nearly empty."""
+    if first.shape[1] < _SPARSE_WIDTH or np.mean(first[::16] != 0) > 0.02:
+        return np.asarray(first.T @ second)
+    rows, columns = np.divmod(np.flatnonzero(first != 0), first.shape[1])
+    return np.asarray(
+        sparse.csr_array((first[rows, columns], (columns, rows)), first.T.shape) @ second
+    )
 
 
 def invert_corner(

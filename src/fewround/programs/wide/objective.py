@@ -7,6 +7,7 @@ import numpy as np
 from scipy import sparse
 
 from fewround.model.design.penalty import Mask, PenaltyGroup
+from fewround.model.matrices import transform_symmetric
 from fewround.programs.newton.objective import Objective
 from fewround.programs.wide.layout import Block, BlockTerm, Layout
 from fewround.programs.wide.level_priors import LevelPrior
@@ -47,9 +48,7 @@ class WideObjective:
     @cached_property
     def dense_penalty(self) -> FloatArray:
         """Its matrix, in working parameters."""
-        weights = self.dense_weights.sum(axis=0)
-        rows = self.dense.transform[weights > 0]
-        return np.asarray((rows.T * weights[weights > 0]) @ rows)
+        return transform_symmetric(np.diag(self.dense_weights.sum(axis=0)), self.dense.transform)
 
     def get_strength(self, item: BlockTerm) -> float:
         index = [other is item for other, _ in self.shrunk_terms].index(True)

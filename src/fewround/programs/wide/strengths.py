@@ -10,6 +10,7 @@ from functools import cached_property
 
 import numpy as np
 
+from fewround.model.matrices import invert_nearly_diagonal, transform_symmetric
 from fewround.programs.newton.credibility_dispersion import FitFigures, estimate_dispersion
 from fewround.programs.newton.strength_search import Criterion, StrengthSearch
 from fewround.programs.wide.curvature import WideCurvature
@@ -34,8 +35,7 @@ class Posterior:
     @cached_property
     def dense_covariance(self) -> FloatArray:
         """Of the coefficients, at unit dispersion."""
-        transform = self.objective.dense.transform
-        return np.asarray(transform @ self.curvature.dense_inverse @ transform.T)
+        return transform_symmetric(self.curvature.dense_inverse, self.objective.dense.transform.T)
 
     @cached_property
     def traces(self) -> FloatArray:
@@ -188,8 +188,8 @@ def _multiply_each_penalty(objective: WideObjective, point: FloatArray) -> Float
 
 def _list_limits(objective: WideObjective, information: Information) -> FloatArray:
     """Return the lower and the upper limit of each log strength."""
-    inverse = np.linalg.inv(objective.dense.transform)
-    dense = np.maximum(np.einsum("ij,ij->j", information.dense @ inverse, inverse), 1e-250)
+    inverse = invert_nearly_diagonal(objective.dense.transform)
+    dense = np.maximum(transform_symmetric(information.dense, inverse).diagonal(), 1e-250)
     limits = [
         np.multiply(_DENSE_STRENGTH_RANGE, (dense[group.indices] / group.weights).mean())
         for group in objective.dense_groups
