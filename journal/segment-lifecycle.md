@@ -28,7 +28,7 @@ The coordinator uses the same function to keep a series on one worker. A wrong g
 | Option | Result |
 |---|---|
 | One segment for each series | A new formula of 50 million policy-months took 0.23, and a night 0.48 to 0.53 |
-| About three series in a segment, or 64 million rows: chosen for a worker's own rows | 0.17, and 0.56 to 0.61. Larger cells make the kernel faster, and a restated file makes a larger segment's sums stale |
+| Several series in a segment: chosen for a worker's own rows | 0.17, and 0.56 to 0.61. Larger cells make the kernel faster, and a restated file makes a larger segment's sums stale |
 | One segment for each set of holders | Not built. A worker does not know a file's other holders. Replicas pack each series alone, which has the same effect |
 | A builder that stays open across tasks | Not built. A cancelled or released step would leave it with rows of no task. Instead, a step of a commit is one whole segment |
 
@@ -48,8 +48,14 @@ Files with other columns or types go into other segments. Without that, a column
 | Rows beyond the column cache, without a segment | Before the job's first pass | A fit would decode them three times |
 | Replicas | In idle time, to disk only | See below |
 
-A commit that packs puts nothing into the column cache, and no longer reserves memory for it. That pays for the builder: the commit of 50 million
-policy-months takes 5.7 against 5.4 in 0.5.0, and of independent rows 6.1 against 6.2. A failed build never fails a commit, and after a crash the commit is repeated without one.
+A commit that packs puts nothing into the column cache, and no longer reserves memory for it. For policy-months that pays for the builder: 50 million
+take 5.7 against 5.4 in 0.5.0, and 400 million with 25 perils 49 to 70 against 67 to 73.
+
+For independent rows it does not. Packing is half of their commit, which takes 6.1 to 9.7 at 50 million rows, against 3.7 to 7.0 in 0.5.0, depending on the host's page faults. So a commit and its first fit together
+reach 0.5 to 1.1 times the speed of 0.5.0, and the first fit alone 2.0 to 2.3 times. The targets were 0.9 and 3. A builder of 320 MiB instead of 1 GiB saved 1.4 in the commit, and made each fit 20% slower.
+Leaving these rows to idle time was not built: it would meet the first target, and make the first fit as slow as in 0.5.0.
+
+A failed build never fails a commit, and after a crash the commit is repeated without one.
 
 A job's rows are recorded when it ends. Recording each task was wrong: concurrent jobs interleave, and an exchange over a delivery alone looked like a snapshot that had
 lost most of its rows.
@@ -77,6 +83,8 @@ What remained was the commit itself. For 40 million restated rows with 25 perils
 | Compare those runs as 64-bit words, since Numba did not vectorize the loop over bytes | 5.4 to 6.8 |
 | One batch for each file, by counting a column of runs as 2 bytes for each row instead of 8 | 4.2 to 4.7 |
 
+A night that restates the claims of 80% of 400 million rows takes 39 to 46, against 154 and 41 in idle time in 0.5.0. About 60% of it is the commit's decode and hashing.
+
 ## Compaction and removal
 
 A pass visits every slot of a segment, whatever it selects. Rows are packed again, from segments and without a decode, when a pass would visit 1.5 times the slots that it needs.
@@ -102,3 +110,4 @@ scanned a replica's million in every pass. Borrowed rows without a segment are p
 
 Mapped segments count against the column cache. A builder gets the cache's free space and 384 MiB. With a fixed 1 GiB, the second night at 400 million rows peaked at 3.9 GiB.
 A finished builder kept 350 MB in reference cycles, which a worker seldom collects, so a build now ends with a collection.
+The peak at 400 million rows is now 2.83 to 2.89 GiB, in the first commit.
