@@ -8,7 +8,9 @@ import pytest
 
 from fewround.locations import s3
 from fewround.locations.objects import StorageError
+from fewround.locations.storage import Storage
 from fewround.protocol.shares import ListingQuery, ShareItem, unpack_sources
+from fewround.protocol.sources import Source
 from fewround.shared import loading
 from fewround.shared.scanner import SharedScanner
 from fewround.storage.reader import BlockReader, BlockUnavailableError
@@ -103,3 +105,35 @@ def test_renewed_credentials_need_no_restart(store, tmp_path, monkeypatch):
         list(backend.list_objects("s3://lake", ""))
     path.write_text(profile + store.secret_key)
     assert backend.get_info("s3://lake/renewed").size == 7
+
+
+@pytest.mark.parametrize("etag", ["", '"listed"'])
+@pytest.mark.parametrize(
+    "response",
+    [
+        (200, {"Content-Length": 100, "Connection": "close"}, b"PAR1"),
+        (200, {}, b"<html>Maintenance</html>"),
+        (404, {}, b"No backend"),
+    ],
+)
+def test_a_gateways_response_shows_no_overwrite_or_deletion(store, tmp_path, response, etag):
+    source = Source("s3://lake/gateway/a.parquet", 18, 5000, etag)
+    loader = loading.SourceLoader(Storage(["s3://lake"]), tmp_path, lambda: None)
+    store.proxy.fault = lambda *_: response
+    with pytest.raises(StorageError) as error:
+        loader.load_source(source, ShareItem(True, "" if etag else "committed"), {}, None)
+    assert error.value.cause == "unavailable"
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        b"<html>Maintenance</html>",
+        b"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+    ],
+)
+def test_an_incomplete_page_does_not_end_a_listing(store, body):
+    store.proxy.fault = lambda *_: (200, {}, body)
+    with pytest.raises(StorageError) as error:
+        list(Storage(["s3://lake"]).list_objects("s3://lake/pages"))
+    assert error.value.cause == "unavailable"

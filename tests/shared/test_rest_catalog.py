@@ -1,6 +1,7 @@
 """A REST catalog gives a table's metadata, and neither an endpoint nor a redirect."""
 
 import json
+import threading
 
 import pytest
 from pyiceberg.catalog import _ENV_CONFIG
@@ -8,6 +9,7 @@ from pyiceberg.catalog import _ENV_CONFIG
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
 from fewround.protocol.shares import ListingQuery, unpack_sources
+from fewround.shared import iceberg_io
 from fewround.shared.listings import Lister
 from tests.support.object_store import StoreProxy
 from tests.support.shared_clusters import create_rows
@@ -24,12 +26,20 @@ def servers(store, monkeypatch):
     yield catalog, other
     assert not other.requests
     for server in (catalog, other):
-        server.server.shutdown()
+        server.close()
 
 
-def list_table(catalog, directory, response):
-    configuration = 200, JSON_HEADERS, b'{"defaults": {}, "overrides": {}}'
+def create_configuration(**overrides):
+    return 200, JSON_HEADERS, json.dumps({"defaults": {}, "overrides": overrides}).encode()
+
+
+def list_table(catalog, directory, response, configuration=None):
+    configuration = configuration or create_configuration()
     catalog.fault = lambda _, path: configuration if "/v1/config" in path else response
+    return list_location(directory)
+
+
+def list_location(directory):
     lister = Lister(Storage(["s3://lake"]), directory)
     return lister.list_location("claims", ListingQuery("", "rest:motor.claims"))
 
@@ -54,3 +64,28 @@ def test_a_failure_has_its_cause_and_no_token(servers, tmp_path, status, cause):
     with pytest.raises(StorageError) as error:
         list_table(servers[0], tmp_path, (status, headers, json.dumps(body).encode()))
     assert error.value.cause == cause and "secret" not in error.value.message
+
+
+def test_the_configuration_request_follows_no_redirect(servers, tmp_path):
+    redirect = 307, {"Location": f"{servers[1].endpoint}/v1/config"}, b""
+    with pytest.raises(StorageError, match="TooManyRedirects"):
+        list_table(servers[0], tmp_path, redirect, redirect)
+
+
+def test_the_configuration_gives_a_prefix_and_no_endpoint_or_class(servers, tmp_path):
+    auth = {"type": "custom", "impl": "builtins.absent"}
+    for settings in ({"uri": servers[1].endpoint}, {"auth": auth}):
+        configuration = create_configuration(prefix="warehouse-1", **settings)
+        with pytest.raises(StorageError, match="has no table"):
+            list_table(servers[0], tmp_path, (404, JSON_HEADERS, b"{}"), configuration)
+        assert servers[0].requests[-1][1] == "/v1/warehouse-1/namespaces/motor/tables/claims"
+
+
+def test_a_catalog_that_does_not_answer_times_out(servers, tmp_path, monkeypatch):
+    monkeypatch.setattr(iceberg_io, "_CATALOG_TIMEOUT_SECONDS", 0.1)
+    released = threading.Event()
+    servers[0].fault = lambda *_: released.wait(20) and None
+    with pytest.raises(StorageError, match="Timeout") as error:
+        list_location(tmp_path)
+    released.set()
+    assert error.value.cause == "unavailable"

@@ -109,7 +109,7 @@ def test_a_redirect_is_not_followed(cluster, store, name, status):
     headers = {"Location": f"{target.endpoint}/private/a", "x-amz-bucket-region": "eu-west-1"}
     fail_downloads(store, (status, headers, b""))
     code, message = get_obstacle(cluster, name)
-    target.server.shutdown()
+    target.close()
     assert code == "storage_unavailable" and "redirect" in message
     assert not target.requests and not any("private" in x[1] for x in store.proxy.requests)
 

@@ -15,6 +15,7 @@ import botocore.session
 from botocore.config import Config
 
 from fewround.cluster.ports import reserve_ports
+from fewround.locations.storage import _get_s3_backend
 from tests.support.cluster import wait_until
 from tests.support.table_writers import LocalStore
 
@@ -144,6 +145,11 @@ class StoreProxy:
         self.endpoint = f"http://127.0.0.1:{self.server.server_port}"
         threading.Thread(target=self.server.serve_forever, daemon=True).start()
 
+    def close(self):
+        """Also close the socket, which would otherwise accept connections and never answer."""
+        self.server.shutdown()
+        self.server.server_close()
+
     def reset(self):
         self.requests, self.fault = [], lambda method, path: None
 
@@ -184,7 +190,8 @@ def run_object_store(directory):
                 try:
                     yield store
                 finally:
-                    store.proxy.server.shutdown()
+                    store.proxy.close()
+                    _get_s3_backend.cache_clear()  # its client has this store's endpoint and key
         finally:
             server.kill()
             server.wait()

@@ -34,7 +34,7 @@ _CREDENTIAL_CODES = {
     *("InvalidTokenId", "RequestTimeTooSkewed", "SignatureDoesNotMatch", "TokenRefreshRequired"),
 }
 _THROTTLING_CODES = {"SlowDown", "SlowDownRead", "Throttling", "RequestLimitExceeded", "429", "503"}
-_MISSING_CODES = {"NoSuchKey", "NoSuchVersion", "404"}
+_MISSING_CODES = {"NoSuchKey", "NoSuchVersion"}
 _TIMEOUT_ERRORS = (
     exceptions.ConnectTimeoutError,
     exceptions.ReadTimeoutError,
@@ -62,6 +62,8 @@ class S3Backend:
         with self._use_client(uri) as client:
             paginator = client.get_paginator("list_objects_v2")
             for page in paginator.paginate(Bucket=bucket, Prefix=prefix, **options):
+                if page.get("IsTruncated") is not False and not page.get("NextContinuationToken"):
+                    raise _create_response_error(uri, "is not a page of a listing")
                 for item in page.get("Contents", ()):
                     if item["Key"].startswith(prefix) and not item["Key"].endswith("/"):
                         yield ObjectInfo(
@@ -129,14 +131,21 @@ def _split_uri(uri: str) -> tuple[str, str]:
 
 
 def _describe_response(uri: str, response: dict[str, Any]) -> ObjectInfo:
+    """A gateway's own response has no ETag, and its size shows nothing about the object."""
+    if not response.get("ETag"):
+        raise _create_response_error(uri, "has no ETag")
     size = response.get("ContentRange", "").rpartition("/")[2]
     version_id = response.get("VersionId", "null")
     return ObjectInfo(
         uri,
         int(size) if size.isdecimal() else response.get("ContentLength", -1),
-        response.get("ETag", ""),
+        response["ETag"],
         "" if version_id == "null" else version_id,
     )
+
+
+def _create_response_error(uri: str, defect: str) -> StorageError:
+    return StorageError("unavailable", f"The response for {uri} {defect}. Check the endpoint.")
 
 
 def _convert_error(uri: str, error: Exception) -> StorageError:
@@ -152,7 +161,7 @@ def _convert_error(uri: str, error: Exception) -> StorageError:
     status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 0)
     code = re.sub("[^A-Za-z0-9]", "", str(error.response.get("Error", {}).get("Code")))[:40]
     detail = f"HTTP {status}" if code == str(status) else f"{code}, HTTP {status}"
-    if code in _MISSING_CODES:
+    if code in _MISSING_CODES or (status == 404 and error.operation_name == "HeadObject"):
         return create_missing_error(uri)
     if code == "NoSuchBucket":
         return StorageError("missing", f"The bucket of {uri} does not exist.")

@@ -4,11 +4,13 @@ import io
 import json
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any, NoReturn
+from functools import partial
+from typing import TYPE_CHECKING, Any, NoReturn
 
 import pydantic
 from pyiceberg import exceptions
-from pyiceberg.catalog import Catalog, load_catalog
+from pyiceberg.catalog import AVAILABLE_CATALOGS, Catalog, CatalogType, load_catalog
+from pyiceberg.catalog.rest import PREFIX, URI, RestCatalog
 from pyiceberg.io import PY_IO_IMPL, FileIO, InputFile
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table.metadata import TableMetadata
@@ -17,6 +19,10 @@ from pyiceberg.typedef import Properties
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
 
+if TYPE_CHECKING:
+    from requests import Session
+
+_CATALOG_TIMEOUT_SECONDS = 30  # without a byte
 _LOCATIONS_PROPERTY = "fewround.allowed-locations"
 _MISSING_ERRORS = (exceptions.NoSuchTableError, exceptions.NoSuchNamespaceError)
 _CREDENTIAL_ERRORS = (
@@ -55,6 +61,26 @@ class GuardedFileIO(FileIO):
 
     def delete(self, location: object) -> NoReturn:
         raise PermissionError("a worker does not write to a table")
+
+
+class GuardedRestCatalog(RestCatalog):
+    """Sends its requests, which have the worker's token, only to the configured URIs."""
+
+    def _config_headers(self, session: "Session") -> None:
+        """pyiceberg calls this for each new session, before any request for a token."""
+        super()._config_headers(session)
+        session.max_redirects = 0
+        vars(session)["request"] = partial(session.request, timeout=_CATALOG_TIMEOUT_SECONDS)
+
+    def _fetch_config(self) -> None:
+        """The server's other settings could name an endpoint, or a class to import."""
+        configured = self.properties
+        super()._fetch_config()
+        self.properties = configured | {PREFIX: self.properties.get(PREFIX, "")}
+        self.uri = configured[URI]
+
+
+AVAILABLE_CATALOGS[CatalogType.REST] = lambda name, options: GuardedRestCatalog(name, **options)
 
 
 class MetadataLoader:
@@ -112,8 +138,6 @@ class MetadataLoader:
             # A table's own properties could otherwise name any class and endpoint.
             file_io = GuardedFileIO(self._properties)
             vars(catalog)["_load_file_io"] = lambda *_, **__: file_io
-            if session := vars(catalog).get("_session"):  # of a REST catalog
-                session.max_redirects = 0
             self._catalogs[name] = catalog
         return self._catalogs[name]
 

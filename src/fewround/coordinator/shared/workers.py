@@ -84,7 +84,7 @@ class SharedWorkers:
                     name: future
                     for name, (_, worker, future) in asked.items()
                     if not future.done() and self.candidates.get(name) is worker
-                    if self.registry.get_liveness(name) is not Liveness.SILENT
+                    if self.registry.get_liveness(name) not in (None, Liveness.SILENT)
                 }
                 is_late = time.monotonic() > asked_at + _HEDGE_SECONDS
                 if is_late or all(map(self.registry.is_suspect, pending)):
