@@ -33,9 +33,10 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Declared bounds, and the error of a young period](declared-bounds.md) | Current |
 | [Limits that catch a bad delivery](delivery-limits.md) | Current |
 | [What a refit promises its user](refit-interface.md) | Current, except that [Periods are declared](declared-periods.md) replaces the recognition of time factors |
-| [Stored sums for the nightly refit](stored-sums.md) | Current |
+| [Stored sums for the nightly refit](stored-sums.md) | Current, except that [Nights of 50 models](many-models.md) sums packed segments |
 | [Stored sums by segment, and the cost of a small file](segments.md) | Current |
 | [Full passes in idle time](idle-sums.md) | Current |
+| [Nights of 50 models](many-models.md) | Current |
 | [Results that cost only their delivery](compact-manifests.md) | Current |
 | [The latency of a night](night-latency.md) | Current, except that [The hash index as runs on disk](hash-index.md) replaces the index of samples |
 
@@ -63,6 +64,7 @@ describes the present product. Add each new entry to this index, and mark the en
 |---|---|
 | [One Newton driver](newton-driver.md) | Current |
 | [The size of the pilot's sample, and one round against two](sampling-and-round-count.md) | Current |
+| [Binding and the pilot from segments](segment-pilot.md) | Current |
 | [The pilot on unlike blocks, and convergence from hard starts](pilot-and-hard-starts.md) | Current |
 | [Two rounds with a heavy-tailed column](heavy-tails.md) | Current |
 | [Convergence from any start, and separation that is checked](line-search-and-separation.md) | Current |
@@ -102,8 +104,8 @@ describes the present product. Add each new entry to this index, and mark the en
 | [The life of a segment in a worker](segment-lifecycle.md) | Current |
 | [Fewer caches, and one store](derived-store.md) | Current |
 | [Row layouts](row-layouts.md) | Superseded by [Packed segments](packed-segments.md) |
-| [One decode for each fit, and one for concurrent fits](one-decode.md) | Current |
-| [What jobs share, and a partial score in place of a round](shared-work.md) | Current |
+| [One decode for each fit, and one for concurrent fits](one-decode.md) | Current, except that [Binding and the pilot from segments](segment-pilot.md) replaces the stored samples and statistics |
+| [What jobs share, and a partial score in place of a round](shared-work.md) | Current, except that [Binding and the pilot from segments](segment-pilot.md) replaces the joined samples |
 | [Thousands of small files](small-files.md) | Current |
 | [One LRU cache, one cache file format, one queue of idle work](caches.md) | Current |
 | [Using all cores of a worker](cores.md) | Current |
