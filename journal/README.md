@@ -16,7 +16,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Shared storage, deletion vectors and column mapping](shared-storage.md) | Current |
 | [A recorded row identity](row-identity.md) | Current |
 | [Expiry, reverts and the deletion of a dataset](dataset-history.md) | Current |
-| [Commits that visit only the changed files](block-tables.md) | Current, except that [Commits of explicit deliveries](explicit-commits.md) replaces the rules that read the tables |
+| [Commits that visit only the changed files](block-tables.md) | Current, except that [Commits of explicit deliveries](explicit-commits.md) replaces the rules that read the tables, and [Blocks by integer index, and checkpoints](block-indices.md) their containers |
 | [A commit's hashes as exchanges of the core](commit-exchanges.md) | Current |
 | [The hash index as runs on disk](hash-index.md) | Current, except that [A recorded row identity](row-identity.md) replaces the statistical tests |
 | [Finding repeated rows](repeated-rows.md) | Current, except that [A recorded row identity](row-identity.md) replaces the tests for legitimate repeats |
@@ -121,7 +121,8 @@ describes the present product. Add each new entry to this index, and mark the en
 | [The coordinator's design](coordinator.md) | Current |
 | [Three exchanges for a loaded fit, and two for a night](three-exchanges.md) | Current |
 | [Moving cached rows to faster workers](assignment.md) | Current |
-| [A plan that changes by its difference](incremental-plan.md) | Current |
+| [Blocks by integer index, and checkpoints](block-indices.md) | Current |
+| [A plan that changes by its difference](incremental-plan.md) | Superseded by [Blocks by integer index, and checkpoints](block-indices.md) |
 | [The order of jobs on a busy cluster](scheduling.md) | Current |
 | [Probes, suspects and hedges](probes.md) | Current |
 | [Busy clusters and slow machines](stragglers.md) | Current |
@@ -132,7 +133,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Relay processes](relays.md) | Current |
 | [A standby that is ready to lead, and a lease that long work cannot lose](standby.md) | Current |
 | [The coordinator's time with 1,000 workers and 40,000 files](coordinator-speed.md) | Current |
-| [The leader's memory and stalls at 1.5 million files](leader-memory.md) | Current |
+| [The leader's memory and stalls at 1.5 million files](leader-memory.md) | Current, except that [Blocks by integer index, and checkpoints](block-indices.md) replaces the containers |
 | [How a client finds and follows the leader](client-failover.md) | Current |
 
 ## The store and operations
