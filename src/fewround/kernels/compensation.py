@@ -31,7 +31,8 @@ class CompensatedSums(NamedTuple):
         """Move the whole sums to `partials`, where the arrays of `allocate_sums` show them."""
         if self.addend_counts[1]:
             with np.errstate(invalid="ignore", over="ignore"):
-                self.partials[:] = self.totals + (self.partials + self.errors)
+                np.add(self.partials, self.errors, self.partials)
+                np.add(self.totals, self.partials, self.partials)
             self.totals[:] = self.errors[:] = 0.0
             self.addend_counts[:] = self.addend_limit, 0
 

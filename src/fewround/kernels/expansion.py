@@ -26,6 +26,7 @@ def expand_tables(layout: Layout, tables: FloatArray) -> tuple[FloatArray, Float
     _reduce_tables(layout.expansion.reductions, tables, margins)
     buffer = np.empty(len(layout.expansion.parameter_starts))
     _expand_margins(layout.plan, layout.expansion, margins, buffer, gradient, half)
+    del margins  # as large as the Hessian
     return gradient, half + half.T
 
 

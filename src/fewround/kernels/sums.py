@@ -180,7 +180,7 @@ class SumsAccumulator:
     def compute_sums(self) -> Sums:
         self._collect_totals()
         totals = sum((part._state.totals for part in self._lowered.values()), self._state.totals)
-        zeros = np.zeros((self._layout.parameter_count,) * 2)
+        zeros = np.broadcast_to(0.0, (self._layout.parameter_count,) * 2)
         expansions = list(map(self._expand_copy, range(self._state.copy_count)))
         gradient, hessian = expansions[0] if expansions else (self.compute_gradient(), zeros)
         expected = None

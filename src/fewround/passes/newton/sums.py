@@ -123,6 +123,7 @@ class SumsRequest(SampleRequest[SumsResult], frozen=True):
                 for subsample in subsamples:
                     accumulator.add_batch(subsample.batch)
                 _store_sums(sums, accumulator)
+                del accumulator  # so that the next query's tables reuse its memory
 
     def add_thinned_rows(self, result: SumsResult, batches: Iterable[WeightedBatch]) -> None:
         indices = [index for index, x in enumerate(self.queries) if isinstance(x.rows, Thinned)]
@@ -200,7 +201,7 @@ def _store_sums(result: QueryResult, accumulator: SumsAccumulator | SegmentAccum
     matrices = [item for item in (sums.hessian, sums.expected_hessian) if item is not None]
     hessians = np.array([pack_triangle(matrix) for matrix in matrices])
     if are_finite([sums.gradient, hessians, np.array([sums.deviance, sums.pearson])]):
-        result.gradient, result.hessians = sums.gradient, hessians
+        result.gradient, result.hessians[:] = sums.gradient, hessians
         result.deviance, result.pearson = sums.deviance, sums.pearson
     else:
         result.overflow_count = 1

@@ -44,6 +44,8 @@ _POOLED_EVENT_COUNT = 2_000_000
 _EVENT_SHARE = 0.1
 # A task also keeps this many events per sampled row, for files in which the events are adjacent.
 _EVENT_QUOTA = 2
+# A wide design's short columns reuse the heap of their parts, which the pool would double.
+_MINIMUM_POOLED_LENGTH = 2**14
 # A sample with a smaller `interval` has enough rows of a rare level.
 _MINIMUM_RARE_INTERVAL = 16
 # The most rare rows per sampled row: in one factor, and in all factors.
@@ -317,7 +319,9 @@ def join_samples(first: Sample, second: Sample) -> Sample:
 def _join_arrays(arrays: list[NDArray[Any]]) -> NDArray[Any]:
     """The pool's memory causes no page faults, which would take longer than the copy."""
     dtype = np.result_type(*{array.dtype for array in arrays})
-    return np.concatenate(arrays, out=allocate_array(sum(map(len, arrays)), dtype))
+    if (length := sum(map(len, arrays))) < _MINIMUM_POOLED_LENGTH:
+        return np.concatenate(arrays, dtype=dtype)
+    return np.concatenate(arrays, out=allocate_array(length, dtype))
 
 
 def _find_rare_factor_rows(batch: EncodedBatch, factor_index: int, *arguments: int) -> RowIndices:
