@@ -54,3 +54,23 @@ files in 0.6 s before each fit, against 0.2 s for the fit. A table's check is on
 - A damaged copy of a new object would have become a block with a wrong id, and a damaged copy of a Delta log a wrong list of files. Both are now compared with the hash of the download.
 - After a log could not be read, its latest file stayed in the copy, so a stated earlier version was refused too.
 - pyiceberg lets a table's properties name the class that reads its files, and a REST catalog can supply an endpoint. Both are ignored.
+
+## Review against the specifications
+
+An independent reviewer (a model) read the code against the S3, Delta and Iceberg specifications. Each find has a test in `tests/shared` that failed before its fix.
+
+| Find | Effect | Fix |
+|---|---|---|
+| Iceberg's name mapping was ignored in a file in which only some columns have ids | The others were read as null | The mapping applies to each column without an id |
+| A column that the name mapping finds overrode its identity partition | Other values than the specification gives | The partition comes first |
+| An imported INT96 column of the type `timestamptz` was read in a declared zone | Shifted times | It is UTC, as in Delta |
+| A response with status 200 that is no page of a listing ended the listing | Files or versions could be omitted | A page must state that it is the last, or name the next |
+| A response without an ETag counted as an overwrite if its size differed, and any 404 as a deletion | An outage refused a job as `unreadable_block`. The history check had found this | Both are outages. Only a HEAD request, which has no body, needs no error code |
+| A REST catalog could redirect its first request, or supply another `uri` or a class in `auth` | The worker sent its token to another server, or imported that class | No session follows a redirect, and only the server's prefix is used |
+| A request to a REST catalog had no timeout | A silent catalog blocked the dataset's listings until the worker restarted | 30 s |
+| A default of the type `timestamp_ns`, which pyiceberg cannot parse, counted as an outage | The commit was repeated, with the wrong cause | It is refused by name |
+| The partition values `1` and `01` of a table were `ambiguous_partitions`, as an independent tester (a model) found | A refusal of values that the table states | A shared table's directory names are not checked |
+
+It found no fault in the sequence numbers and partitions of position deletes, the offsets and checksums of vectors (also from a checkpoint alone), escaped paths,
+promoted types, or the other defaults. Two cases remain. With `auth.type: oauth2`, pyiceberg requests the token outside the catalog's session, so the worker's configured
+token server can redirect that request or leave it unanswered. A manifest list that is truncated exactly after an Avro block reads as a shorter one.

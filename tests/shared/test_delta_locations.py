@@ -166,3 +166,12 @@ def test_a_sidecar_outside_the_log_is_not_followed(cluster, store, name, root):
     store.write_object(f"s3://lake/{name}/{path}", json.dumps({"sidecar": sidecar}).encode())
     code, message = get_obstacle(cluster, name)
     assert code == "unsupported_table" and "sidecar" in message
+
+
+def test_similar_partition_values_of_a_table_are_distinct(cluster, store, name):
+    rows = create_rows(0).append_column("code", pa.array(["1", "01"] * 2000))
+    location = f"s3://lake/{name}"
+    write_deltalake(location, rows, partition_by=["code"], storage_options=store.delta_options)
+    cluster.client.create_dataset(name, location=location, key=["policy_id"])
+    cluster.client.commit_dataset(name)
+    check_fit(cluster, name, rows, f"{FORMULA} + C(code)")

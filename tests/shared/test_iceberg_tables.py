@@ -259,7 +259,7 @@ def test_a_partition_gives_the_column_that_a_file_lacks(
     metadata["partition-specs"][-1]["fields"][0]["source-id"] = 99
     store.write_object(table.metadata_location, json.dumps(metadata).encode())
     cluster.client.create_dataset(name, location=table.metadata_location)
-    cluster.client.commit_dataset(name, allow_repeats="*")  # 042 and 42 are distinct values
+    cluster.client.commit_dataset(name)
     check_fit(cluster, name, months[0], where=condition)
 
 

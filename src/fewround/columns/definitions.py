@@ -45,7 +45,7 @@ _PARTITION_FLOAT = re.compile(
 # What writers put in a directory's name for a null. In a column of text, each is a label.
 PARTITION_NULLS = frozenset({"", "NULL", "null", "None", "nan", "-nan", "NaN", "NaT", "<NA>"})
 _KIND_PRECEDENCE: tuple[LogicalKind, ...] = ("timestamp", "date", "number", "boolean", "text")
-_TABLE_INSTANTS = "timestamp"  # a `ColumnDefinition.table_type`
+TABLE_INSTANTS = "timestamp"  # a `ColumnDefinition.table_type`
 
 
 def describe_field(field: pa.Field) -> ColumnDefinition | None:
@@ -189,10 +189,10 @@ def apply_writer_types(
         is_inferred = not column_type.is_declared and column_type.kind == "text"
         column_type = replace(column_type, is_padded=column_type.is_padded or is_inferred)
     unzoned = (item for item in files if not (item.type.time_zone or item.is_partition))
-    if column_type.has_local_zone and any(item.table_type == _TABLE_INSTANTS for item in unzoned):
+    if column_type.has_local_zone and any(item.table_type == TABLE_INSTANTS for item in unzoned):
         column_type = replace(column_type, source_zone=UTC_ZONE)
     table_types = {definition.table_type, *(item.table_type for item in files)}
-    return replace(definition, type=column_type, table_type=max(table_types - {_TABLE_INSTANTS}))
+    return replace(definition, type=column_type, table_type=max(table_types - {TABLE_INSTANTS}))
 
 
 def complete_definition(

@@ -128,7 +128,8 @@ async def commit_dataset(
     comparison, change = RowComparison(obstacles), None
     if not obstacles:
         change = await asyncio.to_thread(SchemaChange, difference)
-        comparison = await _check_content(difference, change, compare_rows)
+        is_shared_table = bool(shared and shared.listed.listing.table)
+        comparison = await _check_content(difference, change, compare_rows, is_shared_table)
     outcome = await asyncio.to_thread(
         _create_outcome, difference, changes, candidate, change, comparison
     )
@@ -404,15 +405,19 @@ def _check_stated_rows(delivery: Delivery, difference: Difference) -> list[Obsta
 
 
 async def _check_content(
-    difference: Difference, change: SchemaChange, compare_rows: CompareRows | None
+    difference: Difference,
+    change: SchemaChange,
+    compare_rows: CompareRows | None,
+    is_shared_table: bool,
 ) -> RowComparison:
+    """A table's metadata states its partition values, so its directories' names are not checked."""
     comparison = RowComparison(
         _check_resolved_parent(difference, change.has_stated_change)
         or await asyncio.to_thread(list, change.find_obstacles())
     )
     if compare_rows and not comparison.obstacles:
         comparison = await compare_rows(difference, change)
-    if not comparison.obstacles and (
+    if not (comparison.obstacles or is_shared_table) and (
         obstacles := await asyncio.to_thread(check_partition_spellings, difference, change.schema)
     ):
         return RowComparison(obstacles)

@@ -35,7 +35,7 @@ class TableColumn(Struct, frozen=True, array_like=True, gc=False):
     """A top-level column of a table's schema, and how to find it in a data file."""
 
     name: str
-    field_id: int | None = None  # it decides in a file that has field ids
+    field_id: int | None = None  # it decides if the file has it
     stored_names: tuple[str, ...] = ()  # otherwise the first of these that the file has
     type: ColumnType | None = None  # of a value that the metadata gives; None if no model reads it
     default: str | None = None  # the value in a file that lacks the column, as a partition's text

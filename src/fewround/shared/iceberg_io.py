@@ -2,6 +2,7 @@
 
 import io
 import json
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -10,7 +11,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import pydantic
 from pyiceberg import exceptions
 from pyiceberg.catalog import AVAILABLE_CATALOGS, Catalog, CatalogType, load_catalog
-from pyiceberg.catalog.rest import PREFIX, URI, RestCatalog
+from pyiceberg.catalog.rest import PREFIX, RestCatalog
 from pyiceberg.io import PY_IO_IMPL, FileIO, InputFile
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table.metadata import TableMetadata
@@ -77,7 +78,7 @@ class GuardedRestCatalog(RestCatalog):
         configured = self.properties
         super()._fetch_config()
         self.properties = configured | {PREFIX: self.properties.get(PREFIX, "")}
-        self.uri = configured[URI]
+        self.uri = configured["uri"]
 
 
 AVAILABLE_CATALOGS[CatalogType.REST] = lambda name, options: GuardedRestCatalog(name, **options)
@@ -147,7 +148,9 @@ def _convert_validation_errors(name: str) -> Iterator[None]:
     """Name the field at fault. pydantic's own text quotes the table's properties."""
     try:
         yield
-    except (pydantic.ValidationError, exceptions.ValidationError) as error:
+    except (pydantic.ValidationError, exceptions.ValidationError, TypeError) as error:
+        if isinstance(error, TypeError) and not re.search(r"type \S+ not supported", str(error)):
+            raise  # otherwise it is a default value of that type
         cause = error if isinstance(error, pydantic.ValidationError) else error.__cause__
         detail = str(error)
         if isinstance(cause, pydantic.ValidationError):

@@ -11,9 +11,9 @@ from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.refs import SnapshotRefType
 from pyiceberg.table.snapshots import Snapshot
 from pyiceberg.transforms import IdentityTransform
-from pyiceberg.types import NestedField
+from pyiceberg.types import NestedField, TimestamptzNanoType, TimestamptzType
 
-from fewround.columns.definitions import describe_field
+from fewround.columns.definitions import TABLE_INSTANTS, describe_field
 from fewround.errors import abbreviate_names
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
@@ -130,6 +130,7 @@ def _convert_schema(metadata: TableMetadata, schema: Schema) -> TableSchema:
     columns = []
     for field in schema.fields:
         definition = describe_field(pa.field(field.name, _get_arrow_type(field)))
+        has_instants = isinstance(field.field_type, TimestamptzType | TimestamptzNanoType)
         columns.append(
             TableColumn(
                 field.name,
@@ -137,6 +138,7 @@ def _convert_schema(metadata: TableMetadata, schema: Schema) -> TableSchema:
                 names.get(field.field_id, ()),
                 definition.type if definition else None,
                 _format_value(field, field.initial_default),
+                TABLE_INSTANTS if has_instants else "",  # an imported file may store no zone
             )
         )
     return TableSchema(str(metadata.table_uuid), "iceberg", tuple(columns))

@@ -39,8 +39,8 @@ def select_columns(
 ) -> BlockFile:
     """Return `file` with exactly the columns of `schema`. One that it lacks has a constant value.
 
-    That is the value in `partitions`, or else the column's default. In Delta, `partitions` also
-    override a stored column. `field_ids` is the result of `read_field_ids`.
+    That is the value in `partitions`, or else the column's default. `partitions` also override a
+    stored column, unless Iceberg finds it by its id. `field_ids` is the result of `read_field_ids`.
     """
     if not (field_ids or any(column.stored_names for column in schema.columns)):
         raise ValueError("it has no field ids, and the table has no name mapping")
@@ -48,7 +48,8 @@ def select_columns(
     stored_names, constants, selected = dict[str, str](), dict[str, str | None](), {}
     for column in schema.columns:
         name, stored_name = column.name, find_stored_name(column, schema, file, field_ids)
-        if stored_name is not None and not (schema.format == "delta" and name in values):
+        has_id = schema.format == "iceberg" and column.field_id in field_ids
+        if stored_name is not None and (has_id or name not in values):
             stored_names[name] = stored_name
             definition = definitions.get(stored_name)
         else:
@@ -143,10 +144,12 @@ class ViewDecoder:
 def find_stored_name(
     column: TableColumn, schema: TableSchema, file: BlockFile, field_ids: Mapping[int, str]
 ) -> str | None:
-    if field_ids and column.field_id is not None:
-        return field_ids.get(column.field_id)
-    for name in column.stored_names:
-        if name in file.column_names:
+    if column.field_id is not None and column.field_id in field_ids:
+        return field_ids[column.field_id]
+    for name in column.stored_names:  # Iceberg's name mapping applies to a column without an id
+        if name in file.column_names and (
+            column.field_id is None or name not in field_ids.values()
+        ):
             return name
     if schema.format != "delta":
         return None
