@@ -66,3 +66,28 @@ and merged levels needed no second implementation.
 
 ## Measurements
 
+`benchmarks/wide_factors.py`, with 10 million rows and 10,000 × 3,000 levels on 3 workers, median (worst) of 3. The large
+cases have 50 million rows and 40,000 × 10,000 levels on one worker, and 2 runs and 1. Drifts and errors are against the
+exact pooled fit, with the whole cross table. Every strength was within 0.03% of its exact update.
+
+| Case | Rounds (allowed) | Bound | Drift | Largest error of a standard error | Seconds | MB from a worker |
+|---|---|---|---|---|---|---|
+| `random` | 7 (10) | 0.0056 | 6e-7 | 0.06% | 2.15 (2.22) | 5.2 |
+| `by-region` | 7 (10) | 0.0055 | 7e-7 | 0.06% | 2.03 (2.08) | 3.1 |
+| `unscaled` | 6 (7) | 0.0011 | 9e-6 | 0.05% | 2.26 (2.52) | 5.3 |
+| `nested` | 7 (10) | 0.0090 | 6e-7 | 0.06% | 2.70 (2.80) | 5.2 |
+| `bym` | 8 (10) | 0.0006 | 6e-8 | 0.06% | 4.77 (5.37) | 5.4 |
+| `unshrunk` | 7 (9) | 0.0083 | 4e-4 | 0.26% | 2.71 (3.15) | 5.0 |
+| `fleets` | 8 (14) | 0.0018 | 1e-7 | 0.14% | 2.72 (3.11) | 5.4 |
+| `large` | 7 (9) | 0.0037 | 5e-7 | 0.10% | 12.5 (14.3) | 18.9 |
+| `large-unshrunk` | 7 | 0.0080 | Not compared | | 15.8 | 36.2 |
+
+The target of 22 MB is met with credibility, and missed by the hubs of two unshrunk factors. In the large case, the
+coordinator peaked at 623 MiB. Once its columns were cached, a border round added about 140 MiB to each of the worker's
+processes, which `estimate_matrix_bytes` now counts.
+
+The [peers](../docs/performance.md#wide-factors) ran once each, right after the cluster: glmmTMB took 145 times as long, `bam`
+165, glum 110 and pyfixest 26. The requirement was 20 and the goal 50. R had Debian's reference BLAS.
+
+A dense second factor of 1,500 levels costs 0.4 s for each trial of the strengths, and a Gaussian model with about one
+row for each level needs 40 to 100 trials, because the dispersion alternates with the strengths.

@@ -14,6 +14,7 @@ from fewround.errors import RefusalError
 from fewround.expressions.syntax import STRING_OR_QUOTED_NAME
 from fewround.model.design import encoding
 from fewround.passes.contract import DesignRequest
+from fewround.passes.wide.level_sums import Border, LevelSumsRequest
 from fewround.programs.binding import variables
 from fewround.storage import records
 from fewround.worker.engine import EngineSettings, estimate_matrix_bytes
@@ -119,3 +120,10 @@ def test_columns_of_runs_count_by_their_decoded_size(tmp_path, monkeypatch, opti
     batches = list(data.iterate_batches(entry, list(columns)))
     assert len(batches) == segment_count
     assert sum(column.values.nbytes for column in batches[0].columns.values()) <= 2**22
+
+
+def test_border_of_wide_factors_counts_toward_the_budget():
+    design = Mock(parameter_names=range(60), factors=[Mock(levels=range(50_000))])
+    arguments = design, np.zeros(60), (np.zeros(50_000),)
+    assert estimate_matrix_bytes(LevelSumsRequest(*arguments)) == 0
+    assert estimate_matrix_bytes(LevelSumsRequest(*arguments, border=Border())) > 100 * 2**20

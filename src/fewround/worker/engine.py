@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, Protocol
 
 from fewround.passes.contract import DesignRequest
+from fewround.passes.wide.level_sums import LevelSumsRequest
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, Task, TaskFailure
 from fewround.storage.derived_store import SUMS, DerivedStore
@@ -19,6 +20,7 @@ IDLE_RANK = (2**31, 0.0)  # below the rank of every job
 PREPARATION_JOB_ID = "preparation"  # its tasks leave the column cache as it is
 # Measured at a pass's peak: 16 in the child, and as many in the parent for its reply.
 _MATRIX_COUNT = 32
+_BORDER_COUNT = 8  # of wide factors: about 6 in the child, and 2 for it in the parent
 _ALLOWED_MATRIX_BYTES = 64 * 2**20
 _MINIMUM_BUILD_BYTES, _MAXIMUM_BUILD_BYTES = 2**26, 2**30
 ATTEMPT_COUNT = 3  # a task that ends every process must fail in the end
@@ -78,4 +80,7 @@ def describe_error(error: Exception) -> str:
 def estimate_matrix_bytes(request: Request[Any]) -> int:
     """Return the memory beyond a core's allowance that its part of `request` needs for matrices."""
     size = len(request.design.parameter_names) if isinstance(request, DesignRequest) else 0
-    return max(_MATRIX_COUNT * 8 * size**2 - _ALLOWED_MATRIX_BYTES, 0)
+    entry_count = _MATRIX_COUNT * size**2
+    if isinstance(request, LevelSumsRequest):
+        entry_count += _BORDER_COUNT * request.count_border_entries()
+    return max(8 * entry_count - _ALLOWED_MATRIX_BYTES, 0)

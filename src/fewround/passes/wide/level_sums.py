@@ -75,6 +75,15 @@ class LevelSumsRequest(DesignRequest[LevelSums], frozen=True):
         if [(len(item.levels),) for item in factors] != [item.shape for item in self.effects]:
             raise ValueError("`effects` does not have an entry for each level")
 
+    def count_border_entries(self) -> int:
+        """Return the size of `columns` and `crosses`."""
+        if self.border is None:
+            return 0
+        sizes = list(map(len, self.effects))
+        pairs = zip(self.border.hubs[::-1], sizes, strict=False)
+        cross_size = sum(len(hubs) * size for hubs, size in pairs)
+        return len(self.estimate) * (sum(sizes) + len(self.border.cells)) + cross_size
+
     def create_result(self) -> LevelSums:
         size, sizes = len(self.estimate), list(map(len, self.effects))
         border, dense_count = self.border or Border(), size if self.border else 0
