@@ -100,6 +100,10 @@ A start reads each file once to verify its checksum, and then maps it. The read 
 400 million rows. [Columns on disk](columns-on-disk.md) rejected mappings because a file can change after its check. So each task compares the files' sizes and times before and after it reads them, verifies the checksums again
 if it had a major page fault, and otherwise repeats its work from Parquet. A file that another program truncates during a pass still ends the process.
 
+An independent tester (a model) found two holes, each of which gave wrong sums. A join gave the rows of a damaged segment a new, valid checksum; it now verifies its inputs after it has copied them.
+And a reclaimed page that another program had read again caused no major fault. So each task first looks up the segment's pages in `/proc/self/pagemap`, and verifies the file if one is missing.
+Segments beyond the cache are thus verified for every task. A page that is reclaimed, damaged and read by another program within one task still goes unnoticed.
+
 ## Takeovers
 
 Three one-core workers had 48 million policy-months with two replicas. Packing the replicas took 5.2 in idle time, and doubled the disk cache. A fit took 0.36 to 0.40, and the first three

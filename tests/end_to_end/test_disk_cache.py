@@ -70,6 +70,7 @@ def test_a_restarted_worker_uses_its_segments_and_a_recomputation_does_not(clust
     for path in segments:
         (path / "main").write_bytes(b"")
     assert fit.verify(cluster.client.recompute(fit)) == []
+    assert list_segments(cluster) == segments  # a use would have removed them as damaged
 
 
 def test_the_segments_of_rewritten_files_are_deleted(cluster):

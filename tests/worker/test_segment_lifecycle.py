@@ -1,6 +1,7 @@
 """When a worker builds, uses, compacts and removes segments, on real files."""
 
 import asyncio
+import mmap
 import os
 import random
 import signal
@@ -13,6 +14,7 @@ import pytest
 from fewround.passes.newton.sums import SumsRequest
 from fewround.protocol.messages import ReleaseRequest, TaskFailure, count_rows
 from fewround.segments.builder import SegmentBuilder
+from fewround.segments.sparse import SparseTableWriter
 from fewround.worker.segments import groups, usage
 from tests.support.segment_workers import FORMULA, ROW_COUNT, SegmentWorker, draw_month, get_path
 from tests.support.stores import run_in_event_loop
@@ -488,3 +490,80 @@ async def test_no_value_of_a_removed_file_stays_on_a_worker_that_is_never_idle(
     await worker.wait_for_idle_work()
     assert count_stored_values() == 0
     assert await worker.run_job(ranges[:1] + ranges[2:], waits_for_idle_work=False) == 0
+
+
+def zero_values_silently(worker, path):
+    """Damage 4 KiB of `x` as a disk would: the pages have left the memory, and the times stay."""
+    for file in worker.engine._segments._list_files():
+        file.get_mapping().madvise(mmap.MADV_DONTNEED)
+    status, content = path.stat(), path.read_bytes()
+    offsets = (content.find(value.tobytes()) for value in draw_month(0, 0)["x"])
+    with path.open("r+b") as file:
+        file.seek(next(offset for offset in offsets if offset >= 0))
+        file.write(bytes(4096))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+@run_in_event_loop
+async def test_damaged_page_that_is_already_in_the_page_cache_is_a_miss(create_worker):
+    worker = create_worker()
+    await worker.run_job(ranges := await commit_months(worker, [0]))
+    zero_values_silently(worker, worker.list_segment_directories()[0] / "main")
+    assert await worker.run_job(ranges) == count_rows(ranges)
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("name", ["main", "sparse"])
+async def test_damage_during_a_copy_reaches_no_new_segment(create_worker, monkeypatch, name):
+    """A join copies from the main file, and late claims copy from the sparse one."""
+    worker = create_worker()
+    await worker.run_job(ranges := await commit_months(worker, [0]))
+    path = worker.list_segment_directories()[0] / name
+    owner, method = (
+        (SegmentBuilder, "add_segment") if name == "main" else (SparseTableWriter, "finish")
+    )
+    copy_rows = getattr(owner, method)
+
+    def damage_and_copy(*arguments):
+        zero_values_silently(worker, path)
+        copy_rows(*arguments)
+
+    monkeypatch.setattr(owner, method, damage_and_copy)
+    if name == "main":
+        await worker.remove_files(get_path(0, 5))
+        ranges = ranges[:5]
+    else:
+        await worker.commit_rows(restated := worker.write_months([0], [5], 1))
+        ranges = ranges[:5] + restated
+    await worker.wait_for_idle_work()
+    assert not worker.records
+    assert await worker.run_job(ranges) == count_rows(ranges)
+    assert await worker.run_job(ranges) == 0
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("name", ["main", "sparse"])
+async def test_segment_without_one_of_its_files_is_a_miss(create_worker, name):
+    worker = create_worker()
+    ranges = await commit_months(worker, [0])
+    (worker.list_segment_directories()[0] / name).unlink()
+    await worker.restart_process()
+    assert await worker.run_job(ranges) == count_rows(ranges)
+    assert await worker.run_job(ranges) == 0
+
+
+@run_in_event_loop
+async def test_file_that_changes_after_its_read_costs_no_other_rows(create_worker, monkeypatch):
+    worker, finish = create_worker(), SegmentBuilder.finish
+    ranges = worker.write_months([0], MONTHS)
+
+    def change_and_finish(builder):
+        worker.data.write_file(get_path(0, 0), draw_month(0, 0, 1))
+        finish(builder)
+
+    monkeypatch.setattr(SegmentBuilder, "finish", change_and_finish)
+    await worker.service.run_task(task := worker.create_task(worker.create_request(), ranges))
+    worker.end_jobs()
+    await worker.wait_for_idle_work()
+    assert isinstance(await worker.service.run_task(task), TaskFailure)
+    assert await worker.run_job(ranges[1:]) == 0

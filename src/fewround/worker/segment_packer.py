@@ -152,6 +152,7 @@ class _GroupWriter:
                 if opened := is_held and cache.borrow_segment(choice.record, rows.guard_disk):
                     with suppress(SegmentMismatchError):
                         self._get_builder().add_segment(opened.segment, choice.is_selected)
+                        cache.verify_copied_files(choice.record.id, opened.files, rows.guard_disk)
                         self._former_records.append(choice.record)
                         self._remaining_count -= count_rows(choice.ranges)
                         remaining.remove_ranges(choice.ranges)

@@ -117,15 +117,34 @@ class SegmentCache:
     ) -> OpenSegment | None:
         """Like `open_segment`, but only the caller keeps it. `on_files` precedes their mapping."""
         opened = self._open.get(record.id)
-        if opened and all(file.is_unchanged for file in opened.files):
-            on_files(opened.files)
-            return opened
-        if not (files := self._verify_files(record, guard)):
+        if opened:
+            is_intact = all(file.check_content(guard) for file in opened.files)
+            files = opened.files if is_intact else []
+        else:
+            files = self._verify_files(record, guard)
+        if not files:
             self.remove_damaged_segment(record.id)
             return None
         on_files(files)
+        for file in files:
+            file.map_pages()
+        if opened:
+            return opened
         segment = open_segment(*(file.get_mapping() for file in files))
         return OpenSegment(replace(record, core_index=None), files, segment)
+
+    def verify_copied_files(
+        self, segment_id: str, files: Iterable[BufferFile], guard: DiskGuard
+    ) -> None:
+        """Raise `PackingError` if a file from which rows were copied is damaged.
+
+        The copy would otherwise give those rows a valid checksum.
+        """
+        with suppress(OSError):
+            if all(file.verify_content(guard) for file in files):
+                return
+        self.remove_damaged_segment(segment_id)
+        raise PackingError("A segment that it was built from is damaged.")
 
     def has_unchanged_rows(self, dataset: str, ranges: Iterable[RowRange]) -> bool:
         return all(self._reader.has_unchanged_rows(dataset, *rows) for rows in ranges)
@@ -226,7 +245,7 @@ class SegmentCache:
 
     def _verify_files(self, record: SegmentRecord, guard: DiskGuard) -> list[BufferFile]:
         """Return no file if one is damaged. An open segment may share the main buffer."""
-        known = {file.record: file for file in self._list_files() if file.is_unchanged}
+        known = {file.record: file for file in self._list_files()}
         files = []
         with suppress(OSError):
             for name, buffer in zip(_BUFFER_NAMES, record.buffers, strict=True):
@@ -236,6 +255,8 @@ class SegmentCache:
                         file = BufferFile.open_file(path, buffer)
                     if not file.verify_content(guard):
                         return []
+                elif not file.check_content(guard):
+                    return []
                 files.append(file)
             return files
         return []

@@ -5,9 +5,10 @@ import os
 import time
 import weakref
 from collections.abc import Callable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
+import numpy as np
 import xxhash
 
 from fewround.worker.segments.records import BufferRecord
@@ -31,6 +32,7 @@ class BufferFile:
         self.is_resident = False  # whether its pages stay mapped between tasks
         self._descriptor = descriptor
         self._mapping: mmap.mmap | None = None
+        self._is_fully_mapped = False  # since its last verification
         weakref.finalize(self, os.close, descriptor)
         self._signature = self._read_signature()
 
@@ -53,16 +55,36 @@ class BufferFile:
             checksum.update(buffer[:byte_count])
             offset += byte_count
 
+    def check_content(self, guard: DiskGuard) -> bool:
+        """Return whether it is intact. Pages that have stayed mapped need no new checksum."""
+        with suppress(OSError):
+            return self.is_unchanged and (self._has_all_pages() or self.verify_content(guard))
+        return False
+
+    def map_pages(self) -> None:
+        """Map each page of a resident file, which has just passed `check_content`."""
+        if self.is_resident and self._mapping is not None and not self._is_fully_mapped:
+            np.frombuffer(self._mapping, np.uint8)[:: mmap.PAGESIZE].max()
+            self._is_fully_mapped = True
+
     def get_mapping(self) -> mmap.mmap:
         if self._mapping is None:
             flags = mmap.MAP_SHARED | mmap.MAP_POPULATE * self.is_resident
             self._mapping = mmap.mmap(self._descriptor, 0, flags, mmap.PROT_READ)
+            self._is_fully_mapped = self.is_resident
         return self._mapping
 
     def release_pages(self) -> None:
         """Leave the pages to the kernel's cache. The mapping stays valid."""
         if self._mapping is not None:
+            self._is_fully_mapped = False
             self._mapping.madvise(mmap.MADV_DONTNEED)
+
+    def _has_all_pages(self) -> bool:
+        """Return False if the kernel has reclaimed a page, since the disk may damage it."""
+        if self._is_fully_mapped and self._mapping is not None:
+            self._is_fully_mapped = _are_pages_present(self._mapping)
+        return self._is_fully_mapped
 
     def _read_signature(self) -> tuple[int, int]:
         status = os.fstat(self._descriptor)
@@ -96,3 +118,13 @@ class BufferOutput:
     def finish_file(self) -> BufferFile:
         record = BufferRecord(self.byte_count, self._checksum.digest())
         return BufferFile(os.dup(self._descriptor), record)
+
+
+def _are_pages_present(mapping: mmap.mmap) -> bool:
+    """The page map has a word for each page, whose highest bit is set if it is present."""
+    first_page = np.frombuffer(mapping, np.uint8).ctypes.data // mmap.PAGESIZE
+    byte_count = 8 * -(-len(mapping) // mmap.PAGESIZE)
+    with suppress(OSError), Path("/proc/self/pagemap").open("rb", buffering=0) as file:
+        content = os.pread(file.fileno(), byte_count, 8 * first_page)
+        return len(content) == byte_count and bool(np.frombuffer(content, np.int64).max() < 0)
+    return False

@@ -16,7 +16,7 @@ from fewround.protocol.messages import RowRange
 from fewround.protocol.rows import Batch, Column
 from fewround.segments.format import SegmentMismatchError
 from fewround.segments.sparse import SparseTableWriter
-from fewround.worker.segments.cache import NewSegment, SegmentCache
+from fewround.worker.segments.cache import NewSegment, OpenSegment, SegmentCache
 from fewround.worker.segments.files import DiskGuard
 from fewround.worker.segments.records import SegmentRecord, SourceDigest
 
@@ -55,11 +55,11 @@ def _digest_column(column: Column) -> bytes:
 class _Rewrite:
     writer: SparseTableWriter
     new: NewSegment
-    former: SegmentRecord
+    former: OpenSegment
     replaced_indices: set[int] = field(default_factory=set)
 
     def get_digests(self, _: SegmentRecord) -> Sequence[SourceDigest | None]:
-        return self.former.digests
+        return self.former.record.digests
 
 
 class SparseRewriter:
@@ -134,6 +134,8 @@ class SparseRewriter:
         for rewrite in self._rewrites.values():
             if rewrite.replaced_indices:
                 rewrite.writer.finish()
+                former = rewrite.former
+                self._cache.verify_copied_files(former.record.id, former.files[1:], self._guard)
                 self._cache.add_segment(
                     rewrite.new, self._dataset, self._request, rewrite.get_digests
                 )
@@ -145,6 +147,6 @@ class SparseRewriter:
         expected_bytes = record.buffers[1].byte_count
         new = cache.create_segment(expected_bytes, is_replica, self._guard, self._stack, base)
         self._rewrites[record.id] = _Rewrite(
-            SparseTableWriter(base.segment, new.sparse_file), new, record
+            SparseTableWriter(base.segment, new.sparse_file), new, base
         )
         return self._rewrites[record.id]

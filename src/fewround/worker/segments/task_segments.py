@@ -30,6 +30,7 @@ class TaskSegments(ExitStack):
         self._held_keys = held_keys
         self._fault_count = _count_major_faults()
         self.callback(cache.release_pages)
+        self.callback(self._distrust_new_pages)
 
     def select_segments(
         self, ranges: Sequence[RowRange], can_use: SegmentFilter, guard: DiskGuard
@@ -43,7 +44,9 @@ class TaskSegments(ExitStack):
                     if not self._cache.has_unchanged_rows(self._dataset, choice.ranges):
                         return False
                 self._held_keys.add(key)
-            if (opened := self._cache.open_segment(record, guard)) is None:
+            if not (
+                opened := self._offered.get(record.id) or self._cache.open_segment(record, guard)
+            ):
                 return False
             self._offered[record.id] = opened
             selection = SegmentSelection(
@@ -87,7 +90,15 @@ class TaskSegments(ExitStack):
                     continue
             self._cache.remove_damaged_segment(item.record.id)
             is_intact = False
+        self._fault_count = _count_major_faults()
         return is_intact
+
+    def _distrust_new_pages(self) -> None:
+        """Have the next task verify the pages that a cancelled one has read from the disk."""
+        if _count_major_faults() > self._fault_count:
+            for item in self._offered.values():
+                for file in item.files:
+                    file.release_pages()
 
     def count_saved_rows(self) -> int:
         """Return the work that the accepted selections have saved, in rows of cached columns."""
