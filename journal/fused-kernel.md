@@ -68,6 +68,29 @@ One loop kept 16 sums and 18 constants in 32 registers, and each slice waited fo
 | `C(month)`, with 24 classes | 34 | 16 | |
 | Negative binomial with an exposure | 25 | 9.2 | |
 
+## Whole fits
+
+`dense_workers.py` on one core, at commit 41af6eeb: medians (worst) of six fits in three runs, in the worker's core-seconds. The runs of
+50 million rows alternated with 0.5.0. Its figures at 400 million are from one separate run. One fit with splines was recomputed
+for each book, and the deviances of the others equal it to 11 digits. Every other fit was checked.
+
+| Case | Rows | 0.5.0 | Now | Ratio | Required |
+|---|---|---|---|---|---|
+| A new formula | 400 million, monthly | 30.5 | 0.81 (1.01) | 38 | 15 |
+| … with the year | 400 million, monthly | 34.9 | 0.95 (1.08) | 37 | 15 |
+| A new formula | 50 million, monthly | 0.24 | 0.17 (0.20) | **1.37** | 1.5 |
+| | 50 million, independent | 0.64 | 0.50 (0.77) | **1.28** | 1.7 |
+| Two splines of floats | Monthly | 3.54 | 0.34 (0.37) | 10.5 | 3 |
+| | Independent | 5.63 | 1.37 (1.84) | 4.1 | 3 |
+| Binomial | Monthly | 1.03 | 0.20 (0.23) | 5.1 | 5 |
+| | Independent | 0.81 | 0.57 (0.58) | **1.43** | 5 |
+
+With the idle work that follows a fit in 0.5.0, the two ratios of 50 million rows are 8.6 and 3.9. A round is 1.5 to 2 times as fast as
+0.5.0's, but a fit has two, where 0.5.0 has a score and one; see [a cheaper first round](#what-failed).
+
+A loaded fit of 20 million independent rows on two cores took 0.23 s through Python and 0.29 s through the command. glum 3.4.1 took
+19.6 s in float64 with its tuned settings, which is 85 and 68 times as long. In float32 it took 24.6 s, and missed by 92 standard errors.
+
 ## The remaining distance
 
 A round costs about 1.8 ns per slot and 5 ns per cell. During these runs a matrix product reached 23 multiply-adds per ns, against 45
