@@ -16,7 +16,7 @@ averages of 20 to 70. Those of single changes are from one or two runs whose fit
 | Stored sums for each segment, from the fused kernel | Idle work after a fit of 50 and 400 million rows | 3.3 and 35 | 0.06 and 0.5 |
 | A delivery's totals from its merged rows, passed on to each file through the histories | 8 million new rows | 0.40 to 0.64 | 0.115 |
 | [A night is packed in its commit](segment-lifecycle.md#when-it-is-built) | A night of 50 models | 41 | 31 to 43 |
-| The sums of the merged rows outlive late claims, and a delivery's totals follow from its parts | The same | 31 to 43 | 19 to 20 |
+| The sums of the merged rows outlive late claims, and a delivery's totals follow from its parts | The same | 31 to 43 | 19 to 28 |
 | A start with equal columns is not solved for, and coefficient transforms are cached | A refit's program in the coordinator, in ms | 27 | 20 |
 
 Late claims replace only a segment's sparse table. A worker therefore keeps the sums of the merged rows without their claims, under the checksum of the main buffer,
@@ -26,15 +26,23 @@ The rest of the coordinator's 40 ms for each model is spread over checksums, ver
 
 ## Result
 
-| With idle work | One model | 50 models |
-|---|---|---|
-| First fits | 1.7 to 1.9 | 31 |
-| A night of 2% | 3.0 to 5.3 | 19 to 20 |
+Three runs of `dense_workers.py --cases night models models-night` at commit 3ed42c06, as median (worst). All 459 fits were checked, and the largest drift was 0.00024.
+
+| Case | One model | With idle work | 50 models | With idle work |
+|---|---|---|---|---|
+| First fits | 1.2 (1.4) | 1.7 (1.9) | 25 (26) | 33 (35) |
+| The first night of 2% | 2.5 (2.6) | 3.9 (4.3) | 22 (28) | 22 (28) |
+| The second | 2.7 (3.2) | 5.3 (5.3) | 26 (28) | 26 (28) |
+
+A night of 50 models costs 5.7 and 5.0 times that of one, and 6.6 times in the worst run. Both then include the packing of the new rows, which is idle work
+for one model. Without idle work the ratios are 9.1 and 9.9, and 11.8 in the worst run.
+
+Release 0.5.0 has no complete run of 50 models at this size. Its 25 frequency models alone would cost 114 + 24 × 66, or about 1,700, which is 51 times 33.
 
 ## Stored sums stay
 
-With `supports_stored_sums` turned off, two nights of one model took 4.9 and 5.0 with idle work, in one run. With stored sums, the first night took 3.0 to 3.9. The second took 3.3 to 5.3.
-They gain over 10% in most nights, and more in a night that restates no file.
+With `supports_stored_sums` turned off, two nights of one model took 3.4 and 3.3 in one run, or 4.9 and 5.0 with idle work. So stored sums save 20 to 27% of the
+job. With idle work they save 20% in the first night, and cost 7% in the second. Each of these nights restates files. One that only adds files reads no segment.
 
 ## Options that lost
 
