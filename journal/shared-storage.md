@@ -57,7 +57,7 @@ files in 0.6 s before each fit, against 0.2 s for the fit. A table's check is on
 
 ## Review against the specifications
 
-An independent reviewer (a model) read the code against the S3, Delta and Iceberg specifications. Each find has a test in `tests/shared` that failed before its fix.
+An independent reviewer (a model) read the code against the S3, Delta and Iceberg specifications. Each find has a test in `tests/shared`.
 
 | Find | Effect | Fix |
 |---|---|---|
@@ -69,6 +69,7 @@ An independent reviewer (a model) read the code against the S3, Delta and Iceber
 | A REST catalog could redirect its first request, or supply another `uri` or a class in `auth` | The worker sent its token to another server, or imported that class | No session follows a redirect, and only the server's prefix is used |
 | A request to a REST catalog had no timeout | A silent catalog blocked the dataset's listings until the worker restarted | 30 s |
 | A default of the type `timestamp_ns`, which pyiceberg cannot parse, counted as an outage | The commit was repeated, with the wrong cause | It is refused by name |
+| Workers released a deleted dataset's shares only at the leader's next tick, so a scan of a local dataset with its name could report them | Their holders became members, and the commit was refused | The release precedes a commit's scan and a worker's first, and a share makes no member |
 | The partition values `1` and `01` of a table were `ambiguous_partitions`, as an independent tester (a model) found | A refusal of values that the table states | A shared table's directory names are not checked |
 
 It found no fault in the sequence numbers and partitions of position deletes, the offsets and checksums of vectors (also from a checkpoint alone), escaped paths,

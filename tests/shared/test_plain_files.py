@@ -4,6 +4,7 @@ import pyarrow as pa
 import pytest
 
 from fewround import ClientError, DeliveryWriter, RefusalError
+from tests.support.cluster import wait_until
 from tests.support.shared_clusters import (
     FORMULA,
     check_fit,
@@ -158,5 +159,20 @@ def test_a_deleted_datasets_name_can_have_local_files(cluster, store, name):
     cluster.run_command("dataset", "delete", name)
     rows = write_month(store, f"file://{cluster.data_root}/worker-0/{name}", 1)
     cluster.client.create_dataset(name, 1)
+    cluster.client.commit_dataset(name)
+    check_fit(cluster, name, rows)
+
+
+def test_a_returning_workers_share_of_a_deleted_dataset_counts_in_no_other(cluster, store, name):
+    for month in range(6):
+        write_month(store, f"s3://lake/{name}", month)
+    cluster.client.create_dataset(name, location=f"s3://lake/{name}")
+    cluster.client.commit_dataset(name)
+    wait_until((cluster.get_node("worker-2").state_directory / "shared" / name / "record").exists)
+    cluster.kill("worker-2")
+    cluster.run_command("dataset", "delete", name)
+    rows = write_month(store, f"file://{cluster.data_root}/worker-0/{name}", 7)
+    cluster.client.create_dataset(name, 1)
+    cluster.recover()
     cluster.client.commit_dataset(name)
     check_fit(cluster, name, rows)

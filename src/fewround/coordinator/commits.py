@@ -97,8 +97,8 @@ async def run_commit(
             await leader.repository.confirm_leadership()
             if earlier := await _find_earlier_outcome(leader, name, request):
                 return earlier
-            is_shared = leader.repository.datasets[name].shared is not None
-            if is_shared and (distributor := leader.shared.get_distributor(name)):
+            # This also releases the shares of a deleted dataset, before a scan could count them.
+            if distributor := leader.shared.get_distributor(name):
                 outcome = await _commit_location(leader, distributor, request, commit_inventories)
             else:
                 _check_local_options(request)

@@ -338,6 +338,8 @@ class Leader:
                 self._recent_followers.add(connection.name)
             self._outdated_workers.add(connection.name)
             self.shared.add_worker(connection.name, registration)
+            if self.is_serving and registration.shared_datasets:  # before its first scan
+                self.shared.update_datasets()
             self.driver.handle_event(
                 WorkerConnected(
                     connection.name, registration.cached_block_ids, registration.cache_row_count

@@ -34,6 +34,7 @@ class MemberRecorder:
         return (
             dataset is not None
             and not dataset.shared  # its members are those of the last commit
+            and not inventory.is_share  # of a deleted dataset with this name
             and worker not in dataset.members
             and name not in self._retired.get(worker, ())
             and self._examined.get((name, worker)) is not inventory

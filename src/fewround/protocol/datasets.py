@@ -95,6 +95,7 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
     is_table: bool = False  # the directory has a Delta log
     table_log: TableLog | None = None  # its latest version, if the log is readable
     stated_version: TableFiles | None = None  # only a commit's scan for an earlier version has it
+    is_share: bool = False  # the files are copies from a shared location
 
     def __post_init__(self) -> None:
         if isinstance(self.files, list):

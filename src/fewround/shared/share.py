@@ -331,5 +331,8 @@ def _create_inventory(entries: Mapping[bytes, _Entry], known_schemas: Iterable[b
             problems.append(FileProblem(path, entry.failure.message, entry.failure.is_permanent))
     problems.sort(key=lambda problem: problem.path)
     return Inventory(
-        tuple(files[path] for path in sorted(files)), tuple(problems), schemas=tuple(schemas)
+        tuple(files[path] for path in sorted(files)),
+        tuple(problems),
+        schemas=tuple(schemas),
+        is_share=True,
     )
