@@ -101,8 +101,9 @@ A start reads each file once to verify its checksum, and then maps it. The read 
 if it had a major page fault, and otherwise repeats its work from Parquet. A file that another program truncates during a pass still ends the process.
 
 An independent tester (a model) found two holes, each of which gave wrong sums. A join gave the rows of a damaged segment a new, valid checksum; it now verifies its inputs after it has copied them.
-And a reclaimed page that another program had read again caused no major fault. So each task first looks up the segment's pages in `/proc/self/pagemap`, and verifies the file if one is missing.
-Segments beyond the cache are thus verified for every task. A page that is reclaimed, damaged and read by another program within one task still goes unnoticed.
+And a reclaimed page that another program had read again caused no major fault. So a task first looks up the segment's pages in `/proc/self/pagemap`, and verifies the file if one is missing.
+That takes 9 ms for each GB, which was 6% of a fit, so it is repeated at most once a second.
+Segments beyond the cache are thus verified for every task. A page that is reclaimed, damaged and read by another program within one task, or that second, still goes unnoticed.
 
 ## Takeovers
 

@@ -13,6 +13,7 @@ import xxhash
 
 from fewround.worker.segments.records import BufferRecord
 
+_LOOKUP_INTERVAL_SECONDS = 1.0  # a look-up of all pages takes 9 ms for each GB
 _READ_BYTES = 2**20  # they are hashed while they are in the processor's cache
 
 # Returns a context that waits for the core, and applies the timeout of a disk access to its body.
@@ -32,6 +33,7 @@ class BufferFile:
         self.is_resident = False  # whether its pages stay mapped between tasks
         self._descriptor = descriptor
         self._mapping: mmap.mmap | None = None
+        self._lookup_time = time.monotonic()
         self._is_fully_mapped = False  # since its last verification
         weakref.finalize(self, os.close, descriptor)
         self._signature = self._read_signature()
@@ -82,8 +84,10 @@ class BufferFile:
 
     def _has_all_pages(self) -> bool:
         """Return False if the kernel has reclaimed a page, since the disk may damage it."""
-        if self._is_fully_mapped and self._mapping is not None:
+        is_due = time.monotonic() - self._lookup_time >= _LOOKUP_INTERVAL_SECONDS
+        if is_due and self._is_fully_mapped and self._mapping is not None:
             self._is_fully_mapped = _are_pages_present(self._mapping)
+            self._lookup_time = time.monotonic()
         return self._is_fully_mapped
 
     def _read_signature(self) -> tuple[int, int]:
