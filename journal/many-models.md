@@ -44,6 +44,8 @@ Release 0.5.0 has no complete run of 50 models at this size. Its 25 frequency mo
 With `supports_stored_sums` turned off, two nights of one model took 3.4 and 3.3 in one run, or 4.9 and 5.0 with idle work. So stored sums save 20 to 27% of the
 job. With idle work they save 20% in the first night, and cost 7% in the second. Each of these nights restates files. One that only adds files reads no segment.
 
+Two nights of 50 models took 51 and 56 without stored sums, in one run whose fits were not checked. So the sums halve those nights, for 9 of idle work after the first fits.
+
 ## Options that lost
 
 | Option | Why |
