@@ -18,15 +18,20 @@ is that the standard errors of two factors are estimates, which the result state
 
 The completion overstates a factor's information by the other's mean leverage h. An independent tester (a model) showed
 that this ruins REML on sparse rows: with 1.6 rows for each postcode, a standard deviation of 0.4 came out as 0.72, and with
-1.1 rows the search diverged. Standard errors are then too small by h/2. The log of a strength is biased by about h over the
-mean credibility, which is h √(levels / 2) of its standard errors.
+1.1 rows the search diverged. Standard errors are then too small by h/2.
 
 | Option | Outcome |
 |---|---|
-| Keep the second factor dense if the rows are sparse | Built. It is exact, but limited to 2,000 levels and to the border's size |
-| Refuse by the predicted bias | Built, for the other cases |
-| A first-order correction from squared row weights | Not built: it is no bound, and fails at the same densities |
+| Refuse by the predicted bias, unless the second factor can be dense | Dropped: it refused 200,000 rows with 20,000 × 1,000 levels |
+| Scale each factor's information by the mean share that the other leaves it | Built. That case takes 0.6 s, and its standard deviations are within 0.03% of exact REML |
+| Solve for those shares within each trial, with Bethe's determinant | Three times as slow, with the same estimates and the same failures |
+| Keep the second factor dense | Built for a dispersion with under two rows for each level, where the corrected search diverges. It is exact, but 1,500 levels take 15 s |
 | Send the sparse cross table | Not built: the factor of a random table is dense, which needs a supernodal solver |
+
+With equal weights and 2 to 10 rows for each level, the corrected standard deviations were within 0.5% of exact REML. Single
+standard errors were within 2%, or 19% under weak shrinkage. Log-normal weights gave up to 39% for single levels, and biased a
+strength by 3% at a share of 0.72 and by 12% at 0.6, so shares below 2/3 are refused. The measurements below preceded
+this correction, which applies only if a share is below 0.997.
 
 ## What made the proof usable
 
@@ -88,6 +93,3 @@ processes, which `estimate_matrix_bytes` now counts.
 
 The [peers](../docs/performance.md#wide-factors) ran once each, right after the cluster: glmmTMB took 145 times as long, `bam`
 165, glum 110 and pyfixest 26. The requirement was 20 and the goal 50. R had Debian's reference BLAS.
-
-A dense second factor of 1,500 levels costs 0.4 s for each trial of the strengths, and a Gaussian model with about one
-row for each level needs 40 to 100 trials, because the dispersion alternates with the strengths.

@@ -183,3 +183,19 @@ def test_recomputation_finds_a_moved_level():
     moved = ROWS.copy()
     moved.loc[moved.postcode == "P00123", "exposure"] *= 1.01
     assert "[P00123] is 0.0" in " ".join(verify_on_frame(fit, moved))
+
+
+def test_second_factor_is_dense_with_under_two_rows_for_each_level():
+    rows = create_territory(3500, 55, 220, skew=0.0)
+    fit = fewround.fit(rows, f"margin ~ {POSTCODE} + {VEHICLE}", family="gaussian")
+    assert fit.result.wide.certificate == "exact"
+    check_against_pooled_fit(fit, rows)
+
+
+def test_errors_of_two_sparse_factors_are_corrected_for_their_shared_rows():
+    rows = ROWS.head(12_000)
+    formula = "margin ~ C(postcode, credibility=4) + C(vehicle, credibility=7)"
+    fit = fewround.fit(rows, formula, family="gaussian")
+    assert fit.result.wide.certificate == "ridge"
+    check_against_pooled_fit(fit, rows)  # without the correction, errors are up to 5% too small
+    assert verify_on_frame(fit, rows) == []

@@ -9,7 +9,6 @@ from fewround.programs.binding import wide_terms
 from tests.support.wide_models import (
     POSTCODE,
     VEHICLE,
-    check_against_pooled_fit,
     create_territory,
     list_grid_pairs,
 )
@@ -73,23 +72,12 @@ def test_exact_fit_is_named(term):
         fewround.fit(ROWS, f"longitude ~ age + {term}", family="gaussian")
 
 
-def test_second_factor_of_sparse_rows_is_dense():
-    rows = ROWS.head(6000)
-    fit = fewround.fit(rows, f"margin ~ {POSTCODE} + {VEHICLE}", family="gaussian")
-    assert fit.result.wide.certificate == "exact"
-    check_against_pooled_fit(fit, rows)
-
-
-@pytest.mark.parametrize(
-    ("response", "family", "row_count"),
-    [("margin", "gaussian", 6000), ("cost", "gamma", 4000), ("claims", "poisson", 6000)],
-)
-def test_two_wide_factors_of_sparse_rows_are_refused(response, family, row_count):
-    rows = create_territory(row_count, 70, 4000, rate=3.0, skew=0.0)
+def test_two_wide_factors_with_too_few_rows_are_refused():
+    rows = create_territory(5000, 60, 3000, skew=0.0)
+    formula = "margin ~ C(postcode, credibility=0.1) + C(vehicle // {}, credibility=0.1)"
     with pytest.raises(RefusalError, match="rows are too few"):
-        fewround.fit(rows, f"{response} ~ {POSTCODE} + {VEHICLE}", family=family)
-    coarser = f"{response} ~ {POSTCODE} + C(vehicle // 20, credibility=auto)"
-    assert fewround.fit(rows, coarser, family=family).result.wide
+        fewround.fit(rows, formula.format(1), family="gaussian")
+    assert fewround.fit(rows, formula.format(20), family="gaussian").result.wide
 
 
 def test_text_in_the_graph_of_a_numeric_column_is_refused():

@@ -56,6 +56,7 @@ class LevelSums:
     deviance: float = 0.0
     pearson: float = 0.0
     score_magnitude: float = 0.0  # Σ |score| over the rows
+    weight_square: float = 0.0  # Σ information² over the rows, with a border
     overflow_count: int = 0  # if it is positive, the other fields are incomplete
 
 
@@ -157,6 +158,7 @@ class _Accumulator:
             for indices in groups:
                 add_level_sums(self._weights, indices, information)
             if request.border:
+                result.weight_square += float(np.einsum("i,i", information, information))
                 self._hessian.add_batch(replace(rows, weights=Column("float", information)))
                 add_border(self._design, rows, information, groups, self._columns, self._errors)
 
@@ -200,6 +202,7 @@ class _Accumulator:
             cross[:] = sums.sum(axis=1).reshape(cross.shape)
         arrays = [result.gradient, result.scores, result.weights, result.hessian, result.columns]
         scalars = np.array([result.deviance, result.pearson, result.score_magnitude])
+        result.weight_square = float(np.fmin(result.weight_square, 1e250))  # it overflows first
         if are_finite(array for array in (*arrays, scalars) if array.size):
             if bits < FULL_MANTISSA_BITS:
                 _round_border(self._columns, bits)

@@ -24,7 +24,7 @@ _MAXIMUM_GROUP_COUNT = 2
 # A factor with more levels is wide if the model needs a wide factor, and has fewer than two.
 _MAXIMUM_DENSE_LEVEL_COUNT = 200
 _DENSE_BORDER_SIZE = 4_000_000
-_SPARSE_ROWS_PER_LEVEL = 25  # see `programs.wide.sparsity`
+_SPARSE_ROWS_PER_LEVEL = 2  # with fewer, the completion confuses a dispersion with the strengths
 
 
 def add_graph_levels(
@@ -97,7 +97,8 @@ def choose_wide_terms(
         # The second stays dense, within the limits, if the rows are too few for the completion of
         # the cross table, or if the proof would need hubs.
         level_count, size = count_levels(groups[0]), 0
-        if row_count < _SPARSE_ROWS_PER_LEVEL * level_count:
+        is_sparse = row_count < _SPARSE_ROWS_PER_LEVEL * level_count
+        if is_sparse and not get_family(specification).has_fixed_dispersion:
             size = MAXIMUM_BORDER_SIZE
         elif all(map(_has_unshrunk_term, groups)):
             size = _DENSE_BORDER_SIZE

@@ -14,7 +14,7 @@ from fewround.programs.newton.accuracy import (
 )
 from fewround.programs.wide.certificate import Minorant, WideCertificate
 from fewround.programs.wide.information import Information
-from fewround.programs.wide.strengths import Posterior
+from fewround.programs.wide.posterior import Posterior
 from fewround.programs.wide.sums import WideSums
 from fewround.protocol.aggregate import FloatArray
 
@@ -56,6 +56,18 @@ class WideSolution:
 
 
 def compute_variances(posterior: Posterior, information: Information, rounding: float) -> Variances:
+    variances = _compute_completed_variances(posterior, information, rounding)
+    if posterior.corrected is None or posterior.shares is None:
+        return variances
+    corrected = _compute_completed_variances(posterior.corrected, information, rounding)
+    for block, share in zip(posterior.objective.layout.blocks, posterior.shares, strict=True):
+        variances.coefficients[block.parameters] = corrected.coefficients[block.parameters] / share
+    return variances
+
+
+def _compute_completed_variances(
+    posterior: Posterior, information: Information, rounding: float
+) -> Variances:
     objective, curvature = posterior.objective, posterior.curvature
     layout, count = objective.layout, objective.layout.dense_count
     variances, dense = curvature.compute_inverse_diagonal(), curvature.dense_inverse

@@ -43,6 +43,7 @@ class Information:
     blocks: tuple[BlockSums, ...]
     cross: SparseMatrix | None = None  # between the blocks: that of heavy cells, or of hubs
     heavy: HeavyCells | None = None
+    weight_square: float = 0.0  # the sum of each row's squared information
 
     @cached_property
     def total_weight(self) -> float:
@@ -118,7 +119,7 @@ def convert_information(
     )
     if cross is not None:
         cross = layout.blocks[0].mapping.T @ cross @ layout.blocks[1].mapping
-    return Information(estimate, options, sums.hessian, blocks, cross, heavy)
+    return Information(estimate, options, sums.hessian, blocks, cross, heavy, sums.weight_square)
 
 
 def _add_cells(

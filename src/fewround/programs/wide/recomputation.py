@@ -31,7 +31,7 @@ from fewround.programs.wide.information import Information
 from fewround.programs.wide.layout import bind_layout
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective, create_wide_objective
-from fewround.programs.wide.strengths import Posterior
+from fewround.programs.wide.posterior import Posterior, create_posterior, update_shares
 from fewround.programs.wide.sums import sum_information
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps, run_exchange
@@ -155,7 +155,7 @@ def _sum_curvature(
     border = Border(is_expected=is_expected, is_precise=True, cells=objective.layout.cells)
     try:
         if information := (yield from sum_information(objective.layout, estimate, border)):
-            return Posterior(objective, information.create_curvature(objective)), information
+            return update_shares(create_posterior(objective, information), information), information
     except SingularMatrixError:
         pass
     raise RefusalError(

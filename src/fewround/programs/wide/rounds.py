@@ -44,14 +44,19 @@ from fewround.programs.wide.hubs import create_connection_refusal, find_hub_mino
 from fewround.programs.wide.information import Information
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective
-from fewround.programs.wide.sparsity import check_row_density
+from fewround.programs.wide.posterior import (
+    Posterior,
+    check_row_density,
+    create_posterior,
+    update_shares,
+)
 from fewround.programs.wide.steps import (
     adjust_step,
     combine_history,
     compute_one_way_step,
     initialize_strengths,
 )
-from fewround.programs.wide.strengths import LinearModel, Posterior, estimate_strengths
+from fewround.programs.wide.strengths import LinearModel, estimate_strengths
 from fewround.programs.wide.sums import WideSums, run_round, sum_information
 from fewround.protocol.aggregate import NO_SUMS, FloatArray
 from fewround.protocol.exchange import Steps
@@ -61,6 +66,7 @@ _EXACT_FIT_DEVIANCE = 1e-10  # relative; it only chooses the text of a refusal
 _HISTORY_LENGTH = 20
 _STATIONARY_LOG_CHANGE = 2e-3  # of a strength between rounds, as in `newton.strengths`
 _SEARCH_COUNT = 8  # after so many rounds with new strengths, each doubles that limit
+_UNSETTLED_LOG_CHANGE = 0.03  # of the limit; the strengths of sparse rows may never settle
 # Changes of a row's log information. A border is fresh within the first. After a step within the
 # second, the estimate will stay that near. Sums beyond the third do not accelerate a step, and a
 # border beyond the last is replaced.
@@ -218,7 +224,7 @@ class _WideSource(StepSource[WideIteration, WideStep]):
             information,
             information.heavy.keys if information.heavy else NO_SUMS,
         )
-        self._replace_posterior(Posterior(objective, curvature))
+        self._replace_posterior(update_shares(Posterior(objective, curvature), information))
         self._has_new_strengths = bool(objective.is_estimated.any())
         if not self._is_crossed:  # the step is exact
             self._history.clear()
@@ -248,8 +254,8 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         self._has_new_strengths = bool(np.abs(changes).max() > limit)
         if self._has_new_strengths:
             self._search_count += 1
-            if self._search_count > _SEARCH_COUNT:  # biased strengths may never settle
-                check_row_density(found)
+            if self._search_count > _SEARCH_COUNT:
+                check_row_density(found, is_settled=limit < _UNSETTLED_LOG_CHANGE)
             self._replace_posterior(found)
 
     def _certify_estimate(
@@ -297,7 +303,7 @@ class _WideSource(StepSource[WideIteration, WideStep]):
             observed = reported = _describe_variances(posterior, information)
             if other is not information:
                 reported = _describe_variances(
-                    Posterior(objective, other.create_curvature(objective)), other
+                    update_shares(create_posterior(objective, other), other), other
                 )
             self._variances = observed, reported
         return self._variances

@@ -6,60 +6,23 @@ the average information, which needs only solutions instead of products of spars
 
 import math
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 
 from fewround.model.matrices import invert_nearly_diagonal, transform_symmetric
 from fewround.programs.newton.credibility_dispersion import FitFigures, estimate_dispersion
 from fewround.programs.newton.strength_search import Criterion, StrengthSearch
-from fewround.programs.wide.curvature import WideCurvature
 from fewround.programs.wide.information import Information
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective
+from fewround.programs.wide.posterior import Posterior, create_posterior, update_shares
 from fewround.protocol.aggregate import FloatArray
 
 _STRENGTH_RANGE = (1e-8, 1e5)  # as multiples of the mean information of a term's coefficients
 _DENSE_STRENGTH_RANGE = (1e-13, 1e5)  # a smooth's mean is that of its smoothest curve
 _ALTERNATION_LIMIT = 20
+_MAXIMUM_GAIN, _MAXIMUM_LOG_STEP = 5.0, 0.5  # of one extrapolation of the log dispersion
 _LOG_DISPERSION_TOLERANCE = 1e-3
-
-
-@dataclass(frozen=True)
-class Posterior:
-    """The curvature at the strengths of `objective`, and the figures that follow from it."""
-
-    objective: WideObjective
-    curvature: WideCurvature
-
-    @cached_property
-    def dense_covariance(self) -> FloatArray:
-        """Of the coefficients, at unit dispersion."""
-        return transform_symmetric(self.curvature.dense_inverse, self.objective.dense.transform.T)
-
-    @cached_property
-    def traces(self) -> FloatArray:
-        """The degrees of freedom that each strength removes."""
-        objective = self.objective
-        wide = [
-            objective.get_strength(item)
-            * self.curvature.compute_trace(prior.matrix, item.parameters)
-            for item, prior in objective.shrunk_terms
-        ]
-        return np.append(objective.dense_weights @ self.dense_covariance.diagonal(), wide)
-
-    @property
-    def free_count(self) -> int:
-        """The number of parameters with a flat prior."""
-        objective = self.objective
-        shrunk = sum(len(item.design_indices) for item, _ in objective.shrunk_terms)
-        return objective.layout.size - shrunk - int(objective.dense_weights.any(axis=0).sum())
-
-    @property
-    def degrees_of_freedom(self) -> float:
-        objective = self.objective
-        constraint_count = sum(block.constraints.shape[1] for block in objective.layout.blocks)
-        return objective.layout.size - constraint_count - float(self.traces.sum())
 
 
 @dataclass(frozen=True)
@@ -107,9 +70,14 @@ def estimate_strengths(
             break
         if residual * previous_residual < 0:  # as in `newton.strengths`
             damping *= previous_residual / (previous_residual - residual)
+        elif previous_residual and len(posterior.objective.layout.blocks) == 1:
+            # Levels with few rows make the alternation slow, so the secant extrapolates it.
+            gain = 1 / max(1 - residual / previous_residual, 1 / _MAXIMUM_GAIN)
+            damping = min(damping * gain, max(_MAXIMUM_LOG_STEP / abs(residual), damping))
         dispersion = (dispersion or target) * math.exp(damping * residual)
         previous_residual = residual
         posterior = _Likelihood(posterior, information, model, dispersion).find_posterior()
+        posterior = update_shares(posterior, information)
     return posterior
 
 
@@ -137,7 +105,7 @@ class _Likelihood(StrengthSearch):
         strengths = self._initial.objective.strengths.copy()
         strengths[self._is_estimated] = np.exp(logs)
         objective = self._initial.objective.replace_strengths(strengths)
-        self._latest = Posterior(objective, self._information.create_curvature(objective))
+        self._latest = create_posterior(objective, self._information, self._initial.shares)
         return self._latest
 
     def _evaluate_likelihood(self, logs: FloatArray) -> Criterion | None:
@@ -163,12 +131,12 @@ class _Likelihood(StrengthSearch):
         hessian[dense, dense] = (
             np.diag(gradient[dense])
             - 2 * overlaps[dense, dense]
-            - weights @ posterior.dense_covariance**2 @ weights.T
+            - weights @ posterior.marginal.dense_covariance**2 @ weights.T
             + shares @ shares.T
         )
         prior = np.log(totals[totals > 0]).sum()
         prior += np.log(objective.strengths[len(weights) :]) @ wide_ranks
-        value = deviance / self._dispersion + posterior.curvature.log_determinant - prior
+        value = deviance / self._dispersion + posterior.marginal.curvature.log_determinant - prior
         return Criterion(
             logs, float(value), gradient[chosen], hessian[np.ix_(chosen, chosen)], logs
         )
