@@ -19,7 +19,13 @@ from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.registry import AnyRequest
 from fewround.programs.execution import complete_result, resume_program
 from fewround.programs.refit.preparation import list_next_requests
-from fewround.protocol.aggregate import NO_SUMS, Aggregate, merge_aggregates, pack_result
+from fewround.protocol.aggregate import (
+    NO_SUMS,
+    Aggregate,
+    compact_aggregate,
+    merge_aggregates,
+    pack_result,
+)
 from fewround.protocol.api import JobStatus, Progress
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.exchange import ROUND_NAME, Exchange, Program
@@ -230,9 +236,9 @@ class Execution:
 
     async def _collect_reply(self, exchange: Exchange) -> Aggregate:
         self.records.append(record := await self._run_exchange(exchange))
-        reply = await asyncio.to_thread(_merge_replies, record.result)
+        reply, compact = await asyncio.to_thread(_merge_replies, record.result)
         if not reply.errors:
-            self._log.add_exchange(exchange, record.result.token.digest, reply, record)
+            self._log.add_exchange(exchange, record.result.token.digest, compact, record)
         if levels := get_cached_request(exchange):
             self._levels.add_reply(self.snapshot, levels, reply)
         return reply
@@ -285,8 +291,9 @@ class Execution:
         return ExchangeRecord(exchange, result, seconds, byte_count)
 
 
-def _merge_replies(result: ResumeProgram) -> Aggregate:
+def _merge_replies(result: ResumeProgram) -> tuple[Aggregate, Aggregate]:
+    """Return their sum, and the same without its blocks of zeros, for the log."""
     reply = merge_aggregates([entry.aggregate for entry in result.contributions])
     for entry in result.contributions:
         entry.aggregate.sums, entry.aggregate.pattern = NO_SUMS, None  # the records outlive them
-    return reply
+    return reply, compact_aggregate(reply)

@@ -18,7 +18,7 @@ from fewround.coordinator.manifests.assignments import assign_slots
 from fewround.coordinator.resumption import entries, exchange_log
 from fewround.coordinator.resumption.exchange_log import ExchangeLog, LogBudget
 from fewround.coordinator.resumption.parts import PartsEncoder, restore_parts
-from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.aggregate import Aggregate, compact_aggregate
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.exchange import ROUND_NAME, Exchange, Request
 from fewround.protocol.messages import Token
@@ -125,6 +125,17 @@ async def test_each_leader_continues_the_log_of_the_earlier_ones(tmp_path):
         expected = draw_contributions(random.Random(index))
         assert list_rows(record.result.contributions) == list_rows(expected)
         assert record.result.token == Token(1, "job", index, f"request-{index}")
+
+
+@run_in_event_loop
+async def test_sparse_reply_fits_a_small_budget_and_is_replayed_dense(tmp_path):
+    sums = np.eye(1000).ravel()
+    async with open_log(SqliteStore(tmp_path), LogBudget(sums.nbytes // 20)) as (log, _):
+        log.add_exchange(ROUND, "request-0", compact_aggregate(Aggregate(sums)), None)
+        await log.save_exchanges()
+    async with open_log(SqliteStore(tmp_path)) as (log, _):
+        reply, _ = log.replay_exchange(ROUND, "request-0")
+    assert reply.pattern is None and np.array_equal(reply.sums, sums)
 
 
 @pytest.mark.parametrize(

@@ -32,7 +32,7 @@ from fewround.coordinator.resumption.entries import (
     split_batch,
 )
 from fewround.coordinator.resumption.parts import PartsEncoder, restore_parts
-from fewround.protocol.aggregate import Aggregate
+from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange
@@ -136,6 +136,7 @@ class ExchangeLog:
             logger.info("exchange_log_diverged", job_id=self._job_id, exchange=exchange.name)
             self._replayable.clear()
             return None
+        reply = merge_aggregates([reply]) if reply.pattern else reply
         self._saved_count = self.replayed_count = self.replayed_count + 1
         if saved.record is None:
             return reply, None
