@@ -43,7 +43,8 @@ from fewround.worker.runner import TaskRunner
 from fewround.worker.uploads import Uploader
 
 _REPORT_DELAY_SECONDS = 2.0  # from a worker's last task to the report of its own ranges
-_KEPT_REPLY_COUNT = 64
+_KEPT_REPLY_COUNT = 16
+_SLICED_FRAME_BYTES, _SLICE_BYTES = 2**21, 2**18
 _NO_FILES = np.zeros(0, np.int64)
 _FILE_RECORD = np.dtype([("id", "V16"), ("rows", "i8"), ("key", "u8"), ("digest", "u8")])
 
@@ -204,7 +205,8 @@ class EmulatedWorker:
         self.sent_counts = None  # `count` and `moved_count` of this connection's last inventory
         self.known_groups = ()
         self.reported_positions, self.report_timer = _NO_FILES, None
-        self.request_deltas, self.uploader = RequestDeltas(), Uploader(socket.send_bytes)
+        self.request_deltas, self.uploader = RequestDeltas(), Uploader(self.send_frame)
+        self.send_lock = asyncio.Lock()
         self.tasks = asyncio.TaskGroup()
         self.requests = set()  # the scans and tasks in progress
         self.started_tasks = {}  # by token and index, the start time and the row count
@@ -356,7 +358,22 @@ class EmulatedWorker:
             await asyncio.sleep(messages.IDLE_HEARTBEAT_SECONDS)
 
     async def send_message(self, message):
-        await self.socket.send_bytes(encode_value(message))
+        await self.send_frame(encode_value(message))
+
+    async def send_frame(self, content):
+        """A TLS connection keeps a buffer as large as its largest write, so slice large frames."""
+        async with self.send_lock:
+            if len(content) < _SLICED_FRAME_BYTES:
+                await self.socket.send_bytes(content)
+                return
+            transport = self.socket._writer.transport
+            transport.write(b"\x82\xff" + len(content).to_bytes(8) + bytes(4))  # its mask is zero
+            for start in range(0, len(content), _SLICE_BYTES):
+                while transport.get_write_buffer_size() and not transport.is_closing():
+                    await asyncio.sleep(0.001)
+                if transport.is_closing():
+                    raise ConnectionError
+                transport.write(content[start : start + _SLICE_BYTES])
 
 
 async def maintain_connection(client, url, state, index):

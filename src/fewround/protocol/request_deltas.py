@@ -13,7 +13,7 @@ from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.lru import LruCache
 from fewround.protocol.messages import Task
 
-_MINIMUM_PACKED_BYTES = 2**14
+_MINIMUM_PACKED_BYTES = 2**12
 _CAPACITY_BYTES = 2**25
 _MAXIMUM_JOB_COUNT = 16
 _MAXIMUM_HASH_LOG = 22

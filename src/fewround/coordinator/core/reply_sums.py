@@ -3,12 +3,13 @@
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from fewround.protocol.aggregate import NO_SUMS, Aggregate
+from fewround.protocol.aggregate import NO_SUMS, Aggregate, Label
 from fewround.protocol.messages import Contribution, Token
 from fewround.protocol.sparse_sums import RunningSum
 
 # Beyond this size, sums are added as they arrive, so their last bits depend on that order.
 _MAXIMUM_HELD_BYTES = 2**28
+_MAXIMUM_HELD_LABEL_COUNT = 1000  # of one reply; more are united with others on arrival
 
 
 class Subtotal(Aggregate):
@@ -65,6 +66,7 @@ class ReplySums:
         self._total: RunningSum | None = None
         self._carrier: Aggregate | None = None  # the reply that finally gets the total
         self._subtotals: dict[SummingNode, ExpectedSubtotal] = {}
+        self._labels: dict[str, set[Label]] | None = None  # of the reply that gets later ones
 
     def exceeds_memory(self, reply_count: int) -> bool:
         """Return whether this many dense replies would be added as they arrive."""
@@ -74,6 +76,8 @@ class ReplySums:
         """Hold an accepted `reply`, or take its sums. `outstanding_count` more are expected."""
         if (aggregate := reply.aggregate).errors:
             return
+        if sum(map(len, aggregate.labels.values())) > _MAXIMUM_HELD_LABEL_COUNT:
+            self._take_labels(aggregate)
         if isinstance(reply, HeldContribution):
             reply.held.is_accepted, node = True, reply.held.node
             self._subtotals.setdefault(node, ExpectedSubtotal(node, self._size, aggregate))
@@ -95,3 +99,11 @@ class ReplySums:
         if self._total and self._carrier:
             self._carrier.sums = self._total.compute_total()
         return list(self._subtotals.values())
+
+    def _take_labels(self, aggregate: Aggregate) -> None:
+        if self._labels is None:
+            self._labels = aggregate.labels
+            return
+        for name, labels in aggregate.labels.items():
+            self._labels.setdefault(name, set()).update(labels)
+        aggregate.labels = {}
