@@ -130,7 +130,8 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Jobs that resume under a new leader](resumption.md) | Current |
 | [A leader or a worker that is alive, but slow](slow-nodes.md) | Current |
 | [Equal jobs, the rank of a run, and results without a quorum](equal-jobs.md) | Current |
-| [Relay processes](relays.md) | Current |
+| [Relay processes](relays.md) | Current, except that [Wide replies](wide-replies.md) replaces the paused uploads, and lets relays add sums |
+| [Wide replies](wide-replies.md) | Current |
 | [A standby that is ready to lead, and a lease that long work cannot lose](standby.md) | Current |
 | [The coordinator's time with 1,000 workers and 40,000 files](coordinator-speed.md) | Current |
 | [The leader's memory and stalls at 1.5 million files](leader-memory.md) | Current, except that [Blocks by integer index, and checkpoints](block-indices.md) replaces the containers |

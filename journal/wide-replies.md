@@ -20,7 +20,13 @@ cores of a machine with a load average of 25 to 60. Every worker returns the sum
 | CPU seconds of the leader; its relays; the emulator | 7.8; 17.8; 14.1 | 2.0; 5.1; 4.2 |
 | MB | 8,238 | 1,606 |
 
-BIG_RESULTS
+| Other models, on 800 workers | Seconds | The coordinator with its relays |
+|---|---|---|
+| 2,000 parameters, with a factor of 1,941 levels (two runs) | 37, 44 | 2.9 and 2.8 GiB at the peak, for 7.6 GB of replies |
+| A wide factor of 30,000 levels | Stopped after 22 rounds in 153 s, beside a test run | 2.6 GiB at that time |
+
+With 2,000 parameters, the emulator's sample is too thin for the summary's local fits, so a fit has a diagnosis and a pilot too. Two crossed factors of that size,
+whose table is dense (`2000-crossed`), have not been measured.
 
 ## What each change gained
 
