@@ -29,8 +29,9 @@ that this ruins REML on sparse rows: with 1.6 rows for each postcode, a standard
 | Send the sparse cross table | Not built: the factor of a random table is dense, which needs a supernodal solver |
 
 With equal weights and 2 to 10 rows for each level, the corrected standard deviations were within 0.5% of exact REML. Single
-standard errors were within 2%, or 19% under weak shrinkage. Log-normal weights gave up to 39% for single levels, and biased a
-strength by 3% at a share of 0.72 and by 12% at 0.6, so shares below 2/3 are refused. The measurements below preceded
+standard errors were within 2%, or 19% under weak shrinkage. Log-normal weights gave up to 38% for single levels, and biased a
+strength by 3% at a share of 0.69. The one run with a share far below that had diverged, so shares below 2/3 are refused.
+The measurements below preceded
 this correction, which applies only if a share is below 0.997.
 
 ## What made the proof usable

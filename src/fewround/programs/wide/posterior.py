@@ -25,7 +25,7 @@ _MAXIMUM_SPREAD = 2.0
 _SHARE_TOLERANCE = 1e-4
 _SHARE_ITERATION_LIMIT = 20
 _MINIMUM_RESIDUAL_SHARE = 0.05  # of the rows; it keeps the shares positive
-_MINIMUM_SHARE = 2 / 3  # below it, unequal weights bias a strength by over 5%
+_MINIMUM_SHARE = 2 / 3  # the correction was not accurate below it; see journal/wide-factors.md
 
 
 @dataclass(frozen=True)
