@@ -88,6 +88,10 @@ for each book, and the deviances of the others equal it to 11 digits. Every othe
 With the idle work that follows a fit in 0.5.0, the two ratios of 50 million rows are 8.6 and 3.9. A round is 1.5 to 2 times as fast as
 0.5.0's, but a fit has two, where 0.5.0 has a score and one; see [a cheaper first round](#what-failed).
 
+**A worker with several cores is slower than in 0.5.0** on those 50 million monthly rows. `main_job.py --workers 1 --cores 3` at commit
+4944bdaf gave 0.33 core-seconds against 0.30 for a loaded fit, and 0.33 against 0.27 among 20 clients (medians of three alternating runs).
+0.5.0 then also idles for 4 and 12 core-seconds. Each core probably repeats the sample and the plan for a smaller part; that was not profiled.
+
 A loaded fit of 20 million independent rows on two cores took 0.23 s through Python and 0.29 s through the command. glum 3.4.1 took
 19.6 s in float64 with its tuned settings, which is 85 and 68 times as long. In float32 it took 24.6 s, and missed by 92 standard errors.
 
