@@ -73,5 +73,6 @@ An independent reviewer (a model) read the code against the S3, Delta and Iceber
 | The partition values `1` and `01` of a table were `ambiguous_partitions`, as an independent tester (a model) found | A refusal of values that the table states | A shared table's directory names are not checked |
 
 It found no fault in the sequence numbers and partitions of position deletes, the offsets and checksums of vectors (also from a checkpoint alone), escaped paths,
-promoted types, or the other defaults. Two cases remain. With `auth.type: oauth2`, pyiceberg requests the token outside the catalog's session, so the worker's configured
-token server can redirect that request or leave it unanswered. A manifest list that is truncated exactly after an Avro block reads as a shorter one.
+promoted types, or the other defaults. One case remains. With `auth.type: oauth2`, pyiceberg requests the token outside the catalog's session, so the worker's configured
+token server can redirect that request or leave it unanswered. A manifest list that is truncated exactly after an Avro block read as a shorter one, so it must now have
+at least the files that the snapshot's summary counts. Without those optional totals, nothing shows the truncation.

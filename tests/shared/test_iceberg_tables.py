@@ -191,6 +191,17 @@ def test_a_truncated_manifest_is_refused(cluster, store, name, table):
     commit_and_check(cluster, name, table)
 
 
+def test_a_manifest_list_without_its_last_block_is_refused(cluster, store, name, table):
+    uri = table.current_snapshot().manifest_list
+    content = store.read_object(uri)
+    sync_marker = content[-16:]
+    store.write_object(uri, content[: content[:-16].rindex(sync_marker) + 16])
+    code, message = get_obstacle(cluster, name)
+    assert code == "unreadable_files" and uri in message
+    store.write_object(uri, content)
+    commit_and_check(cluster, name, table)
+
+
 @pytest.mark.parametrize("format_version", [1, 2])
 def test_a_metadata_file_or_a_version_hint_needs_no_catalog(
     cluster, store, catalog, name, location, format_version

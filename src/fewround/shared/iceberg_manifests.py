@@ -19,6 +19,7 @@ from pyiceberg.manifest import (
     ManifestFile,
     read_manifest_list,
 )
+from pyiceberg.table.snapshots import Snapshot
 
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
@@ -56,7 +57,8 @@ class ManifestReader:
         self._storage = storage
         self._entries: dict[tuple[object, ...], list[LiveEntry]] = {}
 
-    def list_entries(self, table_id: str, manifest_list: str) -> list[LiveEntry]:
+    def list_entries(self, table_id: str, snapshot: Snapshot) -> list[LiveEntry]:
+        manifest_list = snapshot.manifest_list
         with _check_avro_file(manifest_list):
             manifests = list(read_manifest_list(self._load_avro_file(manifest_list)))
         keys = [
@@ -66,7 +68,11 @@ class ManifestReader:
         with ThreadPoolExecutor(_THREAD_COUNT) as executor:
             self._entries |= zip(new, executor.map(self._read_manifest, new.values()), strict=True)
         self._entries = {key: self._entries[key] for key in keys}
-        return list(chain.from_iterable(self._entries[key] for key in keys))
+        entries = list(chain.from_iterable(self._entries[key] for key in keys))
+        with _check_avro_file(manifest_list):
+            if len(entries) < _count_stated_files(snapshot):  # it ends after a whole Avro block
+                raise ValueError
+        return entries
 
     def _load_avro_file(self, uri: str) -> LoadedFile:
         """pyiceberg would read a truncated file as a shorter one."""
@@ -88,6 +94,12 @@ class ManifestReader:
             if None not in counts and len(live) != sum(filter(None, counts)):
                 raise ValueError
             return [_convert_entry(entry, manifest) for entry in live]
+
+
+def _count_stated_files(snapshot: Snapshot) -> int:
+    """Return the number of data and delete files in the summary, whose totals are optional."""
+    totals = snapshot.summary.additional_properties if snapshot.summary else {}
+    return sum(int(totals.get(name, 0)) for name in ("total-data-files", "total-delete-files"))
 
 
 def match_deletes(

@@ -69,7 +69,7 @@ class IcebergTableReader:
         iceberg_schema: Schema,
         schema: TableSchema,
     ) -> list[Source]:
-        entries = self._manifests.list_entries(schema.table_id, snapshot.manifest_list)
+        entries = self._manifests.list_entries(schema.table_id, snapshot)
         fields = {field.field_id: field for field in iceberg_schema.fields}
         identities = {  # by spec, the column of each value that a file need not store
             spec_id: {
