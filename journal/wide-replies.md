@@ -28,6 +28,10 @@ cores of a machine with a load average of 25 to 60. Every worker returns the sum
 With 2,000 parameters, the emulator's sample is too thin for the summary's local fits, so a fit has a diagnosis and a pilot too. Two crossed factors of that size,
 whose table is dense (`2000-crossed`), have not been measured.
 
+The main job is as fast as before these changes. With both versions running at once on the same cores, the median of 12 fits was 0.93 s
+in each, with 1.13 CPU seconds in the leader and its relays against 1.17 before, and 91 MB against 123. In alternating runs, the drift of the load exceeded any
+difference between the two. Against 0.5.0, alternating runs gave 1.14 s against 1.03, before the main job's requests were packed.
+
 ## What each change gained
 
 These are single runs of two fits each, one change after the other, at different loads. The CPU seconds are more reliable than the times.
