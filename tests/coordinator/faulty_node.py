@@ -80,7 +80,7 @@ async def pause_and_run_task(session, task):
     await run_task(session, task)
 
 
-def compute_with_faults(runner, request, rows, cache):
+def compute_with_faults(runner, request, rows, *arguments):
     if read_fault("is_task_failing"):
         raise RuntimeError("injected failure")
     while read_fault("spin_at_priority") == -rows.entry.rank[0]:
@@ -88,7 +88,7 @@ def compute_with_faults(runner, request, rows, cache):
         deadline = time.monotonic() + 0.05
         while time.monotonic() < deadline:
             pass
-    return compute(runner, request, rows, cache)
+    return compute(runner, request, rows, *arguments)
 
 
 def create_reserve_unless_full(store):
