@@ -34,6 +34,22 @@ strength by 3% at a share of 0.69. The one run with a share far below that had d
 The measurements below preceded
 this correction, which applies only if a share is below 0.997.
 
+## Levels that one row determines
+
+An independent tester (a model) found standard errors of 0.14 to 0.5 times the exact ones, for weakly shrunk levels with one or two rows. The shares above are
+averages, and miss a row that alone determines a level of each factor. Its two levels are correlated, and the square of that correlation is the product of the row's two
+shares of their penalized information.
+
+| Option | Verdict |
+|---|---|
+| Sum each level's own loss, Σ w² / (D + K) of the other level, in one more pass | The right repair, and not built |
+| Withhold the levels' errors | Frozen refits, comparisons and verification read them, and the dense errors were also 10% low |
+| **Refuse if the largest shares multiply to more than 0.2** | Chosen. It assumes that the two worst levels meet, so it refuses some fits whose errors are right |
+
+The tester's five cases are now refused. Of 27 sparse cases with deviations of 0.4 to 0.85, the 10 that are still fitted have every error within 0.90 to 1.04 times the exact one.
+Two other finds are open. Deviations of 2 can be refused as `not_converged`, or for a gamma model as too few rows even with 100 for each level. On sparse Poisson rows, the weaker
+factor got 0.34 to 0.57 of the exact REML strength, at a criterion within 0.5 of the best.
+
 ## What made the proof usable
 
 | Problem | Choice | Gain |

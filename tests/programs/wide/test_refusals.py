@@ -125,3 +125,12 @@ def test_large_border_is_refused(monkeypatch):
 def test_terms_of_a_wide_fit_are_refused():
     with pytest.raises(RefusalError, match="cannot be combined with `terms`"):
         fewround.terms(fewround.fit(ROWS, "cost ~ age + C(postcode)", family="gamma"), ROWS)
+
+
+def test_two_factors_whose_levels_one_row_can_determine_are_refused():
+    rows = ROWS.astype({"postcode": str, "vehicle": str})
+    rows.loc[rows.index[0], ["postcode", "vehicle"]] = "single"
+    formula = "margin ~ C(postcode, credibility={0}) + C(vehicle, credibility={0})"
+    with pytest.raises(RefusalError, match="One row has 91% of the information"):
+        fewround.fit(rows, formula.format(0.1), family="gaussian")
+    assert fewround.fit(rows, formula.format(2), family="gaussian").result.wide

@@ -25,6 +25,7 @@ _MAXIMUM_SPREAD = 2.0
 _SHARE_TOLERANCE = 1e-4
 _SHARE_ITERATION_LIMIT = 20
 _MINIMUM_RESIDUAL_SHARE = 0.05  # of the rows; it keeps the shares positive
+_MAXIMUM_SQUARED_CORRELATION = 0.2  # it would lower a standard error by 11%
 _MINIMUM_SHARE = 2 / 3  # the correction was not accurate below it; see journal/wide-factors.md
 
 
@@ -125,6 +126,29 @@ def check_row_density(posterior: Posterior, is_settled: bool = True) -> None:
         " would be biased. Replace one of these factors with a coarser one, such as its parent."
     )
     raise RefusalError("ill_conditioned", message, [first.factor.name, second.factor.name])
+
+
+def check_row_leverage(objective: WideObjective, information: Information) -> None:
+    """Refuse two factors that both have a level which one row determines.
+
+    A row in two such levels correlates them, and the completion omits that. The squared correlation
+    is the product of the row's shares of the two levels' penalized information.
+    """
+    if len(blocks := objective.layout.blocks) < 2:
+        return
+    leverages = []
+    for block, sums in zip(blocks, information.blocks, strict=True):
+        row_weights = sums.gram.diagonal() / np.maximum(block.mapping.T @ block.row_counts, 1)
+        totals = (sums.gram + objective.create_block_penalty(block)).diagonal()
+        leverages.append(float((row_weights / np.where(totals > 0, totals, np.inf)).max()))
+    if leverages[0] * leverages[1] > _MAXIMUM_SQUARED_CORRELATION:
+        first, second = (block.factor.name for block in blocks)
+        message = (
+            f"One row has {leverages[0]:.0%} of the information on a level of {first}, and one has"
+            f" {leverages[1]:.0%} of that on a level of {second}, so standard errors could be far"
+            " too small. Replace one of these factors with a coarser one, such as its parent."
+        )
+        raise RefusalError("ill_conditioned", message, [first, second])
 
 
 def _apply_shares(posterior: Posterior, information: Information, shares: FloatArray) -> Posterior:

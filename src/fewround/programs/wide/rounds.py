@@ -47,6 +47,7 @@ from fewround.programs.wide.objective import WideObjective
 from fewround.programs.wide.posterior import (
     Posterior,
     check_row_density,
+    check_row_leverage,
     create_posterior,
     update_shares,
 )
@@ -121,8 +122,10 @@ def run_wide_rounds(
             rounds.append(RoundOutcome(objective.compute_coefficients(iteration.estimate), None))
             error = singular
         if iteration.state is State.CONVERGED and iteration.step and iteration.step.solution:
-            check_row_density(iteration.step.solution.posterior)
-            return iteration.step.solution, rounds
+            solution = iteration.step.solution
+            check_row_density(solution.posterior)
+            check_row_leverage(solution.posterior.objective, solution.information)
+            return solution, rounds
         null_estimate = objective.compute_null_estimate()
         if error is None or np.array_equal(estimate, null_estimate):
             raise _explain_failure(iteration, error, source.has_curvature, null_deviance)
