@@ -61,6 +61,7 @@ def test_commit_of_many_changed_blocks_has_no_candidate(
     )
     leader.driver.core.get_locations.return_value = MagicMock(inventories={}, retired_workers=set())
     leader.deferred_comparisons.create_record.return_value = None
+    leader.shared.get_distributor.return_value = None
     candidates = []
     outcome = dataset.run(
         commits.run_commit(leader, "claims", CommitRequest(), None, candidates.append)
