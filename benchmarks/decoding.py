@@ -18,6 +18,10 @@ import pyarrow.parquet as pq
 import xxhash
 from zstandard.backend_cffi import ffi, lib
 
+from fewround.blocks.checksums import READ_BYTES
+from fewround.blocks.reading.merging import iterate_merged_batches
+from fewround.blocks.reading.reader import BlockReader
+from fewround.blocks.scanning.scanner import Scanner
 from fewround.parquet.page_headers import (
     IS_COMPRESSED,
     LEVEL_SIZE,
@@ -25,10 +29,6 @@ from fewround.parquet.page_headers import (
     STORED_SIZE,
     parse_pages,
 )
-from fewround.storage.checksums import READ_BYTES
-from fewround.storage.merging import iterate_merged_batches
-from fewround.storage.reader import BlockReader
-from fewround.storage.scanner import Scanner
 from fewround.synthetic.generator import generate_table
 from fewround.worker.precompilation import compile_kernels
 

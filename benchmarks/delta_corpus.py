@@ -16,13 +16,13 @@ import pyarrow as pa
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
+from fewround.blocks.reading.reader import BlockReader
 from fewround.columns.definitions import infer_definition
 from fewround.locations.objects import StorageError
 from fewround.model.design.column_types import convert_to_type
 from fewround.protocol.schema import decode_schema
 from fewround.protocol.shares import ListingQuery, ShareItem, unpack_sources
 from fewround.shared.scanner import SharedScanner
-from fewround.storage.reader import BlockReader
 
 
 def normalize_value(value):

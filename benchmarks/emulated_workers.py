@@ -20,6 +20,8 @@ import xxhash
 from msgspec import Raw
 from msgspec.structs import replace
 
+from fewround.blocks.reading.reader import BlockReader
+from fewround.blocks.scanning.scanner import Scanner
 from fewround.node import limit_library_threads
 from fewround.passes.registry import PROTOCOL_VERSION, inspect_request
 from fewround.passes.row_hashes import HashRequest
@@ -36,8 +38,6 @@ from fewround.protocol.hash_samples import (
 )
 from fewround.protocol.packing import get_file_range, hash_range
 from fewround.protocol.request_deltas import RequestDeltas
-from fewround.storage.reader import BlockReader
-from fewround.storage.scanner import Scanner
 from fewround.tls import create_worker_context
 from fewround.worker.runner import TaskRunner
 from fewround.worker.uploads import Uploader

@@ -16,8 +16,8 @@ import numba
 import numpy as np
 from nights.scenario import COVARIATES, FACTORS, Scenario, fit_cells
 
+from fewround.blocks.caches.block_results import BlockResults
 from fewround.node import limit_library_threads
-from fewround.storage.block_results import BlockResults
 
 TOLERANCE, MAXIMUM_LOG_ERROR = 0.01, math.log(1.01)
 RARE_LABELS = ("unemployed", "B10", "Islands", "electric")

@@ -11,7 +11,7 @@ reading, unless it names a run. The tester wrote the restorations and the fixes 
 | `history/workload.py` | A delayed whole list kept its `parent` whenever it lacked a later file, since such a list had become a valid removal | The narrower workload hid a loss of rows. Night 2 appends a file, its holder returns with an old disk, and night 1's list is sent again: 0.5.0 refuses it, and the new rules dropped the file with exit code 0. Fixed: a list without `--previous` that adds nothing, and has an earlier snapshot's numbers of files and rows, needs `--remove`. The workload is that of 0.5.0 again |
 | `test_delivery_histories.py`, `test_backlog_histories.py` | Deleted. No generator sent random lists or incremental lists any more | `datasets/test_list_histories.py` has both, with their seeds and their checks of the rows. Only a list that must commit gets `--expect-rows` or `--previous`. Three of 244 seeds failed, all with right rows; see below |
 | `test_delta_histories.py` | Its port had 100 seeds for 300, 40 for 60, and one of 12 named seeds. It had no failover and no lagging copy on a new worker. After a rollback, any commit could go back a version | All are restored in `datasets/test_table_histories.py`, where only a commit that states a table or a version may go back. They pass. The new generator draws otherwise, so a named seed no longer has its original history |
-| `end_to_end/test_delta_failover.py`, two tests of `test_delta_copies.py` | The kills of real workers had become silent workers in one process | Seven cases in `end_to_end/test_delta_failover.py`. They assert the refusal and the pooled fit, where the old ones suppressed a refusal and counted rows |
+| `end_to_end/delta/test_delta_failover.py`, two tests of `test_delta_copies.py` | The kills of real workers had become silent workers in one process | Seven cases in `end_to_end/delta/test_delta_failover.py`. They assert the refusal and the pooled fit, where the old ones suppressed a refusal and counted rows |
 | `test_core.py`: a pending scan finds the only holder | Its reply came after 0.4 s instead of 1 s, and the scan of 35 s was deleted | The shorter time is right for a job with `--snapshot`, which 0.5.0 treated in the same way. `test_slow_check_finds_the_holder_for_a_job_that_may_not_wait` has 1 s and 35 s for a checked job |
 | `test_file_evidence.py`: a restart during the scan of 8,000 files | Deleted | In `test_forgotten_commits.py`. The job is refused, or it has its snapshot's rows and lists the worker as silent |
 

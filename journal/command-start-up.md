@@ -108,7 +108,7 @@ interpreter (15 ms), `re`, `json`, `argparse`, and `http.client` with `email`.
 
 Not tried: deferring `typing` and `pathlib` (18 million together, about 5 ms, in a dozen modules),
 and `httptools` on a socket (at most 51 million), which would need our own request writer again.
-The target needs about both. `tests/end_to_end/test_command_imports.py` fails if a slow module returns.
+The target needs about both. `tests/end_to_end/jobs/test_command_imports.py` fails if a slow module returns.
 
 ## Fourth step (0.4.0): httptools for `http.client`
 

@@ -18,7 +18,7 @@ So the model states `mean_bounds`, and the check for rescaled columns stays only
 | Bounds on each value | Cannot see miles for kilometres, since both ranges begin at 0 |
 | Bounds on the delivery's mean | One bad file among 800 is diluted |
 | Bounds on each file's mean, less its sampling noise | Adds a threshold, and a file of one row always passes |
-| **Bounds on each file's mean, as stated** | Chosen. `tests/programs/test_mean_bounds.py` has the five units that the limits missed |
+| **Bounds on each file's mean, as stated** | Chosen. `tests/programs/refit/test_mean_bounds.py` has the five units that the limits missed |
 | An option of `refit` instead of the model | A scheduler that forgets it loses the check. In the model, every refit and run has it |
 
 A file can be divided among tasks, so no worker can judge it alone, and sums for every new file from every worker would

@@ -50,5 +50,5 @@ months, and equally the months of 2015 without September. No further evidence se
 Labels that showed no time, such as `winter` and `spring` in a column named `period`, were ordered by arrival. A new one is
 now refused.
 
-Tests: `tests/model/test_period_formats.py`, `test_period_comparisons.py`, `tests/programs/test_periods.py`, and
+Tests: `tests/model/test_period_formats.py`, `test_period_comparisons.py`, `tests/programs/refit/test_periods.py`, and
 `tests/compatibility/test_inferred_orders.py`, whose fixture release 0.5.0 wrote.

@@ -53,7 +53,7 @@ So a worker has eight caches and three kinds of idle work. Idle work after a new
 
 ## One store
 
-`storage.derived_store` counts segments, sums and hash samples against `disk_cache_bytes`. Only segments are evicted for it. Sums have no rows and save far more time for each byte, and
+`blocks.caches.derived_store` counts segments, sums and hash samples against `disk_cache_bytes`. Only segments are evicted for it. Sums have no rows and save far more time for each byte, and
 a quota of 0 has always left them alone, so they keep their own bound of a quarter of the free space. Scan records stay outside, since a Delta table's removed files need them.
 
 A first version put everything below a directory named after the code's digest. That moved `sums/`, which the manual names. Instead, the file `code-version` has the digest, and a worker

@@ -43,7 +43,7 @@ the simulation imports.
 
 A mutation that closes on the row total cannot be caught alone: with the overlap guard in place, it
 equals the tiling. The "store fencing" mutation changes the simulation's own store, so it shows only
-that the check works; the real fence is tested in `store/` and `coordinator/test_durability.py`.
+that the check works; the real fence is tested in `store/` and `coordinator/leadership/test_durability.py`.
 
 ## Promises that had no check
 
@@ -185,7 +185,7 @@ tombstone was deleted, and the next commit lowered the worker's change time. The
 first scan with that lower time, and took the tombstone for a new arrival. The times now never decrease.
 
 No check of a history requires the refusal for a redelivered tombstone, so
-`end_to_end/test_repeated_rows.py` now does.
+`end_to_end/commits/test_repeated_rows.py` now does.
 
 ## Release 0.3.0: refits, worker state and child processes
 

@@ -20,10 +20,10 @@ The adapted copies pass `--remove GLOB --expect-rows N`.
 |---|---|
 | `caches/busy_worker_keeps_removed_rows` | `worker/test_segment_lifecycle.py`: `test_no_value_of_a_removed_file_stays_on_a_worker_that_is_never_idle`. The script's files are now too small to be copied to disk |
 | `caches/disk_cache_keeps_removed_small_file` | The same test, with files that are read together |
-| `caches/level_merged_by_fit_never_returns`, control | `programs/test_refit_sequences.py`: `test_level_that_a_fit_merged_returns` |
+| `caches/level_merged_by_fit_never_returns`, control | `programs/refit/test_refit_sequences.py`: `test_level_that_a_fit_merged_returns` |
 | `caches/stored_level_totals_of_other_snapshot` | The same file: `test_fit_of_an_earlier_snapshot_does_not_change_a_refit` |
-| `caches/limits_miss_bad_month_among_restated` | `programs/test_delivery_parts.py`: `test_bad_month_among_good_ones_breaks_the_limit` |
-| `caches/removed_period_is_not_listed` | `programs/test_refit_changes.py`: `test_removed_period_is_listed_beside_a_merged_one` |
+| `caches/limits_miss_bad_month_among_restated` | `programs/refit/test_delivery_parts.py`: `test_bad_month_among_good_ones_breaks_the_limit` |
+| `caches/removed_period_is_not_listed` | `programs/refit/test_refit_changes.py`: `test_removed_period_is_listed_beside_a_merged_one` |
 | `caches/rms_limit_misses_merged_level`, which exits with 0 only because its commit is refused | The same file: `test_rms_change_covers_the_rows_of_a_merged_level` |
 | `commits/declared_order_is_lost` | `datasets/test_schemas.py`: `test_declared_order_outlasts_the_replacement_of_every_file` |
 | `commits/directory_moved_back_is_omitted` | Scenario "A removed file on a disk needs a row count or --reinstate" |
@@ -32,10 +32,10 @@ The adapted copies pass `--remove GLOB --expect-rows N`.
 | `commits/one_local_file_replaces_several_blocks`, control | Scenario "A worker-local path is replaced only on its own worker" |
 | `commits/reinstate_accepts_emptied_file` | Scenario "A shorter, emptied or damaged file never replaces its block by itself" |
 | `commits/valid_backfill_commits` | Scenario "A rewrite that has missed a copy does not count twice"; `datasets/test_directories.py`: `test_file_times_change_no_outcome` |
-| `faults/delayed_refit_commit_drops_later_files` | `end_to_end/test_refit_with_commit.py`: `test_delayed_removal_drops_no_file_of_a_later_commit` |
-| `faults/returning_replica_refuses_fits`, which stopped in 0.5.0 too | `end_to_end/test_returning_workers.py`: `test_replica_that_returns_with_a_removed_file_refuses_nothing` |
+| `faults/delayed_refit_commit_drops_later_files` | `end_to_end/refits/test_refit_with_commit.py`: `test_delayed_removal_drops_no_file_of_a_later_commit` |
+| `faults/returning_replica_refuses_fits`, which stopped in 0.5.0 too | `end_to_end/operations/test_returning_workers.py`: `test_replica_that_returns_with_a_removed_file_refuses_nothing` |
 | `monitoring/restore_overwrites_newer_correction`, control, likewise | The same file: `test_repair_of_both_replicas_keeps_a_committed_correction` |
-| `monitoring/restore_takes_other_workers_files` | `coordinator/test_missing_files.py`: `test_missed_file_is_listed_for_the_peer_of_its_holder` |
+| `monitoring/restore_takes_other_workers_files` | `placement/test_missing_files.py`: `test_missed_file_is_listed_for_the_peer_of_its_holder` |
 | `history/row_count_waives_restarting_holder`, control | Scenario "Half of a moved window falls short of its row count" |
 | `report/changes_deny_removed_level` | `results/test_refit_section.py`: `test_changed_levels_are_changes_and_not_states` |
 
@@ -43,9 +43,9 @@ The adapted copies pass `--remove GLOB --expect-rows N`.
 
 The adapted copies require that refusal, which shows that the column kept its mark, and then fit `C(x)`.
 
-| Script | Test in `storage/test_writer_metadata.py` |
+| Script | Test in `blocks/metadata/test_writer_metadata.py` |
 |---|---|
-| `input/partition_turns_factor_into_slope`, `input/split_turns_factor_into_slope`, `input/predict_turns_factor_into_slope`, `commits/nan_attribute_turns_factor_into_slope` | `test_categoricals_and_zones_are_kept`. The fit is in `end_to_end/test_column_types.py`: `test_categorical_in_a_file_gives_the_fit_of_the_frame` |
+| `input/partition_turns_factor_into_slope`, `input/split_turns_factor_into_slope`, `input/predict_turns_factor_into_slope`, `commits/nan_attribute_turns_factor_into_slope` | `test_categoricals_and_zones_are_kept`. The fit is in `end_to_end/columns/test_column_types.py`: `test_categorical_in_a_file_gives_the_fit_of_the_frame` |
 | `public/fastparquet_partition_turns_factor_into_slope`, control | `test_partition_column_of_fastparquet_is_categorical` |
 
 ## Other breaks
@@ -54,8 +54,8 @@ The adapted copies require that refusal, which shows that the column kept its ma
 |---|---|---|
 | `commits/delta_reappend_after_vacuum_is_refused` | A removal in one of several tables needs each `--table-version` | `datasets/test_table_versions.py`: `test_removed_bytes_return_with_a_statement` |
 | `input/unicode_form_changes_text_comparison`, control | `<` on text needs `code_points(x)` | `model/test_text_labels.py`: `test_expression_ignores_the_unicode_form` |
-| `monitoring/accept_job_deletes_reviewed_result` | A held job no longer expires. The copy only waits beyond the retention | `end_to_end/test_run_faults.py`: `test_retention_keeps_published_and_held_results` |
-| `operator/night_retry_with_new_list_path_changes_snapshot` | A held night holds the next one. The copy expects that | `end_to_end/test_nightly_script.py`: `test_interrupted_night_is_published_with_its_own_rows` |
+| `monitoring/accept_job_deletes_reviewed_result` | A held job no longer expires. The copy only waits beyond the retention | `end_to_end/nights/test_run_faults.py`: `test_retention_keeps_published_and_held_results` |
+| `operator/night_retry_with_new_list_path_changes_snapshot` | A held night holds the next one. The copy expects that | `end_to_end/nights/test_nightly_script.py`: `test_interrupted_night_is_published_with_its_own_rows` |
 | `monitoring/repeat_publishes_superseded_attempt` | Its kill races with two renames, so it may miss the first call. The copy kills earlier, and passes `--remove` | The same file: `test_correction_of_an_interrupted_night_supersedes_its_result` |
 
 ## Scripts that did not pass on 0.5.0 either
@@ -72,6 +72,6 @@ The adapted copies require that refusal, which shows that the column kept its ma
 The adapted `commits/directory_moved_back_is_omitted` exits with 1 in both modes. Its bug has not returned: the commit is refused instead of
 leaving the directory out. But the script also expects the returned files to refuse a fit without `--snapshot`. A removed file on a disk no
 longer does, because an old disk looks the same. That fit has the latest snapshot's 4,100 rows, and not the 8,100 on the disk.
-`coordinator/test_submission_check.py` asserts both outcomes, in `test_removed_file_refuses_no_job`.
+`coordinator/inventories/test_submission_check.py` asserts both outcomes, in `test_removed_file_refuses_no_job`.
 
 `commits/padded_keys_are_refused` failed at 0e68febe, with the wrong refusal code. That was a regression, and it is fixed.

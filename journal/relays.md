@@ -90,7 +90,7 @@ None of these was timed alone.
 ## Faults
 
 The coordinator's fault tests and the history checker passed with every worker behind two relays.
-`tests/coordinator/test_relays.py` kills and pauses relays under checked fits. With 400 emulated
+`tests/coordinator/relays/test_relays.py` kills and pauses relays under checked fits. With 400 emulated
 workers, a paused relay made one fit take 6.3 s instead of 1.0 s. After a relay was killed, the slowest fit took
 0.87 s against 0.65 s. An earlier attempt at that hung, probably on a cancellation in the emulator
 that is now fixed.

@@ -26,7 +26,7 @@ Only the first design of each choice below was built. The others were rejected b
 
 ## Views
 
-A table's block is a *view* of a file, which `storage.views` applies below the reader. Its id is the hash of the file's id and of what differs: a bitmap of the kept
+A table's block is a *view* of a file, which `blocks.decoding.views` applies below the reader. Its id is the hash of the file's id and of what differs: a bitmap of the kept
 rows, and the names and constants of the columns. Caches are keyed by block id and column name, so after two columns swap their names, any id without the names would serve wrong values.
 The cost is one night that decodes the whole table after a change of its schema. A view that changes nothing keeps the file's id, so enabling column mapping changes no block.
 

@@ -38,5 +38,5 @@ A delivery may list a file in `_retained/` or `_temp_band=1/`, and a worker must
 
 Python decodes file names with the locale's encoding, so a worker in ISO-8859-1 read `Réunion` as another label, with another block id.
 Restarting each process in UTF-8 mode would misread the command line, and would not help the Python API. So paths are converted where they
-meet the file system, in `storage/path_encoding.py`. Arrow takes UTF-8 text in every locale, which also made `predict` and `partition`
+meet the file system, in `blocks/path_encoding.py`. Arrow takes UTF-8 text in every locale, which also made `predict` and `partition`
 fail on such paths.

@@ -1,6 +1,6 @@
 # Thirty nights of real input
 
-`tests/end_to_end/test_thirty_nights.py` is the acceptance test of deliveries and runs. An independent tester (a model) wrote its
+`tests/end_to_end/nights/test_thirty_nights.py` is the acceptance test of deliveries and runs. An independent tester (a model) wrote its
 present form. It delivers freMTPL2freq through `fewround run` to four workers with two replicas, and three coordinators on etcd.
 The models are a Poisson frequency with 53 coefficients, a logistic incidence, and a negative binomial of drivers under 40, all with the
 default limits. The first delivery has 55% of the rows, and each night adds about 1.5%.

@@ -10,6 +10,7 @@ import pyarrow as pa
 from nights.records import Night
 from nights.scenario import FORMULA, Scenario
 
+from fewround.blocks.caches.block_results import BlockResults
 from fewround.columns.construction import convert_column
 from fewround.columns.operations import get_float_values, select_rows
 from fewround.passes.execution import run_request
@@ -25,7 +26,6 @@ from fewround.protocol.results import convert_to_document
 from fewround.protocol.rows import Batch
 from fewround.protocol.saved_fits import extract_saved_fit
 from fewround.protocol.specification import FitOptions, ModelSpecification
-from fewround.storage.block_results import BlockResults
 
 
 class Source:

@@ -7,10 +7,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fewround.blocks.scanning.scanner import scan_directory
 from fewround.cli.main import main
 from fewround.producer import listing
 from fewround.protocol.delivery_files import decode_delivery
-from fewround.storage.scanner import scan_directory
 
 PATHS = ["month=1/a.parquet", "month=1/b.parquet", "month=2/a.parquet"]
 COMMON = ["--dataset", "claims", "--name", "n2", "--output", "n2.jsonl"]

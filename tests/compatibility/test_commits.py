@@ -6,10 +6,10 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from fewround.coordinator.datasets import commit_dataset
+from fewround.blocks.scanning.scanner import Scanner
+from fewround.coordinator.commits.transaction import commit_dataset
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.submission_digests import has_submission_digest
-from fewround.storage.scanner import Scanner
 from fewround.store.backup import read_backup, restore_backup, write_backup
 from tests.support.commits import create_inventories
 from tests.support.commits import dataset as dataset

@@ -4,13 +4,13 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
+from fewround.blocks.records import inspect_file
 from fewround.programs.binding.binding import bind_design
 from fewround.programs.execution import resume_program
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange
 from fewround.protocol.schema import ColumnDefinition, ColumnType
 from fewround.protocol.specification import ModelSpecification
-from fewround.storage.records import inspect_file
 from fewround.tabular.table_files import read_table
 from tests.support.rows import compute_reply, create_source
 

@@ -15,8 +15,8 @@ from pathlib import Path
 
 from fewround.cluster import launcher
 from fewround.cluster.state import LocalNode, load_cluster
-from fewround.coordinator import replica_checks
-from fewround.coordinator.execution import Execution
+from fewround.coordinator.jobs.execution import Execution
+from fewround.coordinator.leadership import replica_checks
 from fewround.passes.registry import decode_request
 from fewround.passes.row_hashes import HashRequest
 from fewround.store.etcd_gateway import EtcdGateway

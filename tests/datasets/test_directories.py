@@ -7,11 +7,11 @@ import shutil
 
 import pytest
 
-from fewround.coordinator.datasets import commit_dataset
+from fewround.blocks.scanning.scanner import Scanner
+from fewround.blocks.split import split_block
+from fewround.coordinator.commits.transaction import commit_dataset
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.deliveries import Addition, Delivery
-from fewround.storage.scanner import Scanner
-from fewround.storage.split import split_block
 from tests.support.blocks import DATASET, DataDirectory
 
 

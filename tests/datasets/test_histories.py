@@ -15,8 +15,8 @@ import pytest
 from msgspec.structs import replace
 
 from fewround import key_sets
-from fewround.coordinator.datasets import commit_dataset
-from fewround.coordinator.replica_cache import ReplicaCache
+from fewround.coordinator.commits.transaction import commit_dataset
+from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.datasets import copies, disk_changes, path_index, scan_resolver
 from fewround.datasets.disk_changes import Kind
 from fewround.protocol import block_map, file_table

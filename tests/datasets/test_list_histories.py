@@ -12,8 +12,8 @@ from itertools import chain
 
 import pytest
 
-from fewround.coordinator.datasets import RowComparison, commit_dataset
-from fewround.coordinator.replica_cache import ReplicaCache
+from fewround.coordinator.commits.transaction import RowComparison, commit_dataset
+from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import Inventory

@@ -23,8 +23,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from fewround.coordinator.datasets import commit_dataset
-from fewround.coordinator.replica_cache import ReplicaCache
+from fewround.coordinator.commits.transaction import commit_dataset
+from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import FileProblem
 from fewround.protocol.deliveries import RETAINED_DIRECTORY, Addition, Delivery

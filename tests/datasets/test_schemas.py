@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from fewround.blocks.split import split_block
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.protocol.hash_samples import HashSettings
 from fewround.protocol.schema import (
@@ -16,7 +17,6 @@ from fewround.protocol.schema import (
     format_definition,
     parse_definition,
 )
-from fewround.storage.split import split_block
 from fewround.store.changelog import create_entry
 from fewround.store.records import DatasetRecord
 from tests.support.blocks import DATASET, DataDirectory

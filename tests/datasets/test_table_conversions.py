@@ -2,7 +2,7 @@
 
 import pytest
 
-from fewround.storage.scanner import scan_directory
+from fewround.blocks.scanning.scanner import scan_directory
 
 CONFLICT = {"table_conflict"}
 NAMED = {"tables": {"claims": "a"}}

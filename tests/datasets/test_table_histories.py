@@ -4,8 +4,8 @@ from pprint import pformat
 
 import pytest
 
-from fewround.coordinator.datasets import commit_dataset
-from fewround.coordinator.uncommitted import find_table_changes, has_other_logs
+from fewround.coordinator.commits.transaction import commit_dataset
+from fewround.coordinator.inventories.uncommitted import find_table_changes, has_other_logs
 from fewround.datasets.table_copies import TableCopies
 from fewround.protocol.api import CommitRequest
 from tests.support.delta_histories import OPERATIONS, DeltaHistory

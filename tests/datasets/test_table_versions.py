@@ -10,8 +10,8 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 from deltalake.transaction import AddAction
 
+from fewround.blocks.split import split_block
 from fewround.model.design.column_types import convert_to_type
-from fewround.storage.split import split_block
 from tests.support.blocks import expand_column
 from tests.support.delta_logs import append_actions, create_protocol_action, get_log_path
 

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
-from fewround.storage.scanner import scan_directory
+from fewround.blocks.scanning.scanner import scan_directory
 from tests.support.fuzzing import damage_document, draw_edits, mutate_text, scale_count
 
 FRAGMENTS = [*map(str.encode, [*'"{}[],:/\\\n\0%.-09', "", "../", "null", "9" * 30]), b"\xff"]

@@ -8,12 +8,12 @@ import aiohttp
 import msgspec
 import pytest
 
+from fewround.blocks.scanning.scanner import scan_directory
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol import messages
 from fewround.protocol.codec import encode_value
 from fewround.protocol.file_table import compute_files_digest
 from fewround.protocol.packing import get_file_range
-from fewround.storage.scanner import scan_directory
 from tests.coordinator.processes import (
     TABLE,
     check_result,

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from fewround.coordinator.replica_cache import ReplicaCache
+from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.placement import copy_planner
 from fewround.placement.last_copies import find_last_copies
 from fewround.placement.rebalancing import plan_rebalancing

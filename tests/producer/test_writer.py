@@ -10,8 +10,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from fewround import DeliveryWriter, RefusalError
+from fewround.blocks.scanning.scanner import scan_directory
 from fewround.protocol.delivery_files import decode_delivery
-from fewround.storage.scanner import scan_directory
 
 TABLE = pa.table({"claims": [0, 1, 2]})
 

@@ -7,8 +7,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from fewround.blocks.partitions import create_partition_column
 from fewround.segments.format import SegmentHints, SegmentMismatchError
-from fewround.storage.partitions import create_partition_column
 from fewround.synthetic.generator import generate_table
 from tests.support.segments import MemoryBuilder, build_segment, check_subsets, create_batches
 

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from fewround.blocks.reading.reader import BlockReader, BlockUnavailableError
 from fewround.locations import s3
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
@@ -13,7 +14,6 @@ from fewround.protocol.shares import ListingQuery, ShareItem, unpack_sources
 from fewround.protocol.sources import Source
 from fewround.shared import loading
 from fewround.shared.scanner import SharedScanner
-from fewround.storage.reader import BlockReader, BlockUnavailableError
 from tests.support.blocks import expand_column
 from tests.support.cluster import wait_until
 from tests.support.object_store import ACCESS_KEY

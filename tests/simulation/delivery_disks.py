@@ -11,10 +11,10 @@ import pyarrow.parquet as pq
 import xxhash
 from msgspec.structs import replace
 
+from fewround.blocks.scanning.scanner import Scanner
+from fewround.blocks.split import split_block
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.protocol.deliveries import RETAINED_DIRECTORY
-from fewround.storage.scanner import Scanner
-from fewround.storage.split import split_block
 
 DATASET = "claims"
 TEMPORARY_DIRECTORY = "_temporary"

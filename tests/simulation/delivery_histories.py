@@ -13,8 +13,8 @@ from pathlib import Path
 
 from structlog.testing import capture_logs
 
-from fewround.coordinator.datasets import commit_dataset
-from fewround.coordinator.replica_cache import ReplicaCache
+from fewround.coordinator.commits.transaction import commit_dataset
+from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.store.repository import Repository
 from fewround.store.sqlite import SqliteStore

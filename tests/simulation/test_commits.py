@@ -8,11 +8,11 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from fewround.coordinator.commits.hashing.exchanges import DELAY_TIMEOUT_SECONDS
 from fewround.coordinator.core import events
 from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.core.row_coverage import RowCoverage
 from fewround.coordinator.core.worker_registry import WorkerRegistry
-from fewround.coordinator.hashing.exchanges import DELAY_TIMEOUT_SECONDS
 from tests.simulation import faults
 from tests.simulation.promises import ExchangeAudit, PromiseViolationError, require
 from tests.simulation.world import World

@@ -13,7 +13,7 @@ from fewround.cli import store_commands
 from fewround.cli.main import main
 from fewround.cli.node_commands import load_coordinator_configuration
 from fewround.cluster.formats import format_toml
-from fewround.coordinator.datasets import commit_dataset
+from fewround.coordinator.commits.transaction import commit_dataset
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
 from fewround.store.factory import open_store

@@ -15,14 +15,14 @@ import pytest
 from fewround import Client
 from fewround.cli.main import main
 from fewround.cluster.local import stop_cluster
-from fewround.coordinator.leader import Leader
-from fewround.coordinator.standby import DatasetCaches
+from fewround.coordinator.leadership.leader import Leader
+from fewround.coordinator.leadership.standby import DatasetCaches
 from fewround.protocol.api import DatasetCreation
 from fewround.protocol.messages import Registration
 from fewround.store.records import HeldBlock
 from fewround.store.sqlite import SqliteStore
 from fewround.worker.session import _RECENT_CONTACT_SECONDS
-from tests.coordinator.test_jobs import Connection
+from tests.coordinator.jobs.test_races import Connection
 from tests.support.cluster import run_cluster, run_command, wait_until
 from tests.support.commits import X
 from tests.support.stores import open_repository, run_in_event_loop

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from fewround.coordinator.datasets import commit_dataset
+from fewround.coordinator.commits.transaction import commit_dataset
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
 from fewround.store import repository as repository_module

@@ -2,8 +2,8 @@
 
 import gc
 
-from fewround.coordinator.datasets import commit_dataset
-from fewround.coordinator.replica_cache import ReplicaCache
+from fewround.coordinator.commits.transaction import commit_dataset
+from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.protocol import block_map
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.block_columns import BlockColumns

@@ -3,8 +3,8 @@
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fewround.storage.reader import BlockReader
-from fewround.storage.scanner import Scanner
+from fewround.blocks.reading.reader import BlockReader
+from fewround.blocks.scanning.scanner import Scanner
 
 DATASET = "claims"
 

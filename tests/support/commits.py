@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from fewround.coordinator.datasets import commit_dataset
-from fewround.coordinator.descriptions import describe_dataset
+from fewround.coordinator.commits.transaction import commit_dataset
+from fewround.coordinator.inventories.descriptions import describe_dataset
 from fewround.datasets.difference import compute_difference
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.protocol.api import CommitRequest, DatasetCreation

@@ -5,7 +5,7 @@ from copy import deepcopy
 import xxhash
 
 from fewround.coordinator.core.events import AcceptedContribution, ResumeProgram
-from fewround.coordinator.documents import ExchangeRecord
+from fewround.coordinator.manifests.documents import ExchangeRecord
 from fewround.protocol.exchange import ROUND_NAME, Exchange, ExchangeDetails
 from fewround.protocol.messages import Token
 

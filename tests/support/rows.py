@@ -10,6 +10,8 @@ import pandas as pd
 import pyarrow as pa
 import xxhash
 
+from fewround.blocks.caches.block_results import BlockResults
+from fewround.blocks.partitions import create_partition_column
 from fewround.columns.construction import convert_column
 from fewround.model.sketch import SketchKey
 from fewround.passes.binding.column_types import ColumnTypesRequest
@@ -22,8 +24,6 @@ from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.results import Result, convert_to_document
 from fewround.protocol.rows import Batch
-from fewround.storage.block_results import BlockResults
-from fewround.storage.partitions import create_partition_column
 
 _decode_aggregate = create_decoder(Aggregate).decode
 

@@ -8,13 +8,13 @@ import pytest
 from deltalake import DeltaTable, Field, Schema, convert_to_deltalake, write_deltalake
 from msgspec.structs import replace
 
+from fewround.blocks.scanning.scanner import Scanner, scan_directory
+from fewround.coordinator.commits.transaction import commit_dataset
 from fewround.coordinator.core.block_locations import BlockLocations
-from fewround.coordinator.datasets import commit_dataset
-from fewround.coordinator.submission_check import SubmissionCheck
+from fewround.coordinator.inventories.submission_check import SubmissionCheck
 from fewround.datasets.table_copies import TableCopies
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.messages import ScanReply
-from fewround.storage.scanner import Scanner, scan_directory
 from tests.support.blocks import DATASET, DataDirectory
 
 

@@ -9,6 +9,8 @@ import pyarrow.parquet as pq
 from msgspec import Raw
 from msgspec.structs import replace
 
+from fewround.blocks.reading import reader as reader_module
+from fewround.blocks.reading.reader import BlockReader
 from fewround.passes.inference.dense_sums import DenseSumsRequest
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.passes.row_hashes import HashRequest
@@ -16,8 +18,6 @@ from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.hash_samples import HASH_LIMIT, HashSettings
 from fewround.protocol.messages import Task, Token, count_rows
-from fewround.storage import reader as reader_module
-from fewround.storage.reader import BlockReader
 from fewround.worker import runner, segment_builds, segment_planner, tasks
 from fewround.worker.child import spawn_replacement
 from fewround.worker.engine import EngineSettings

@@ -7,12 +7,12 @@ import pyarrow as pa
 import pytest
 from msgspec import Raw
 
+from fewround.blocks.caches.derived_store import DerivedStore
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.codec import encode_value
 from fewround.protocol.hash_samples import HASH_LIMIT, HashSettings, merge_hash_samples
 from fewround.protocol.messages import Task, Token
 from fewround.protocol.schema import decode_schema
-from fewround.storage.derived_store import DerivedStore
 from fewround.worker import tasks
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.idle import IdleQueue

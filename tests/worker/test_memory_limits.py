@@ -10,13 +10,13 @@ import pyarrow as pa
 import pytest
 
 import fewround
+from fewround.blocks import records
 from fewround.errors import RefusalError
 from fewround.expressions.syntax import STRING_OR_QUOTED_NAME
 from fewround.model.design import encoding
 from fewround.passes.contract import DesignRequest
 from fewround.passes.wide.level_sums import Border, LevelSumsRequest
 from fewround.programs.binding import variables
-from fewround.storage import records
 from fewround.worker.engine import EngineSettings, estimate_matrix_bytes
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.cluster import run_cluster

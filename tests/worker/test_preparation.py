@@ -5,13 +5,13 @@ import asyncio
 import numpy as np
 from msgspec import Raw
 
+from fewround.blocks.caches import block_results
+from fewround.blocks.caches.block_results import BlockResults
+from fewround.blocks.caches.derived_store import DerivedStore
+from fewround.blocks.caches.registered_sums import list_registered_directories
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import PreparationRequest, Task, Token
-from fewround.storage import block_results
-from fewround.storage.block_results import BlockResults
-from fewround.storage.derived_store import DerivedStore
-from fewround.storage.registered_sums import list_registered_directories
 from fewround.worker import preparation
 from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner

@@ -5,11 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from fewround.blocks.caches.column_cache import ColumnCache
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import Task, Token
 from fewround.protocol.rows import Batch
-from fewround.storage.cache import ColumnCache
 from fewround.worker import read_timeout, runner
 from fewround.worker.priority import CoreQueue, TaskCancelledError
 from fewround.worker.runner import TaskRunner

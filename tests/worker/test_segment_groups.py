@@ -5,10 +5,10 @@ from itertools import chain
 
 import pytest
 
+from fewround.blocks.records import BlockFile
 from fewround.passes.segment_selection import RemainingRows
 from fewround.protocol.messages import count_rows
 from fewround.protocol.schema import encode_schema
-from fewround.storage.records import BlockFile
 from fewround.worker.segments.groups import divide_among_cores, group_ranges
 
 GROUP_ROW_COUNT = 2**20

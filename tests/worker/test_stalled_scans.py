@@ -4,8 +4,9 @@ import asyncio
 import threading
 from unittest.mock import Mock
 
+from fewround.blocks import checksums
+from fewround.blocks.scanning import directories
 from fewround.protocol.messages import Scan
-from fewround.storage import checksums, directories
 from fewround.worker import inventories
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.stores import run_in_event_loop

@@ -11,6 +11,8 @@ import pytest
 from msgspec import Raw
 from msgspec.structs import replace
 
+from fewround.blocks.decoding.decoder import FileDecoder
+from fewround.blocks.reading.reader import BlockReader
 from fewround.errors import RefusalError
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.passes.pilot.settings import Settings
@@ -22,8 +24,6 @@ from fewround.protocol.exchange import Exchange
 from fewround.protocol.messages import Task, TaskFailure, Token
 from fewround.protocol.results import convert_to_document
 from fewround.protocol.specification import FitOptions, ModelSpecification
-from fewround.storage.decoder import FileDecoder
-from fewround.storage.reader import BlockReader
 from fewround.worker.priority import CoreQueue, ScanProgress
 from fewround.worker.runner import TaskRunner
 from tests.support.blocks import DATASET

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 from msgspec import Raw
 
+from fewround.blocks.caches.derived_store import DerivedStore
+from fewround.blocks.reading.reader import BlockReader
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import ReleaseRequest, Task, Token
-from fewround.storage.derived_store import DerivedStore
-from fewround.storage.reader import BlockReader
 from fewround.worker import tasks
 from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner

@@ -7,4 +7,4 @@
 - **Fix:** No category is null. An ordered one has an unstored order, unless its labels are padded periods or numbers.
   Its levels stay sorted, as before.
 - **Cost:** `<` on such a column is refused until its order is declared.
-- **Test:** `tests/storage/test_writer_metadata.py`.
+- **Test:** `tests/blocks/metadata/test_writer_metadata.py`.

@@ -12,7 +12,7 @@
   dataset's zone, unless the column is INT96, categorical or hashed by its condition.
 - **Cost:** Footers are read again after the upgrade. With a declared zone, a fit has one more exchange, which decodes
   no column, and a commit visits the schema of every file; not measured.
-- **Test:** `tests/end_to_end/test_spark_timestamps.py`.
+- **Test:** `tests/end_to_end/columns/test_spark_timestamps.py`.
 
 ## Later finds
 

@@ -5,4 +5,4 @@
 - **Cause:** The check of dictionary indices also validated the labels, and its error counted as damage to the file.
 - **Fix:** Indices are checked alone. Text that is not UTF-8 makes an unsupported column, as binary data does.
 - **Cost:** Not measured.
-- **Test:** `tests/end_to_end/test_odd_input.py`.
+- **Test:** `tests/end_to_end/columns/test_odd_values.py`.

@@ -6,4 +6,4 @@
 - **Cause:** That release saved no type for them, and the dataset now takes one from the pandas metadata.
 - **Fix:** A partition column among a saved fit's `untyped_columns` gets the type of its spelling, which the refit saves.
 - **Cost:** One more exchange in a job with such a fit; not measured.
-- **Test:** `tests/end_to_end/test_legacy_partition_types.py`.
+- **Test:** `tests/end_to_end/earlier_releases/test_legacy_partition_types.py`.

@@ -8,4 +8,4 @@
   decoder; not measured.
 - **Open:** Earlier pieces also lack Spark's calendar, and the zone for a dataset that has not recorded it. Only the
   original file has those, so it must be split again.
-- **Test:** `test_piece_of_an_earlier_release_is_not_read_in_a_local_zone` in `tests/end_to_end/test_spark_timestamps.py`.
+- **Test:** `test_piece_of_an_earlier_release_is_not_read_in_a_local_zone` in `tests/end_to_end/columns/test_spark_timestamps.py`.

@@ -12,4 +12,4 @@
 - **No fix:** A float32 that was widened before it was stored has the bytes of a float64 such as 1048576.25. A fit that an
   earlier release saved is the same for both types.
 - **Cost:** A refit has no strata for a factor with such short values. Time was not measured.
-- **Test:** `tests/model/test_exact_numbers.py`, `tests/end_to_end/test_column_types.py`.
+- **Test:** `tests/model/test_exact_numbers.py`, `tests/end_to_end/columns/test_column_types.py`.

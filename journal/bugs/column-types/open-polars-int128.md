@@ -7,4 +7,4 @@
   Ignoring that schema was rejected, because it alone has the other columns' time zones and categoricals.
 - **Open:** `predict` and `partition` refuse the file, since they would copy the column as bytes. Nested Int128 is refused.
 - **Cost:** Such a footer is parsed twice; not measured.
-- **Test:** The tests on Int128 in `tests/storage/test_invalid_values.py`.
+- **Test:** The tests on Int128 in `tests/blocks/decoding/test_invalid_values.py`.

@@ -14,4 +14,4 @@ only the saved design, so it covers earlier fits. `predict`, `refit`, `--design-
 
 **Cost.** The snapshot's schema answers the request, so there is no further exchange; the time was not measured. Numbers are now
 refused for a model whose only label is, say, the `A` of `zone == 'A'`. The tests are those that call `commit_partitions` in
-`tests/end_to_end/test_column_types.py`.
+`tests/end_to_end/columns/test_column_types.py`.

@@ -6,4 +6,4 @@
 - **Cause:** `ordered` and `partition_columns` were not read, and an error of the strict JSON parser was swallowed.
 - **Fix:** The metadata is parsed with `json`, as in pandas. Invalid metadata makes the file unreadable.
 - **Cost:** Not measured.
-- **Test:** `tests/storage/test_writer_metadata.py`.
+- **Test:** `tests/blocks/metadata/test_writer_metadata.py`.

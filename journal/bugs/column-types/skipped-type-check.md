@@ -6,4 +6,4 @@
 - **Cause:** without new files, a failed exchange was ignored.
 - **Fix:** a commit that saves a changed type waits for the holders, and is otherwise refused as `comparison_failed`.
 - **Cost:** such a commit can wait for 60 s.
-- **Test:** `tests/end_to_end/test_repeated_rows.py`.
+- **Test:** `tests/end_to_end/commits/test_repeated_rows.py`.

@@ -13,4 +13,4 @@
   gives its local time, as an offset in text does.
 - **Remains:** See `bugs/column-types/int96-in-declared-zones.md`.
 - **Cost:** Row hashes are computed again. Derived files read such a column with the slower decoder; not measured.
-- **Test:** `tests/end_to_end/test_spark_timestamps.py`.
+- **Test:** `tests/end_to_end/columns/test_spark_timestamps.py`.

@@ -6,4 +6,4 @@
 - **Cause:** an old parent was refused only if files changed.
 - **Fix:** a changed declaration is refused too.
 - **Cost:** none.
-- **Test:** `tests/end_to_end/test_repeated_rows.py`.
+- **Test:** `tests/end_to_end/commits/test_repeated_rows.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Only integers and text were compared.
 - **Fix:** Floats, booleans, nulls and ISO 8601 times are compared too. A time without an offset may be in any zone.
 - **Cost:** Not measured.
-- **Test:** `tests/storage/test_writer_metadata.py::test_stored_value_must_agree_with_its_directory`.
+- **Test:** `tests/blocks/metadata/test_writer_metadata.py::test_stored_value_must_agree_with_its_directory`.

@@ -5,7 +5,7 @@
   `public/spark_legacy_date_is_shifted`.
 - **Symptom:** INT96 and categorical timestamps were read in UTC. Spark's legacy date 0001-01-01 was read as 0000-12-30.
 - **Cause:** Arrow's reader restores neither.
-- **Fix:** `storage/stored_times.py` restores both, for workers and for commands. A timestamp before 1900 keeps its local
+- **Fix:** `blocks/metadata/time_types.py` restores both, for workers and for commands. A timestamp before 1900 keeps its local
   time in the zone of the key `org.apache.spark.timeZone`. Without that key, equal bytes can come from any zone, and UTC
   is assumed, with a warning in the log. That turned Berlin's midnight of 1850-01-01 into 23:53 of 1849, so a model in a local zone
   refuses such a row if a session in its zone would have meant another instant (`test_mean_time_needs_the_session_zone`).
@@ -14,4 +14,4 @@
   in Java's database, which have another mean time.
 - **Cost:** Legacy dates use the slower decoder; not measured.
 - **Test:** `test_categoricals_and_zones_are_kept` and `test_legacy_calendar_of_spark` in
-  `tests/storage/test_writer_metadata.py`.
+  `tests/blocks/metadata/test_writer_metadata.py`.

@@ -10,4 +10,4 @@
 - **Rejected:** A digest of the whole database in the handshake, which would disconnect workers over zones that no model
   uses.
 - **Cost:** Each job on a zoned column has a validation exchange; not measured.
-- **Tests:** `programs/test_zone_rules.py`.
+- **Tests:** `programs/refit/test_zone_rules.py`.

@@ -6,4 +6,4 @@
 - **Fix:** If the schema has no order for text that `<` or `>` compares, workers report the orders of their files.
   Contradictory ones are refused. The levels of a factor keep the snapshot's order.
 - **Cost:** One exchange that decodes no column, for each such column without a saved order; not measured.
-- **Test:** `tests/storage/test_file_orders.py`.
+- **Test:** `tests/blocks/metadata/test_file_orders.py`.

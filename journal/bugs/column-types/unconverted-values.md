@@ -11,4 +11,4 @@
   fits still read INT96 in UTC; those of 0.3.0 saved no type for it, so their expressions identify the column.
 - **Cost:** Such input must be converted first.
 - **Test:** `tests/model/test_logical_types.py::test_value_that_does_not_convert_is_not_scored` and the test after it;
-  `tests/compatibility/test_legacy_columns.py`; the tests on INT96 in `tests/storage/test_writer_metadata.py`.
+  `tests/compatibility/test_legacy_columns.py`; the tests on INT96 in `tests/blocks/metadata/test_writer_metadata.py`.

@@ -11,7 +11,7 @@
   keeps its levels as saved, and labels are matched to them. Its `legacy_columns` stay as stored where a hash, an order
   or two equivalent levels depend on that.
 - **Tried:** Matching saved levels only in binding and encoding made a refit refuse its stored level totals. Stored sums
-  now match them too (`tests/programs/test_stored_sums.py`).
+  now match them too (`tests/programs/refit/test_stored_sums.py`).
 - **Cost:** One check of each batch's dictionary; not measured. The first commit hashes all rows again.
 - **Test:** `tests/model/test_text_labels.py`, and `tests/compatibility/test_legacy_columns.py` on fits that 0.4.0
   wrote.

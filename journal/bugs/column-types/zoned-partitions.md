@@ -7,4 +7,4 @@
   existing dataset needs `--column-type`; a refit of its earlier fit is then refused.
 - **Cost:** Footers are read again. A first commit that mixes such directories with others needs a declared zone. Time was
   not measured.
-- **Test:** The tests on partitions in `tests/end_to_end/test_spark_timestamps.py`.
+- **Test:** The tests on partitions in `tests/end_to_end/columns/test_spark_timestamps.py`.

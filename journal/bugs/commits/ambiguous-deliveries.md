@@ -17,4 +17,4 @@
   block would avoid these, but changes snapshots, assignments, stored sums and manifests; it was not tried.
 - **Cost:** none.
 - **Test:** three tests marked `xfail`, in `tests/coordinator/test_commit_evidence.py` and
-  `tests/end_to_end/test_repeated_rows.py`.
+  `tests/end_to_end/commits/test_repeated_rows.py`.

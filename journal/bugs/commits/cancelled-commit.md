@@ -9,4 +9,4 @@
 - **Fix:** The commit's transaction also saves the job's snapshot, and fails if the job is final. A final status keeps
   that snapshot.
 - **Cost:** None known.
-- **Test:** `tests/coordinator/test_repeated_requests.py`.
+- **Test:** `tests/coordinator/jobs/test_repeated_requests.py`.

@@ -6,4 +6,4 @@
 - **Cause.** The parent was the night's last recorded snapshot.
 - **Fix.** It is the last one that the store has, including that of an earlier release's pending result.
 - **Cost.** Not measured.
-- **Test.** `end_to_end/test_nightly_script.py`
+- **Test.** `end_to_end/nights/test_nightly_script.py`

@@ -18,7 +18,7 @@
   (a model) found (`rotated_backlog_list_refused_with_local_paths`). It now applies only to unrecorded holders.
 - **Cost:** a worker's own new file at the path of such a copy needs the same confirmation. A coordinator keeps one more byte for each
   file, and 34 for an overwritten one. Speed: not measured.
-- **Test:** `tests/end_to_end/test_local_replicas.py` and `test_file_evidence.py`.
+- **Test:** `tests/end_to_end/commits/test_local_replicas.py` and `test_file_evidence.py`.
 
 `rehomed_file_refuses_list` is an open false refusal that the last fix caused. `list_replica_locations` takes a new holder at any
 path for a lagging replica. Requiring the committed path would miss a replica under another name. The xfail is

@@ -8,4 +8,4 @@
   `bugs/jobs/forgotten-request-ids.md`.
 - **Cost:** One more write for each refusal, and a new record in format 4; not measured. A refusal that another leader
   repeats has its codes and messages, but no lists of files.
-- **Test:** `tests/coordinator/test_repeated_requests.py::test_latest_refusals_survive_a_restart`.
+- **Test:** `tests/coordinator/jobs/test_repeated_requests.py::test_latest_refusals_survive_a_restart`.

@@ -10,4 +10,4 @@
   while anything is uncommitted. Expiry frees both keys. Applying the second rule to `dataset commit` too broke the
   promise that a repeated key returns its snapshot, so only jobs have it.
 - **Cost:** One more write for each expired refit that committed.
-- **Test:** `tests/coordinator/test_repeated_requests.py`.
+- **Test:** `tests/coordinator/jobs/test_repeated_requests.py`.

@@ -8,4 +8,4 @@
   checkpoint with the remaining versions, and otherwise with the numbers and dates in the path. Comparing every path
   would refuse valid tables, since directory names are arbitrary.
 - **Cost:** Each change of the log parses its JSON files once more.
-- **Test:** `tests/coordinator/test_scanned_commits.py` and `tests/storage/test_delta_logs.py`.
+- **Test:** `tests/coordinator/test_scanned_commits.py` and `tests/blocks/delta/test_delta_logs.py`.

@@ -7,4 +7,4 @@
 - **Fix:** It reads a temporary directory of links to the log's other files. Its result must also agree with the
   versions.
 - **Cost:** Such a table needs a writable temporary directory, and gains nothing from its compactions.
-- **Test:** `tests/storage/test_delta_logs.py`.
+- **Test:** `tests/blocks/delta/test_delta_logs.py`.

@@ -7,4 +7,4 @@
 - **Cause:** The scanner hid the column from every snapshot, and the key of saved row hashes did not cover it.
 - **Fix:** The column stays readable. The hash settings name it, and rows are hashed without it.
 - **Cost:** A keyless commit reads all files again when the set of such columns changes; not measured.
-- **Test:** `tests/end_to_end/test_delta_tables.py`.
+- **Test:** `tests/end_to_end/delta/test_delta_tables.py`.

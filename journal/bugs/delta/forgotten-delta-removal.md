@@ -10,4 +10,4 @@
 - **Fix:** A job looks for removed files whenever the table's version is not the committed one. Partition values come
   from the log's remaining versions, and an empty scan saves nothing.
 - **Cost:** The first jobs after an upgrade visit every file of a table, until a commit records its version.
-- **Test:** `tests/coordinator/test_scanned_commits.py` and `tests/storage/test_delta_logs.py`.
+- **Test:** `tests/coordinator/test_scanned_commits.py` and `tests/blocks/delta/test_delta_logs.py`.

@@ -6,4 +6,4 @@
 - **Cause:** Files were described and hashed with all of their stored columns.
 - **Fix:** A live file lacks its writer's own columns. See also `bugs/delta/dropped-delta-column.md`.
 - **Cost:** None known.
-- **Test:** `tests/storage/test_delta_logs.py`.
+- **Test:** `tests/blocks/delta/test_delta_logs.py`.

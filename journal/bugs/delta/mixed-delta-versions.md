@@ -30,7 +30,7 @@
 - **Cost:** One field of format 4. Copies that become separate tables need one stated result. Speed was not measured.
 - **Test:** `tests/coordinator/test_delta_histories.py` and `tests/end_to_end/test_delta_copies.py`.
 
-Three false refusals stay open, with xfail tests in `tests/end_to_end/test_delta_failover.py`. Accepting any of them would
+Three false refusals stay open, with xfail tests in `tests/end_to_end/delta/test_delta_failover.py`. Accepting any of them would
 weaken a protection, and a whole `--files` list is the remedy.
 
 | Script | The refusal protects against |

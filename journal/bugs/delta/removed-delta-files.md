@@ -8,4 +8,4 @@
 - **Fix:** A removed file has the types of the last version in which it was live, or the values that the worker saw
   then. The latest checkpoint's removals count.
 - **Cost:** One more column read of the checkpoint when a log with expired versions changes; not measured.
-- **Test:** `tests/storage/test_delta_logs.py`.
+- **Test:** `tests/blocks/delta/test_delta_logs.py`.

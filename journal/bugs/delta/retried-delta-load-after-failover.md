@@ -8,7 +8,7 @@
 - **Fix:** a silent copy must again reach the version that a commit takes from another copy.
 - **Cost:** the first append of a shard that was silent while empty needs `--reinstate` once. It has the log of the failed
   primary, so no rule can accept one and refuse the other. A converted replica that misses an append must be copied again.
-- **Test:** `tests/end_to_end/test_delta_failover.py`; `test_empty_shard_keeps_its_own_version[False]` is an xfail.
+- **Test:** `tests/end_to_end/delta/test_delta_failover.py`; `test_empty_shard_keeps_its_own_version[False]` is an xfail.
 
 The same tester then showed it with a converted copy that answers: `listed_retry_counts_twice`,
 `lagging_replica_becomes_separate_table` and `third_copy_doubles_retried_append` (8.1 SE each). A copy that lacked a committed

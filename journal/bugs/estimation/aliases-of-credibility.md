@@ -8,4 +8,4 @@
 - **Fix:** `model/design/aliases.py` finds the aliases from the design. The quadratic model uses only the sums of
   independent columns, and factorizes square roots by QR where adding the penalty would lose it.
 - **Cost:** Not measured.
-- **Test:** `tests/programs/test_rounding.py`.
+- **Test:** `tests/programs/newton/test_rounding.py`.

@@ -12,4 +12,4 @@
   stationary. Several starts are no proof of a global maximum.
 - **Cost:** On 270 random models with estimated strengths: about 30% more rounds. 1,500 levels took 12.7 s of CPU
   instead of 5.5 s.
-- **Test:** `tests/programs/test_credibility_search.py`.
+- **Test:** `tests/programs/penalties/test_credibility_search.py`.

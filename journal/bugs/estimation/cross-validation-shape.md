@@ -5,4 +5,4 @@
 - **Cause:** Every fold kept the shape that the held-out rows had helped to estimate.
 - **Fix:** Each fold alternates its own shape with its rounds.
 - **Cost:** Such folds no longer share passes. Not measured.
-- **Test:** `tests/programs/test_estimated_shape.py`.
+- **Test:** `tests/programs/newton/test_estimated_shape.py`.

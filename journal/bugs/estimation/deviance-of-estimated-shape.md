@@ -5,4 +5,4 @@
 - **Cause:** The shape stopped within 0.01 standard errors. The likelihood is flat there, but the deviance is not.
 - **Fix:** The iteration goes on to a relative step of 5e-6, for up to eight alternations.
 - **Cost:** Often one more round; not timed.
-- **Test:** `tests/programs/test_rounding.py`.
+- **Test:** `tests/programs/newton/test_rounding.py`.

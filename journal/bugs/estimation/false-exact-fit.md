@@ -8,4 +8,4 @@
 - **Fix:** The statistic plus its rounding error must be small, and the residuals within 64 rounding errors of the
   user's predictor.
 - **Cost:** Residuals of 64 to 1,024 rounding errors are now refused as `not_converged`, as slightly larger ones were.
-- **Test:** `tests/programs/test_rounding.py`.
+- **Test:** `tests/programs/newton/test_rounding.py`.

@@ -10,4 +10,4 @@
   depended on its start. Constraints are now added as they are violated, and the result is checked.
 - **Cost:** Small fits took 2 to 5 times as long (0.03 to 0.26 s each). A spline with more columns than its rows
   determine is refused, where tied coefficients often hid that before.
-- **Test:** `tests/programs/test_monotonic_curves.py`.
+- **Test:** `tests/programs/penalties/test_monotonic_curves.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The sandwich was a product of three matrices, which rounding can make indefinite.
 - **Fix:** Every covariance is kept as a root.
 - **Cost:** Not measured.
-- **Test:** `tests/programs/test_sandwich.py`.
+- **Test:** `tests/programs/inference/test_sandwich.py`.

@@ -10,4 +10,4 @@
   limit is 1e12, and the certificate's bound on rounding decides below it.
 - **Tried:** The higher limit alone. It refused the example with 74 million claims.
 - **Cost:** One more pass for such a model; not measured.
-- **Test:** `test_credibility_of_slopes_that_are_nested_in_a_factor` in `tests/programs/test_rounding.py`.
+- **Test:** `test_credibility_of_slopes_that_are_nested_in_a_factor` in `tests/programs/newton/test_rounding.py`.

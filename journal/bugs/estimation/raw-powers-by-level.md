@@ -9,4 +9,4 @@
 - **Fix:** The first cell's working column is `(year - mean)²` in all rows. It is a term with `replaces_cell`, and
   `restore_cells` gives the terms of the reported coefficients. The condition number is 2.1e7, and 1.4e8 for four years.
   It applies only if the mean exceeds ten standard deviations and the model has no penalty.
-- **Test:** `tests/programs/test_raw_powers_by_level.py`.
+- **Test:** `tests/programs/newton/test_raw_powers_by_level.py`.

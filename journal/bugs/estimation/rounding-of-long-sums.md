@@ -16,4 +16,4 @@
 - **Cost:** Plain kernel, 58 parameters, best of seven: 8.3 ns a row before, 9.8 after, and 18.8 with precise sums. A
   whole fit of those 8 million rows stayed at 0.9 s of CPU. A refit that needs precise sums reads all rows.
   The kernel over cells went from 2.6 to 3.1 ns a row.
-- **Test:** `tests/programs/test_rounding.py`.
+- **Test:** `tests/programs/newton/test_rounding.py`.

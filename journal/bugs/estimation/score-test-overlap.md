@@ -5,4 +5,4 @@
 - **Cause:** Candidates went through the fit's check for proportional columns.
 - **Fix:** They skip it, since the test counts the new columns.
 - **Cost:** None.
-- **Test:** `tests/programs/test_uncentred_terms.py`.
+- **Test:** `tests/programs/inference/test_uncentred_terms.py`.

@@ -7,4 +7,4 @@
 - **Fix:** Products are centred. The threshold is each direction's bound on rounding, from precise sums. A value within
   1 to 50 times that bound is refused.
 - **Cost:** A group of candidates with an aliased column takes a second pass.
-- **Test:** `tests/programs/test_uncentred_terms.py`.
+- **Test:** `tests/programs/inference/test_uncentred_terms.py`.

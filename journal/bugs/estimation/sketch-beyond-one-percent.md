@@ -8,4 +8,4 @@
 - **Cost:** Each task sends 1 MiB for each parameter, up to 32 times more for 60 of them. By arithmetic, 800 tasks and
   60 parameters send 50 GB in 30 passes. A clustered fit of 8 million rows and 58 parameters in a frame took 4.3 s of
   CPU instead of 1.4 s.
-- **Test:** `tests/programs/test_sandwich.py`.
+- **Test:** `tests/programs/inference/test_sandwich.py`.

@@ -10,4 +10,4 @@
 - **Cost:** A batch's rows are first summed by cluster. CPU seconds of a clustered fit of 2 million rows and 56 parameters
   in a frame, with 64 segments and now (one run): 4.8 and 3.4 with 12 adjacent rows a cluster, 4.4 and 7.9 with 50,000
   scattered clusters, and 4.5 and 19.9 with one row a cluster. 0.4.0 took about 0.24.
-- **Test:** `test_errors_of_*levels_with_*` in `tests/programs/test_sandwich.py`.
+- **Test:** `test_errors_of_*levels_with_*` in `tests/programs/inference/test_sandwich.py`.

@@ -8,4 +8,4 @@
 - **Measured:** With 34 local workers, a fit moved 2.0 GiB. The leader's peak rose from 254 to 648 MiB, each relay's from
   56 to 78, and a worker's from 153 to 192. The second fit added 6 MiB to the leader's.
 - **Cost:** One exchange without columns, and from 17 tasks on more passes. The bytes are the same.
-- **Test:** `test_replies_of_many_tasks_are_limited_together` in `tests/programs/test_sandwich.py`.
+- **Test:** `test_replies_of_many_tasks_are_limited_together` in `tests/programs/inference/test_sandwich.py`.

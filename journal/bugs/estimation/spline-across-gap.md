@@ -10,4 +10,4 @@
 - **Tried:** Forming the projection from its multipliers. They cancel, and 6 of 50 random fits stayed refused. So did
   6 of 100 with one threshold for the curvature of a tangency; a projection that leaves a score now tries higher ones.
 - **Cost:** One more pass for a monotonic spline of degree 3 or more.
-- **Test:** `test_spline_with_one_distant_value_is_fitted` in `tests/programs/test_monotonic_curves.py`.
+- **Test:** `test_spline_with_one_distant_value_is_fitted` in `tests/programs/penalties/test_monotonic_curves.py`.

@@ -8,4 +8,4 @@
   one with the smaller error is used. The certificate still sees that error. All of those models now have one.
 - **Tried:** An equal shift of all differences fixed one of the five.
 - **Cost:** Not measured.
-- **Test:** `test_quartic_spline_across_gaps_is_fitted_with_a_lasso` in `tests/programs/test_monotonic_curves.py`.
+- **Test:** `test_quartic_spline_across_gaps_is_fitted_with_a_lasso` in `tests/programs/penalties/test_monotonic_curves.py`.

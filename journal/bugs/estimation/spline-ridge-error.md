@@ -7,4 +7,4 @@
   A ridge of 1e-16 or 1e-18 at zero fixed only one or two.
 - **Later:** The fourth model, and the script's with a lasso, needed [measured row norms](wide-predictor-bounds.md).
 - **Cost:** Not measured.
-- **Test:** `test_quartic_spline_across_gaps_is_fitted` in `tests/programs/test_monotonic_curves.py`.
+- **Test:** `test_quartic_spline_across_gaps_is_fitted` in `tests/programs/penalties/test_monotonic_curves.py`.

@@ -8,4 +8,4 @@
   any remaining error.
 - **Tried:** Cutting planes alone. They left about 1e-4 standard errors, and 2 of 12 constructed cases had no certificate.
 - **Cost:** 800 small random fits took 83 s instead of 63 s, in about as many rounds (one run each, under load).
-- **Test:** The two tests of `drift_bound` in `tests/programs/test_monotonic_curves.py`.
+- **Test:** The two tests of `drift_bound` in `tests/programs/penalties/test_monotonic_curves.py`.

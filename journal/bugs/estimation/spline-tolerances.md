@@ -8,4 +8,4 @@
   that needs, and the certificate sees the addition as a residual.
 - **Tried:** Refining fewer of the weak tangencies. It changed nothing.
 - **Cost:** Not measured.
-- **Test:** `test_quintic_spline_with_a_long_flat_part_is_fitted` in `tests/programs/test_monotonic_curves.py`.
+- **Test:** `test_quintic_spline_with_a_long_flat_part_is_fitted` in `tests/programs/penalties/test_monotonic_curves.py`.

@@ -7,4 +7,4 @@
 - **Fix:** Such a step is only shortened, which keeps it feasible. The script's fold now has a held-out deviance of
   1e49: the best monotonic curve rises steeply beyond the training rows. A steeper one is still `not_converged`.
 - **Cost:** Not measured.
-- **Test:** `test_fold_without_the_largest_values_converges` in `tests/programs/test_monotonic_curves.py`.
+- **Test:** `test_fold_without_the_largest_values_converges` in `tests/programs/penalties/test_monotonic_curves.py`.

@@ -7,4 +7,4 @@
 - **Fix:** Both use `compute_restriction`, the same hypothesis in working parameters. The second script's model is now
   refused, because its coefficients cannot be saved.
 - **Cost:** Not measured.
-- **Test:** `tests/programs/test_uncentred_terms.py`.
+- **Test:** `tests/programs/inference/test_uncentred_terms.py`.

@@ -6,4 +6,4 @@
 - **Fix:** Those arguments use the series in log space. Below a power of about 1.001 the grid is too coarse for
   continuous amounts, which `log_likelihood_error` reports.
 - **Cost:** Not measured.
-- **Test:** `tests/programs/test_likelihood.py`.
+- **Test:** `tests/programs/inference/test_likelihood.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The certificate let both move in either direction.
 - **Fix:** It takes its norm from a matrix that is at most the information on the cone of their possible signs.
 - **Cost:** Not measured.
-- **Test:** `tests/programs/test_lasso_uniqueness.py`.
+- **Test:** `tests/programs/penalties/test_lasso_uniqueness.py`.

@@ -5,4 +5,4 @@
 - **Cause:** It added up files, not blocks.
 - **Fix:** It counts the union of the row ranges of each block.
 - **Cost:** None.
-- **Test:** `tests/storage/test_piece_partitions.py::test_block_list_counts_each_row_once`.
+- **Test:** `tests/blocks/test_piece_partitions.py::test_block_list_counts_each_row_once`.

@@ -12,4 +12,4 @@
 - **Tried:** Arrow's `read_dictionary` for every categorical clears the flag `ordered`, so it is used only without an
   Arrow schema.
 - **Cost:** Not measured.
-- **Test:** The tests of `tests/storage/test_writer_metadata.py` that use `derive_file`.
+- **Test:** The tests of `tests/blocks/metadata/test_writer_metadata.py` that use `derive_file`.

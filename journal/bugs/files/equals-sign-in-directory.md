@@ -6,4 +6,4 @@
 - **Cause.** awk took the path for an assignment.
 - **Fix.** The file is redirected.
 - **Cost.** Not measured.
-- **Test.** `end_to_end/test_nightly_script.py`
+- **Test.** `end_to_end/nights/test_nightly_script.py`

@@ -7,8 +7,8 @@
   invalid index became valid.
 - **Fix:** The compiled decoder checks the range. Text chunks with both kinds of page go to Arrow's dense reader, which
   checks indices. Narrow integers use the compiled decoder with Gzip, Brotli and raw LZ4 too.
-  Wherever Arrow decodes them, `storage/checked_reader.py` gives it a footer in which they are plain 32-bit integers,
+  Wherever Arrow decodes them, `blocks/metadata/checked_reader.py` gives it a footer in which they are plain 32-bit integers,
   and checks their range in the cast back.
 - **Cost:** That path parses the footer once more; not measured.
-- **Test:** `tests/storage/test_invalid_values.py`. Hadoop's LZ4 takes the same path, but has no test: pyarrow cannot
+- **Test:** `tests/blocks/decoding/test_invalid_values.py`. Hadoop's LZ4 takes the same path, but has no test: pyarrow cannot
   write it.

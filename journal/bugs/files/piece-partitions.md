@@ -10,4 +10,4 @@
 - **Fix:** Relative paths start from `PWD`, the root is the enclosing Delta table, and a contradicting piece is
   unreadable.
 - **Cost:** A piece can no longer be kept under another value of its partition column.
-- **Test:** `tests/storage/test_piece_partitions.py`.
+- **Test:** `tests/blocks/test_piece_partitions.py`.

@@ -7,4 +7,4 @@
 - **Fix:** Workers report empty directories. One above a missing block delays the job: until `delay_timeout` if it is
   a holder's and older than the block, and otherwise for 15 s, because deleting files also leaves empty directories.
 - **Cost:** A job on files that were deleted from a directory that remains is refused 15 s later.
-- **Test:** `tests/coordinator/test_unmounted_directories.py`.
+- **Test:** `tests/coordinator/inventories/test_unmounted_directories.py`.

@@ -6,4 +6,4 @@
 - **Fix:** One footer widens all 8- and 16-bit columns, and a decoder's cursors share it. A column with 33-bit deltas
   still has its own.
 - **Cost:** Not measured.
-- **Test:** `tests/storage/test_invalid_values.py`.
+- **Test:** `tests/blocks/decoding/test_invalid_values.py`.

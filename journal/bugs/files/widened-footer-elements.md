@@ -9,4 +9,4 @@
   of regular expressions, so nested columns with 33-bit deltas are read too. Any chunk that fails to decode is tried as
   INT64, whatever the text of Arrow's error.
 - **Cost:** Not measured.
-- **Test:** `tests/storage/test_invalid_values.py`.
+- **Test:** `tests/blocks/decoding/test_invalid_values.py`.

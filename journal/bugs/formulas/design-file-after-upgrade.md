@@ -6,4 +6,4 @@
 - **Cause.** Earlier records have the file's name, and the script compared them with its content.
 - **Fix.** A record with the name counts if the file's ctime is not later than the record.
 - **Cost.** A file that was copied again since the last night still causes one `fit`.
-- **Test.** `end_to_end/test_nightly_script.py`
+- **Test.** `end_to_end/nights/test_nightly_script.py`

@@ -9,4 +9,4 @@
 - **Fix:** With a fallback, a task stops listing at the limit. The possible levels are then the listed or saved ones, or else
   those with a claim, which one more exchange finds. One record with the level `null` has the totals of all others.
 - **Cost:** A file with over 2,000 labels has no stored sums, so its refits read all rows.
-- **Test:** `tests/programs/test_many_labels.py`.
+- **Test:** `tests/programs/binding/test_many_labels.py`.

@@ -5,4 +5,4 @@
 - **Cause:** `fillna` no longer rounds, and the dataset's zone was applied to times that the fit read in UTC.
 - **Fix:** A legacy column keeps that rounding, and gets no zone unless the fit saved one.
 - **Cost:** Not measured.
-- **Test:** `tests/end_to_end/test_legacy_holdouts.py`.
+- **Test:** `tests/end_to_end/earlier_releases/test_legacy_holdouts.py`.

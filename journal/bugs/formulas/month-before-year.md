@@ -9,4 +9,4 @@
   the month.
 - **Open:** Six digits that begin with a day or a week still count as a running number.
 - **Cost:** A `fit` on such days has no latest period, so it refuses to score a later one.
-- **Test:** `tests/programs/test_periods.py`.
+- **Test:** `tests/programs/refit/test_periods.py`.

@@ -11,4 +11,4 @@
   or has both a comparison and the `in` to which one is now parsed. An operand without `<` and `>` is left as it is.
   So is a role that a new fit refuses.
 - **Cost:** Not measured.
-- **Test:** `tests/compatibility/test_legacy_bands.py`, `tests/end_to_end/test_band_refits.py`.
+- **Test:** `tests/compatibility/test_legacy_bands.py`, `tests/end_to_end/earlier_releases/test_band_refits.py`.

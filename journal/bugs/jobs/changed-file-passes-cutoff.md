@@ -10,7 +10,7 @@
   A file that is first written after the submission, before a marker, then has the same times, so no rule separates the two. Refusing both
   was not tried. The xfail is `test_resumed_copy_without_a_birth_time_precedes_a_marker`.
 - **Cost:** `rsync -a` of an older file to a stopped worker refuses a waiting fit. Pass `--snapshot`. Speed: not measured.
-- **Test:** `tests/coordinator/test_core.py` and `tests/end_to_end/test_commit_rules.py`.
+- **Test:** `tests/coordinator/core/test_machine.py` and `tests/end_to_end/test_commit_rules.py`.
 
 A check without any cutoff was rejected from reading: a job has only the identities that were committed when it opened, so a
 returning worker would refuse it for the files of a later commit.

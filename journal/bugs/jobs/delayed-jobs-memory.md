@@ -6,4 +6,4 @@
 - **Fix:** While eight jobs on a snapshot lack a holder, the others on it take their reason of delay without starting.
   One limit for all snapshots was rejected, since an absent worker would then block other datasets.
 - **Cost:** Not measured.
-- **Test:** `tests/coordinator/test_admission.py`.
+- **Test:** `tests/coordinator/core/test_admission.py`.

@@ -7,4 +7,4 @@
 - **Fix:** A delayed job counts for each snapshot of its dataset that has one of up to eight sampled unreachable blocks.
   One limit for the dataset would delay jobs whose rows are all reachable. Commits are exempt.
 - **Cost:** Not measured. Snapshots that lack different files still have eight jobs each.
-- **Test:** `tests/coordinator/test_admission.py`.
+- **Test:** `tests/coordinator/core/test_admission.py`.

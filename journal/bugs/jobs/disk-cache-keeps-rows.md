@@ -10,5 +10,5 @@
 - **Rejected:** Periodic scans, which would hash half-delivered files.
 - **Cost:** A deletion opens each entry and tests each file, and the data directory is listed once a second; not
   measured. A volume that is unmounted for a moment loses its cached columns.
-- **Tests:** In `end_to_end/test_disk_cache.py`: `test_merged_columns_are_deleted_with_any_of_their_files`,
+- **Tests:** In `end_to_end/caches/test_disk_cache.py`: `test_merged_columns_are_deleted_with_any_of_their_files`,
   `test_a_removed_file_loses_its_columns_without_idle_time`, `test_a_deleted_dataset_loses_its_columns_without_a_job`.

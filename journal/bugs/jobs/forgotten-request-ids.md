@@ -9,4 +9,4 @@
   those that it overwrites, and their duplicates get `409 conflict`. A full store saves both in its reserve, and answers
   `507 store_full` if that is exhausted too.
 - **Cost:** One write for a repeated key whose job is not complete, and 9 bytes for each refusal, which are never freed.
-- **Test:** `tests/coordinator/test_repeated_requests.py`.
+- **Test:** `tests/coordinator/jobs/test_repeated_requests.py`.

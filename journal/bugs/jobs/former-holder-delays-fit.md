@@ -8,4 +8,4 @@
 - **Fix:** Only a recorded holder's directory delays the job for longer than 15 s.
 - **Cost:** If a file moves after a snapshot onto a volume that is then unmounted, and a commit removes the file, a job on
   that snapshot may get a retryable refusal after 15 s.
-- **Test:** `tests/coordinator/test_unmounted_directories.py`.
+- **Test:** `tests/coordinator/inventories/test_unmounted_directories.py`.

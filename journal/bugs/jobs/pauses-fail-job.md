@@ -7,4 +7,4 @@
 - **Fix:** The record lists distinct process keys in place of counts, and a process that leads again removes its own.
 - **Cost:** Up to five keys in the record for each resumed job. Pauses of five or more different coordinators still
   count. A job that only stalls leaders, below the limit of CPU time, is resumed without limit, as in 0.4.0.
-- **Test:** `tests/coordinator/test_job_isolation.py`.
+- **Test:** `tests/coordinator/jobs/test_job_isolation.py`.

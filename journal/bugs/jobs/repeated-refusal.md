@@ -9,4 +9,4 @@
 - **Fix:** The retryable code `invalid_configuration`. A dry run of the key's commit decides whether the files have
   changed.
 - **Cost:** A changed reason code, and one scan for such a repetition.
-- **Test:** `tests/coordinator/test_repeated_requests.py`.
+- **Test:** `tests/coordinator/jobs/test_repeated_requests.py`.

@@ -9,4 +9,4 @@
 - **Fix:** Each resumed job sends its own scan. The wait counts from the first connection, and a resumed commit is
   `delayed` for members that have not connected yet.
 - **Cost:** Such a commit is refused only after `delay_timeout`.
-- **Test:** `tests/coordinator/test_repeated_requests.py`.
+- **Test:** `tests/coordinator/jobs/test_repeated_requests.py`.

@@ -11,4 +11,4 @@
   of a silent worker `if_silent`. The client accepts `not_found` for a worker that was a member. The latest refused
   commits are [stored](../commits/refused-commit-after-restart.md); after that, a duplicate still needs its parent and every rule.
 - **Cost:** One more request for `dataset create --key`, and one more scan for `dataset retire`. Not measured.
-- **Test:** `tests/coordinator/test_repeated_requests.py` and `tests/client/test_preconditions.py`.
+- **Test:** `tests/coordinator/jobs/test_repeated_requests.py` and `tests/client/test_preconditions.py`.

@@ -8,4 +8,4 @@
 - **Fix.** An exclusion ends once the worker's inventory lacks some of the failed task's rows of that block. A failure on
   rows that it still lists waits for the retry as before.
 - **Cost.** One look-up for each exclusion when rows are scheduled again; not measured.
-- **Test.** `test_failure_on_a_split_block_excludes_only_a_holder_of_the_failed_rows` in `coordinator/test_core.py`
+- **Test.** `test_failure_on_a_split_block_excludes_only_a_holder_of_the_failed_rows` in `coordinator/core/test_machine.py`

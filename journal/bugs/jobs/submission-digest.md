@@ -8,4 +8,4 @@
 - **Fix:** The status has `fits_digest` for the content. Both orders are accepted, and a test pins each release's
   digest.
 - **Cost:** A repeated submission loads the fits that it names.
-- **Test:** `tests/coordinator/test_repeated_requests.py` and `tests/compatibility/test_submission_digests.py`.
+- **Test:** `tests/coordinator/jobs/test_repeated_requests.py` and `tests/compatibility/test_submission_digests.py`.

@@ -6,4 +6,4 @@
 - **Cause:** All submodels held their dense matrices at once.
 - **Fix:** They iterate in batches of about 256 MiB, or singly if one is larger, and keep only their figures.
 - **Cost:** Large models share fewer passes. Not measured.
-- **Test:** `tests/programs/test_submodel_memory.py`.
+- **Test:** `tests/programs/selection/test_submodel_memory.py`.

@@ -5,4 +5,4 @@
 - **Cause:** `_is_waiting` knew the wait after a refused commit, but not the scan's wait for a briefly silent member.
 - **Fix:** A committing job gives up its turn while a scan of its dataset waits only for unresponsive workers.
 - **Cost:** The rest of that commit does not run alone.
-- **Test:** `tests/coordinator/test_job_isolation.py`.
+- **Test:** `tests/coordinator/jobs/test_job_isolation.py`.

@@ -6,4 +6,4 @@
 - **Cause.** The reviewed file was published before the call's key and options were compared with the record.
 - **Fix.** The comparison comes first.
 - **Cost.** Not measured.
-- **Test.** `end_to_end/test_nightly_script.py`
+- **Test.** `end_to_end/nights/test_nightly_script.py`

@@ -7,4 +7,4 @@
 - **Cause.** It hashed paths, and passed them to several commands.
 - **Fix.** It copies each input once, and hashes and uses the copy.
 - **Cost.** With a `DESIGN_FROM` file, the first night after the upgrade runs `fit`.
-- **Test.** `end_to_end/test_nightly_script.py`
+- **Test.** `end_to_end/nights/test_nightly_script.py`

@@ -5,4 +5,4 @@
 - **Cause.** Its parent was the preceding night's snapshot, of the former dataset.
 - **Fix.** The last published night of another dataset, and all nights before it, give no parent.
 - **Cost.** Not measured.
-- **Test.** `end_to_end/test_nightly_script.py`
+- **Test.** `end_to_end/nights/test_nightly_script.py`

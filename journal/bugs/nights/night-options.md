@@ -5,4 +5,4 @@
 - **Cause:** The script assigns four options itself, and only the commit's text went to standard error.
 - **Fix:** Another value for one of them is a usage error. All text follows `--json` to standard error.
 - **Cost:** None.
-- **Test:** `tests/end_to_end/test_nightly_script.py`.
+- **Test:** `tests/end_to_end/nights/test_nightly_script.py`.

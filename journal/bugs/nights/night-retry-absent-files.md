@@ -9,4 +9,4 @@
   that has only appended and compacted show none. Workers report the last version that deleted rows for this. The
   coordinator still answers `reused_key`.
 - **Cost:** A night keeps its snapshot if a correction has so far only emptied a worker's directory.
-- **Test:** `tests/end_to_end/test_nightly_script.py`.
+- **Test:** `tests/end_to_end/nights/test_nightly_script.py`.

@@ -9,4 +9,4 @@
 - **Fix.** `.NIGHT.attempts` records the snapshot of each explicit key, and only the last is current. A retry only
   checks for corrections. `ACCEPT_JOB` publishes the reviewed file without the cluster.
 - **Cost.** The script needs `python3` to read JSON. Its time was not measured.
-- **Test.** `end_to_end/test_nightly_script.py`, `compatibility/test_nights.py`
+- **Test.** `end_to_end/nights/test_nightly_script.py`, `compatibility/test_nights.py`

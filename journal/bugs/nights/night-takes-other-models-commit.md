@@ -7,4 +7,4 @@
 - **Fix.** That snapshot must be the parent or directly follow it.
 - **Cost.** One `dataset show` for each incremental night. After two commits for one night, the second model needs
   `--expect-rows` or `--parent`.
-- **Test.** `end_to_end/test_nightly_script.py`
+- **Test.** `end_to_end/nights/test_nightly_script.py`

@@ -7,4 +7,4 @@
 - **Fix.** Saved fits count if no record does, and a later night sets the limits if no earlier one is published. A night
   cannot commit after one whose name sorts later.
 - **Cost.** Names must sort in time order.
-- **Test.** `end_to_end/test_nightly_script.py`
+- **Test.** `end_to_end/nights/test_nightly_script.py`

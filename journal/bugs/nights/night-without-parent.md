@@ -9,6 +9,6 @@
 - **Fix.** An incremental list, a night after a later one and a retry that removes files all commit onto the preceding
   night's snapshot.
 - **Cost.** After a manual commit, such a night needs `--parent`.
-- **Test.** `end_to_end/test_nightly_script.py`
+- **Test.** `end_to_end/nights/test_nightly_script.py`
 - **Its remedy was incomplete** (`incremental_remedy_is_refused`). A retry with `--remove` or `--reinstate` may be delayed
   whatever it states, so the refusal now also asks for `--parent`.

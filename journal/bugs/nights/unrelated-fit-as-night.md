@@ -7,4 +7,4 @@
 - **Fix.** It counts only with a compact manifest, which the script writes, or a name that differs from the night's only
   in digits.
 - **Cost.** An unrelated fit with a compact manifest still counts.
-- **Test.** `end_to_end/test_nightly_script.py`
+- **Test.** `end_to_end/nights/test_nightly_script.py`

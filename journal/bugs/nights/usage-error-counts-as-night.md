@@ -7,4 +7,4 @@
 - **Fix:** A first call that exits with 2 empties its record, and an empty record is no later night. Deleting it was
   rejected: the next incremental night would skip that delivery. The refusal of a delayed night now names the later one.
 - **Cost:** None.
-- **Test:** `tests/end_to_end/test_nightly_script.py`.
+- **Test:** `tests/end_to_end/nights/test_nightly_script.py`.

@@ -7,4 +7,4 @@
   head's copy.
 - **Fix:** The write logs the line itself, before the next write can begin.
 - **Cost:** Not measured.
-- **Test:** `tests/coordinator/test_job_isolation.py`.
+- **Test:** `tests/coordinator/jobs/test_job_isolation.py`.

@@ -6,4 +6,4 @@
 - **Cause:** Opening the WebSocket raises if its transport is closing.
 - **Fix:** That error only ends the request.
 - **Cost:** None.
-- **Test:** `tests/coordinator/test_connection.py`.
+- **Test:** `tests/coordinator/connections/test_connection.py`.

@@ -8,4 +8,4 @@
 - **Fix.** It creates and commits again only what it has created itself. A broken link counts as a worker with files,
   and `_NAME=VALUE` as content.
 - **Cost.** A declared dataset needs `dataset commit`.
-- **Test.** `end_to_end/test_local_cluster.py`
+- **Test.** `end_to_end/operations/test_local_cluster.py`

@@ -5,4 +5,4 @@
 - **Cause:** Few handlers read the query.
 - **Fix:** `require_leader` rejects each parameter that its route does not declare.
 - **Cost:** not measured.
-- **Test:** `tests/end_to_end/test_result_outcomes.py`.
+- **Test:** `tests/end_to_end/jobs/test_result_outcomes.py`.

@@ -7,4 +7,4 @@
 - **Cause.** The layout of 0.1.0 defaulted to HTTP, and the messages omitted steps.
 - **Fix.** That layout is refused, with the steps to move its store. Both messages name the directories and every step.
 - **Cost.** A three-coordinator local cluster that 0.1.0 created needs a backup and a restore.
-- **Test.** `end_to_end/test_local_cluster.py` follows the printed steps.
+- **Test.** `end_to_end/operations/test_local_cluster.py` follows the printed steps.

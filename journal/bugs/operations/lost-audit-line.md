@@ -5,4 +5,4 @@
 - **Cause:** The line followed the write.
 - **Fix:** The write saves its line in the store's head, and the next leader logs that again.
 - **Cost:** A line may appear twice, the second time with `is_replayed`.
-- **Test:** `tests/coordinator/test_job_isolation.py`.
+- **Test:** `tests/coordinator/jobs/test_job_isolation.py`.

@@ -9,4 +9,4 @@
 - **Fix.** The store keeps each dataset's last failure by cause, and every leader exports it with all four counters. The
   gauge needs a confirmed store. A refusal makes a count due.
 - **Cost.** One more write for each failure.
-- **Test.** `end_to_end/test_alerts.py`
+- **Test.** `end_to_end/operations/test_alerts.py`

@@ -6,4 +6,4 @@
 - **Cause.** The holder expands wildcards in the source argument of rsync.
 - **Fix.** Each path goes through `--files-from`, with its directory as the destination. Checked with rsync 3.4.4 and 3.5.0.
 - **Cost.** Not measured.
-- **Test.** `end_to_end/test_remote_repair.py`
+- **Test.** `end_to_end/operations/test_remote_repair.py`

@@ -9,4 +9,4 @@
 - **Fix.** It lists displaced blocks at their new paths and the markers that the worker lacks. Only members count as
   holders. A missed file goes to the peers of its holder, or to a new worker.
 - **Cost.** Finding the peers visits every block; not measured.
-- **Test.** `coordinator/test_missing_files.py`, `end_to_end/test_worker_replacement.py`
+- **Test.** `placement/test_missing_files.py`, `end_to_end/operations/test_worker_replacement.py`

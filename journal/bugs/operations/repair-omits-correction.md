@@ -5,4 +5,4 @@
 - **Cause:** A missed file went only to workers that share another committed file with its holder.
 - **Fix:** It is also listed for a worker that has a file at its path.
 - **Cost:** Not measured.
-- **Test:** `tests/coordinator/test_missing_files.py`.
+- **Test:** `tests/placement/test_missing_files.py`.

@@ -6,4 +6,4 @@
 - **Cause.** `_Target._is_assigned` counted each holder of one piece as a whole replica.
 - **Fix.** It counts the copies of the least replicated row, plus the recorded holders that now have none of the rows.
 - **Cost.** It looks up the files of each under-replicated block once more; not measured.
-- **Test.** `test_lost_piece_is_listed_after_a_later_commit` in `coordinator/test_missing_files.py`
+- **Test.** `test_lost_piece_is_listed_after_a_later_commit` in `placement/test_missing_files.py`

@@ -6,4 +6,4 @@
 - **Cause.** `dataset missing` protected only committed blocks.
 - **Fix.** A path with a file that may be a delivery is reported as blocked, with exit code 1.
 - **Cost.** The operator must commit or move that file.
-- **Test.** `coordinator/test_missing_files.py`
+- **Test.** `placement/test_missing_files.py`

@@ -6,7 +6,7 @@
 - **Cause.** rsync transferred implied directories, and compared only sizes and times.
 - **Fix.** `--no-implied-dirs`, and `-cK` for a Delta table.
 - **Cost.** `-c` reads both copies.
-- **Test.** `end_to_end/test_worker_replacement.py`
+- **Test.** `end_to_end/operations/test_worker_replacement.py`
 
 rsync 3.5 follows no link below its destination, even with `--no-implied-dirs` or `-K`, so the first fix failed there.
 The steps now name each file as the destination, at the cost of one connection for each file.

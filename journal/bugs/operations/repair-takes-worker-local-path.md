@@ -12,5 +12,5 @@
 - **Cost.** The operator must choose the destination of such a file, even if its holder's path would have been free.
   That includes a missed rename whose old path has a new file: its record equals that of a replica under another name.
 - **Test.** `test_holder_of_a_piece_gets_no_worker_local_path_of_another_worker` and
-  `test_source_has_the_worker_local_path_of_the_lost_copy` in `coordinator/test_missing_files.py`;
-  `test_copy_at_another_path_is_reported_with_a_remedy` in `end_to_end/test_local_replicas.py`
+  `test_source_has_the_worker_local_path_of_the_lost_copy` in `placement/test_missing_files.py`;
+  `test_copy_at_another_path_is_reported_with_a_remedy` in `end_to_end/commits/test_local_replicas.py`

@@ -6,4 +6,4 @@
 - **Cause:** The table took the column's name, and levels were compared by code point.
 - **Fix:** The table is `Q('Intercept')`, and levels match in either Unicode form.
 - **Cost:** Not measured.
-- **Test:** `tests/results/test_table_names.py`, `tests/programs/test_refit.py::test_unicode_form_is_no_change_of_a_level`.
+- **Test:** `tests/results/test_table_names.py`, `tests/programs/refit/test_refit.py::test_unicode_form_is_no_change_of_a_level`.

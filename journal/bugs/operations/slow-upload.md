@@ -6,4 +6,4 @@
   arrived.
 - **Fix:** Direct connections report partial messages too, and those postpone retransmission.
 - **Cost:** A timer for each read; not timed.
-- **Test:** `tests/coordinator/test_connection.py`.
+- **Test:** `tests/coordinator/connections/test_connection.py`.

@@ -7,4 +7,4 @@
 - **Fix:** `coordinator/access/quotas.py` estimates the decoded size from the JSON's punctuation before decoding, and
   limits count and size for each name, for the role and in all.
 - **Cost:** A `submit` token has 500 unfinished jobs instead of 1,000.
-- **Test:** `tests/coordinator/test_job_isolation.py`.
+- **Test:** `tests/coordinator/jobs/test_job_isolation.py`.

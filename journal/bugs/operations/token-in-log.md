@@ -6,4 +6,4 @@
 - **Fix:** Every configured token is replaced in logged text, before truncation. Libraries' messages and warnings become
   JSON lines too.
 - **Cost:** Not measured.
-- **Test:** `tests/coordinator/test_access.py`, `tests/test_node.py`.
+- **Test:** `tests/coordinator/access/test_roles.py`, `tests/test_node.py`.

@@ -8,4 +8,4 @@
 - **Fix:** Each sender decodes its request or reply first. Any exception in a task gives a reply. `FileProblem` escapes
   its own text.
 - **Cost:** One more decode of each request and reply; not timed.
-- **Test:** `tests/worker/test_fault_isolation.py`, `tests/end_to_end/test_odd_input.py`.
+- **Test:** `tests/worker/test_fault_isolation.py`, `tests/end_to_end/columns/test_odd_values.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Only requests with a route were authenticated.
 - **Fix:** Every request to write is authenticated.
 - **Cost:** Without a valid token, such a request gets 401 instead of 404 or 405.
-- **Test:** `tests/coordinator/test_access.py`.
+- **Test:** `tests/coordinator/access/test_roles.py`.

@@ -13,4 +13,4 @@
   `n`, where `n` is 0 or 1. If `n` counts claims, that is the documented use and the total is the sum of `cost`. If `n` only flags
   them, the total is higher. The models and every column that they read are the same. Likewise, a stored monthly rate with
   one claim in 12 paid has the rows of an annual rate weighted by months, and stays refused.
-- **Test:** `programs/test_pure_premium.py`.
+- **Test:** `programs/review/test_pure_premium.py`.

@@ -7,6 +7,6 @@
   explicit product with its count. A value that never exceeds 1 although the claims do is no count.
 - **Cost:** Other prior weights of single claims are refused: their rows equal those of an indicator beside a true count.
   `I(amount / claims)` is accepted. [A later entry](ambiguous-claim-counts.md) covers stored columns beside a 0/1 response.
-- **Test:** `programs/test_pure_premium.py`.
+- **Test:** `programs/review/test_pure_premium.py`.
 - **Later find:** `paid_count_is_taken_for_flag`. A paid count of at most 1 in a segment was refused as an indicator. It now passes if it
   equals a claim count above 1 in a row outside `where`, at the cost of one more query.

@@ -12,4 +12,4 @@
 - **Remains:** A file that is removed before the frequency fit, and rewritten with another name and size, leaves
   the same records as a rolling window, which must be accepted.
 - **Cost:** not measured.
-- **Test:** `tests/end_to_end/test_result_outcomes.py`.
+- **Test:** `tests/end_to_end/jobs/test_result_outcomes.py`.

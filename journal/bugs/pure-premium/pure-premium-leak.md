@@ -10,4 +10,4 @@
   of the evaluated claims than the frequency model, beyond the matches that equal values give by chance.
 - **Later:** The sample missed small overlaps, and [digests](leak-without-evidence.md) replaced it.
 - **Cost:** About 5 kB in such a result, and one more pass over the frame.
-- **Test:** `tests/end_to_end/test_result_outcomes.py`, `tests/programs/test_pure_premium.py`.
+- **Test:** `tests/end_to_end/jobs/test_result_outcomes.py`, `tests/programs/review/test_pure_premium.py`.

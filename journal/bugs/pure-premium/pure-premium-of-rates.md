@@ -7,4 +7,4 @@
   integer although one of the two is not (`claim_rate_is_refused`). The tolerance grows with the weights. The weights
   of a mean cost may exceed the frequency's count where that is at its maximum, which may be a cap.
 - **Cost:** not measured.
-- **Test:** `tests/programs/test_pure_premium.py`.
+- **Test:** `tests/programs/review/test_pure_premium.py`.

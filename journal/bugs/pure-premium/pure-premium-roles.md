@@ -7,4 +7,4 @@
 - **Fix:** Counts, divisors and weights are compared on the rows, in one or two more passes. An ambiguous pair is
   refused.
 - **Cost:** not measured.
-- **Test:** `tests/programs/test_pure_premium.py`.
+- **Test:** `tests/programs/review/test_pure_premium.py`.

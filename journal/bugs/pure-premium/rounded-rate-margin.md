@@ -6,6 +6,6 @@
 - **Fix:** The count must be an integer whose quotient by the weights rounds to the stored rate. A severity count
   that equals only the numerator of the rate shows prior weights, and is refused.
 - **Cost:** A rate whose exposure was rounded afterwards, by over 0.01 claims, is refused.
-- **Test:** `programs/test_pure_premium.py`.
+- **Test:** `programs/review/test_pure_premium.py`.
 - **Later find:** `rounded_weights_refuse_pure_premium`. Weights that are the rate's explicit divisor, rounded, were refused as prior
   weights. They now count as the exposure if the rounding changes no row by over 0.01 claims.

@@ -7,7 +7,7 @@
   neither in most rows with a claim nor in most rows without one (`programs/review/claim_counts.py`).
 - **Tried:** Accepting any integer. Months of cover then passed for claims.
 - **Cost:** Up to three more passes if the two counts differ; not measured.
-- **Tests:** `end_to_end/test_pure_premium_checks.py`, `programs/test_pure_premium.py`.
+- **Tests:** `end_to_end/test_pure_premium_checks.py`, `programs/review/test_pure_premium.py`.
 - **Later find:** `annual_rate_by_months_inflates_premium`. An annual rate times months is an integer and passed for the claim count, so
   `expected` was 12 times too high. That product is now refused if it exceeds a severity count by half in most rows where both have a
   claim. This also refuses a rate beside a paid count that is mostly that much lower; a count with an exposure is unaffected.

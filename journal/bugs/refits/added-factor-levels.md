@@ -8,4 +8,4 @@
 - **Fix:** A score test takes the model's factors unchanged. A saved factor that is still in the formula matches no
   other.
 - **Cost:** Not measured.
-- **Test:** `tests/programs/test_terms.py`, `tests/programs/test_periods.py`.
+- **Test:** `tests/programs/selection/test_terms.py`, `tests/programs/refit/test_periods.py`.

@@ -6,4 +6,4 @@
 - **Cause:** Only the submitting commands looked at the limits.
 - **Fix:** `find_broken_limits` reads them from the document, for every command, `get_fit` and `run`.
 - **Cost:** not measured.
-- **Test:** `tests/end_to_end/test_result_outcomes.py`.
+- **Test:** `tests/end_to_end/jobs/test_result_outcomes.py`.

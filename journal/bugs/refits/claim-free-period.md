@@ -17,7 +17,7 @@ An independent tester (a model) of the fix found that weights in days turned one
 It does not set the size itself, since a poor fit of aggregated rows inflates it.
 
 That alone merged a month of overdispersed totals again, as a third tester found. It now applies only if most rows have
-no claim, and the share of such rows bounds the size of a claim in every case (`end_to_end/test_faulty_deliveries.py`).
+no claim, and the share of such rows bounds the size of a claim in every case (`end_to_end/commits/test_faulty_deliveries.py`).
 
 An independent tester (a model), on the core, found that overdispersed counts of fleets got a claim size of several, so that a
 month without its 35 claims was merged (`claim_free_period_of_sparse_cells_is_merged`). An integer response is now a count if a tenth of

@@ -12,7 +12,7 @@
   since files that are sorted by claims would break the limit every night; their factor becomes usual after two accepted
   nights.
 - **Cost:** With a limit, one more exchange over the new files. Not measured.
-- **Tests:** `programs/test_delivery_parts.py`.
+- **Tests:** `programs/refit/test_delivery_parts.py`.
 
 An independent tester (a model) of the fix found three faults, each now with a test. A month in the directory of each
 branch was missed (`part_ratio_misses_month_in_many_files`): the files are now also ordered by name, in a second
@@ -23,7 +23,7 @@ the same counts after these changes.
 
 A third tester found that a month in a middle directory was still missed, and that every second file of 600 can be one
 product. The last directory now gives a third order, and the 512 files are those with the smallest hashes
-(`end_to_end/test_faulty_deliveries.py`, `end_to_end/test_rescaled_columns.py`).
+(`end_to_end/commits/test_faulty_deliveries.py`, `end_to_end/refits/test_rescaled_columns.py`).
 
 A month in a directory that is neither the first nor the last was still missed (`part_ratio_misses_inner_month_partition`).
 One exchange now returns each file's totals, and the coordinator orders them by every suffix of the paths. That also

@@ -7,4 +7,4 @@
   There is a limit because the creation of a directory measures all others.
 - **Cost.** Up to four times the space for unused sums. With 800 files in each directory, one eviction took 0.18 s for 64
   directories and 0.06 s for 16 (one run each, on a shared machine).
-- **Test.** `test_prepared_results_of_twenty_fits_are_kept` in `storage/test_block_results.py`
+- **Test.** `test_prepared_results_of_twenty_fits_are_kept` in `blocks/caches/test_block_results.py`

@@ -9,4 +9,4 @@
 - **Fix:** A shift stays only within 3 standard deviations of the mean. The unit check reads `operand_ranges`, which each
   refit measures, and exempts every largest value up to 3 within the fitted range.
 - **Cost:** The night that renews a shift reads all rows. A result has one more entry for each numeric column.
-- **Tests:** `test_refit_of_powers_follows_a_corrected_placeholder`, `tests/programs/test_delivery_parts.py`.
+- **Tests:** `test_refit_of_powers_follows_a_corrected_placeholder`, `tests/programs/refit/test_delivery_parts.py`.

@@ -10,7 +10,7 @@
 - **Failed:** Deriving the factor from the models' syntax. A second independent tester (a model) found weights of recency
   taken for a divisor (`previous_fit_converts_two_rates`, `previous_fit_drops_constant_of_rate`).
 - **Cost:** One more pass on a night that changes the response. Not timed.
-- **Test:** `tests/programs/test_response_units.py`.
+- **Test:** `tests/programs/refit/test_response_units.py`.
 
 A fourth tester found that a loading such as `amount / 0.8` then counted as a unit (`divisor_hides_rate_change`), and a rate with an
-offset as a total (`offset_converts_equal_rates`). Both are fixed (`end_to_end/test_response_conversions.py`).
+offset as a total (`offset_converts_equal_rates`). Both are fixed (`end_to_end/refits/test_response_conversions.py`).

@@ -6,4 +6,4 @@
 - **Cause:** The level 1 did not match the label `'1'`, so it got the reference's coefficient.
 - **Fix:** A label without a level matches an otherwise unmatched level with the same text.
 - **Cost:** Not measured.
-- **Test:** `tests/programs/test_refit_changes.py`.
+- **Test:** `tests/programs/refit/test_refit_changes.py`.

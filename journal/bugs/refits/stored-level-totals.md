@@ -13,4 +13,4 @@
 - **Cost:** A file's first entry takes two passes over the factor's columns. A batch whose dictionary has an unknown
   label takes a minimum and a maximum of its codes, and a count if the label lies between them. See [the night's
   cost](../../correctness-costs.md).
-- **Tests:** `programs/test_refit_sequences.py`; `test_unchecked_encoding_reports_a_label_without_a_level`.
+- **Tests:** `programs/refit/test_refit_sequences.py`; `test_unchecked_encoding_reports_a_label_without_a_level`.

@@ -8,4 +8,4 @@
 - **Limit:** a copy under an unrelated label is a partition with the same policies, which must commit (`valid_equal_months_commit`). The two have the same files, times and request, so no fix is possible.
 - **Second fix:** a worker also hashes a file as if it were in each of its partitions whose value the file's extends. If any snapshot had that id, the file is a copy, even of a replaced original. Such files are read once more; not measured.
 - **Cost:** such distinct labels need `--allow-repeats` once.
-- **Test:** `tests/datasets/test_partition_spellings.py` and `tests/end_to_end/test_repeated_rows.py`.
+- **Test:** `tests/datasets/test_partition_spellings.py` and `tests/end_to_end/commits/test_repeated_rows.py`.

@@ -7,4 +7,4 @@
 - **Fix:** the bytes of every binary type are hashed like text.
 - **Cost:** a binary value that differs in each export now makes a row look new, as any other value does. Speed was
   not measured.
-- **Test:** `tests/end_to_end/test_repeated_rows.py`.
+- **Test:** `tests/end_to_end/commits/test_repeated_rows.py`.

@@ -8,4 +8,4 @@
   index is discarded, and the commit compares again with a new one.
 - **Cost.** Each commit with new files reads the whole index: 0.04 s for 1.2 GB in the page cache, and a read from the
   disk otherwise.
-- **Test.** `coordinator/test_hash_index_cache.py`
+- **Test.** `coordinator/commits/test_hash_index_cache.py`

@@ -7,4 +7,4 @@
 - **Cost:** No file has the order, so `<` on the ordered calendar months `01` to `12` also needs a declared one.
 - **No fix:** pandas writes the same paths and bytes for the calendar order and for a fiscal one, which
   `test_ordered_partitions_of_calendar_and_fiscal_months_are_equal` shows.
-- **Test:** `tests/storage/test_writer_metadata.py::test_ordered_partition_column_has_no_stored_order`.
+- **Test:** `tests/blocks/metadata/test_writer_metadata.py::test_ordered_partition_column_has_no_stored_order`.

@@ -6,4 +6,4 @@
 - **Fix:** `ColumnType.ambiguous_texts` lists the values that the fit has only in another spelling, and those are
   refused. 2.5 still converts.
 - **Cost:** Such a column must be passed as text, as for a new fit.
-- **Test:** `tests/compatibility/test_legacy_columns.py`, `tests/end_to_end/test_directory_values.py`.
+- **Test:** `tests/compatibility/test_legacy_columns.py`, `tests/end_to_end/earlier_releases/test_directory_values.py`.

@@ -12,4 +12,4 @@
 - **Tried:** omitting the columns that are constant in a file was considered. A worker hashes ranges of a file, so
   that digest would depend on the ranges.
 - **Cost:** exactly equal keyless periods of 1,000 distinct rows need `--allow-repeats` or a key. Speed: not measured.
-- **Test:** `tests/end_to_end/test_repeated_rows.py` and `tests/datasets/test_partition_spellings.py`.
+- **Test:** `tests/end_to_end/commits/test_repeated_rows.py` and `tests/datasets/test_partition_spellings.py`.

@@ -10,4 +10,4 @@
   If keys repeat only within files, an inferred type falls back to text, so the refusal names the type.
 - **Cost:** such a commit reads the key columns of the whole dataset. Without a key, it reads all columns of the
   file's partitions. Adding 6 rows to 20 million of 10 columns took 0.3 s on 4 cores, against 0.05 s for 5,000 rows.
-- **Test:** `tests/end_to_end/test_repeated_rows.py`.
+- **Test:** `tests/end_to_end/commits/test_repeated_rows.py`.

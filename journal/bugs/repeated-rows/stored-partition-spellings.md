@@ -7,4 +7,4 @@
 - **Fix:** Decimals compare by value. `t`, `y`, `yes` and their opposites are known, and an unknown spelling contradicts
   no boolean.
 - **Cost:** Not measured.
-- **Test:** `tests/storage/test_writer_metadata.py`.
+- **Test:** `tests/blocks/metadata/test_writer_metadata.py`.

@@ -5,4 +5,4 @@
 - **Cause:** `where` replaced the combined condition.
 - **Fix:** It replaces only the model's `where`.
 - **Cost:** not measured.
-- **Test:** `tests/end_to_end/test_result_outcomes.py`.
+- **Test:** `tests/end_to_end/jobs/test_result_outcomes.py`.

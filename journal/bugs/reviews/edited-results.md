@@ -8,4 +8,4 @@
 - **Fix:** A result has a checksum, which each use verifies. It covers blocks by their digest, so it is equal in both
   forms, and does not cover paths. A result without one gets the earlier checks.
 - **Cost:** not measured.
-- **Test:** `tests/end_to_end/test_result_outcomes.py`.
+- **Test:** `tests/end_to_end/jobs/test_result_outcomes.py`.

@@ -8,4 +8,4 @@
 - **Cause:** `predict` parsed the path as it was typed, and workers read the log.
 - **Fix:** `predict` and `block split` share `read_file_partitions`, which normalizes the path and reads the log.
 - **Cost:** Not measured.
-- **Test:** `tests/storage/test_writer_metadata.py::test_predict_reads_partition_values_from_the_delta_log`.
+- **Test:** `tests/blocks/metadata/test_writer_metadata.py::test_predict_reads_partition_values_from_the_delta_log`.

@@ -7,7 +7,7 @@
   Saving the working estimate would repair only `predict`, and not the coefficients that users copy. A covariance that
   overflows is refused too.
 - **Cost:** Those models are refused. Their saved results of earlier releases keep their wrong predictions.
-- **Test:** `tests/programs/test_uncentred_terms.py`.
+- **Test:** `tests/programs/inference/test_uncentred_terms.py`.
 - **Open:** `C(a):poly(year, 2, raw=True)` without main effects is `ill_conditioned`, as in 0.4.0: its condition number is
   5.7e12. The model lacks each level's constant, so its powers cannot be shifted. Two other bases of the same span were tried in NumPy.
   `year * (year - mean)` gives 1.3e12, above the limit of 1e10. Shifted main effects with reduced interactions give 9.8e6, but

@@ -6,4 +6,4 @@
 - **Fix:** It is the dense pass's own count. Only rows with a zero weight or exposure, which never reach that pass,
   still come from the validation.
 - **Cost:** None.
-- **Test:** `tests/programs/test_recomputation.py`.
+- **Test:** `tests/programs/inference/test_recomputation.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Reports took every thread of the pool that jobs use.
 - **Fix:** Two run at once, and a request whose connection has closed does not start.
 - **Cost:** Further reports wait.
-- **Test:** `tests/coordinator/test_access.py`.
+- **Test:** `tests/coordinator/access/test_roles.py`.

@@ -6,4 +6,4 @@
 - **Fix:** It lists all. The server is unchanged, since a numeric shape is a valid request to fix it. So the two scripts, which send
   the former fields, still fail.
 - **Cost:** HTTP clients must add the fields.
-- **Test:** `tests/end_to_end/test_client_inputs.py`.
+- **Test:** `tests/end_to_end/jobs/test_client_inputs.py`.

@@ -6,4 +6,4 @@
 - **Cause:** The tables read only the fitted levels.
 - **Fix:** The latest period's row includes that exposure, and its note names each earlier merged period.
 - **Cost:** Not measured.
-- **Test:** `tests/programs/test_periods.py`.
+- **Test:** `tests/programs/refit/test_periods.py`.

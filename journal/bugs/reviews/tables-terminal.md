@@ -6,4 +6,4 @@
 - **Cause:** The CSV bypassed the escaping of other output.
 - **Fix:** `print_csv` escapes it on a terminal.
 - **Cost:** None.
-- **Test:** `tests/end_to_end/test_odd_input.py`.
+- **Test:** `tests/end_to_end/columns/test_odd_values.py`.

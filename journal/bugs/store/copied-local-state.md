@@ -6,4 +6,4 @@
 - **Cause.** `coordinator.toml` had absolute paths.
 - **Fix.** They are relative. A file of 0.4.0 is rewritten by the next `cluster up`.
 - **Cost.** Not measured.
-- **Test.** `end_to_end/test_local_cluster.py`
+- **Test.** `end_to_end/operations/test_local_cluster.py`

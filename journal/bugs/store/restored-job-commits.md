@@ -6,4 +6,4 @@
 - **Cause:** The backup had the job before its commit, and a restore resumes unfinished jobs.
 - **Fix:** A resumed job that precedes the last restore commits only with `expect_rows` or `files`.
 - **Cost:** Without either, it must be submitted again, also after a move from SQLite to etcd.
-- **Test:** `tests/coordinator/test_restored_jobs.py`.
+- **Test:** `tests/coordinator/jobs/test_restored_jobs.py`.

@@ -6,4 +6,4 @@
 - **Cause.** Any `files` exempted a restored job from its refusal, although paths do not identify content.
 - **Fix.** Only `expect_rows` or a list with every hash exempts it.
 - **Cost.** A restored job with other lists must be submitted again.
-- **Test.** `coordinator/test_restored_jobs.py`
+- **Test.** `coordinator/jobs/test_restored_jobs.py`

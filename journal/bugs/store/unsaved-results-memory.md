@@ -8,4 +8,4 @@
 - **Fix:** A job counts as running until its result is saved. The same run then peaks at about 1,400 MiB.
 - **Cost:** While eight results wait for a full store, further jobs of their priority and size stay queued. Throughput
   was not measured.
-- **Test:** `tests/coordinator/test_job_isolation.py`.
+- **Test:** `tests/coordinator/jobs/test_job_isolation.py`.

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import msgspec
 
+from fewround.blocks.scanning.scanner import scan_directory
+from fewround.blocks.split import split_block
 from fewround.cli.arguments import UsageError, add_client_arguments, create_client, parse_count
 from fewround.cli.dataset_text import format_section
 from fewround.cli.output import print_csv, print_document, print_json
@@ -15,8 +17,6 @@ from fewround.client.text import escape_text, format_count, format_table
 from fewround.errors import RefusalError
 from fewround.producer.vacuum import vacuum_directory
 from fewround.protocol.datasets import FileEntry
-from fewround.storage.scanner import scan_directory
-from fewround.storage.split import split_block
 
 
 def add_block_list_arguments(parser: ArgumentParser) -> None:

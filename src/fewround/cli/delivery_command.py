@@ -6,6 +6,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from fewround.blocks.delta.delta_log import LOG_DIRECTORY
+from fewround.blocks.path_encoding import decode_path
 from fewround.cli.arguments import UsageError, parse_count, parse_row_count
 from fewround.cli.commit_arguments import add_statement_options, collect_assignments
 from fewround.cli.output import check_output_path, print_document
@@ -20,8 +22,6 @@ from fewround.producer.listing import (
 )
 from fewround.protocol.deliveries import Delivery
 from fewround.protocol.delivery_files import create_header, encode_delivery
-from fewround.storage.delta_log import LOG_DIRECTORY
-from fewround.storage.path_encoding import decode_path
 
 
 def add_delivery_create_arguments(parser: ArgumentParser) -> None:

@@ -8,6 +8,9 @@ from typing import BinaryIO
 
 import pyarrow as pa
 
+from fewround.blocks.metadata.int128_fields import open_parquet_writer
+from fewround.blocks.partitions import Partitions
+from fewround.blocks.scanning.file_partitions import read_file_partitions
 from fewround.cli.arguments import UsageError
 from fewround.cli.commit_arguments import add_column_type_option, collect_assignments
 from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format, describe_blank_rows
@@ -17,9 +20,6 @@ from fewround.errors import RefusalError
 from fewround.files import stream_atomically
 from fewround.results.csv_output import format_csv
 from fewround.results.scoring import Scorer
-from fewround.storage.file_partitions import read_file_partitions
-from fewround.storage.int128_fields import open_parquet_writer
-from fewround.storage.partitions import Partitions
 from fewround.tabular.csv_scoring import ScoredCsv
 from fewround.tabular.parquet_tables import add_range_indexes, iterate_parquet_tables
 from fewround.tabular.table_files import (

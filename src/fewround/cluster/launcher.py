@@ -37,8 +37,8 @@ def launch_nodes(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
 
 def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
     gc.disable()  # a collection would leave gaps that the workers fill, copying their pages
+    from fewround.blocks.caches.column_cache import compute_default_capacity
     from fewround.resources import count_usable_cores
-    from fewround.storage.cache import compute_default_capacity
     from fewround.worker.precompilation import compile_kernels
     from fewround.worker.service import run_worker
 

@@ -11,12 +11,16 @@ from aiohttp import web
 from fewround.configuration import CoordinatorConfiguration
 from fewround.coordinator import metrics
 from fewround.coordinator.access.tokens import authenticate_worker, list_tokens
-from fewround.coordinator.connection import DirectConnection
+from fewround.coordinator.connections.connection import DirectConnection
+from fewround.coordinator.connections.worker_socket import (
+    Credentials,
+    Rejection,
+    WorkerSocket,
+    start_runner,
+)
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.history_routes import create_history_routes
-from fewround.coordinator.http_api import create_client_routes
-from fewround.coordinator.leader import Access
-from fewround.coordinator.middleware import (
+from fewround.coordinator.http.history_routes import create_history_routes
+from fewround.coordinator.http.middleware import (
     COORDINATOR,
     authorize_request,
     convert_errors,
@@ -24,17 +28,13 @@ from fewround.coordinator.middleware import (
     encode_error,
     shield_handler,
 )
-from fewround.coordinator.model_routes import create_model_routes
-from fewround.coordinator.placement_routes import create_placement_routes
+from fewround.coordinator.http.model_routes import create_model_routes
+from fewround.coordinator.http.placement_routes import create_placement_routes
+from fewround.coordinator.http.review_routes import create_review_routes
+from fewround.coordinator.http.routes import create_client_routes
+from fewround.coordinator.leadership.leader import Access
+from fewround.coordinator.leadership.service import Coordinator
 from fewround.coordinator.relays.listener import open_listener
-from fewround.coordinator.review_routes import create_review_routes
-from fewround.coordinator.service import Coordinator
-from fewround.coordinator.worker_socket import (
-    Credentials,
-    Rejection,
-    WorkerSocket,
-    start_runner,
-)
 from fewround.limits import MAXIMUM_REQUEST_BYTES
 from fewround.model.formula.parser import check_specification
 from fewround.node import collect_garbage_while_idle, run_node

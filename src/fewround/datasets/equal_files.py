@@ -10,10 +10,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.blocks.partitions import parse_partitions
 from fewround.hash_index.index import MAXIMUM_COPIES, BlockPairs, Comparison
 from fewround.hash_index.runs import Indices, locate_values, mark_members
 from fewround.protocol.hash_samples import HASH_LIMIT, Hashes
-from fewround.storage.partitions import parse_partitions
 
 MINIMUM_DISTINCT_ROWS = 16  # if rows may repeat, files with fewer can be equal by chance
 # In each directory, the last indexed files are searched for the inputs of the largest new ones.

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import cache
 from posixpath import dirname
 
+from fewround.blocks.partitions import parse_partitions
 from fewround.columns.definitions import PARTITION_NULLS
 from fewround.datasets.difference import Difference
 from fewround.datasets.globs import match_globs
@@ -18,7 +19,6 @@ from fewround.protocol.block_table import Block
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.schema import Schema
 from fewround.protocol.truncation import TruncatedList
-from fewround.storage.partitions import parse_partitions
 
 # After a digit, and only there, `_old` and `_tmp` count too: `very_old` is an ordinary label.
 _BACKUP_SUFFIX = re.compile(

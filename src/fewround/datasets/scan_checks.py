@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from functools import cache
 from urllib.parse import unquote
 
+from fewround.blocks.partitions import list_staged_columns
 from fewround.datasets.copies import get_file_identity, is_active
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.globs import match_globs
@@ -15,7 +16,6 @@ from fewround.datasets.replicas import ReplicaIndex
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.file_table import find_file
-from fewround.storage.partitions import list_staged_columns
 from fewround.store.records import HeldBlock
 
 # Names of unfinished files and directories that do not begin with "." or "_", so scans read them.

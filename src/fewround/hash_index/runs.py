@@ -67,7 +67,7 @@ NO_ENTRIES = Entries(np.zeros(0, np.uint64), np.zeros(0, np.uint8), np.zeros(0, 
 
 @dataclass(frozen=True, eq=False)
 class HashRun:
-    """Whoever reads an array other than `filter_words` then calls `storage.release_pages`."""
+    """Whoever reads an array other than `filter_words` then calls `blocks.release_pages`."""
 
     maximum_hash: int
     entries: Entries

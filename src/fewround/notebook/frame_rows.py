@@ -9,6 +9,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 
+from fewround.blocks.metadata.categoricals import list_categoricals
 from fewround.columns.construction import convert_column
 from fewround.columns.definitions import contradicts_order, merge_orders, parse_declarations
 from fewround.columns.frames import convert_frame, is_arrow_column, is_arrow_stream
@@ -19,7 +20,6 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FRAME_BLOCK_ID
 from fewround.protocol.rows import Batch, Categories, Column
 from fewround.resources import count_usable_cores
-from fewround.storage.categoricals import list_categoricals
 
 _BATCH_ROW_COUNT = 2**20
 _MAXIMUM_THREAD_COUNT = 8  # more would contend for the interpreter lock

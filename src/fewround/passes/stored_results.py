@@ -9,14 +9,14 @@ from dataclasses import dataclass, field
 from itertools import zip_longest
 from typing import Any, Generic, Protocol, TypeVar, cast
 
+from fewround.blocks.caches.block_results import BlockResults
+from fewround.blocks.records import MINIMUM_SEGMENT_ROWS
 from fewround.passes.contract import SegmentRequest, SegmentSelection, split_rows
 from fewround.protocol.aggregate import Aggregate, Label, Result
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.messages import count_rows
 from fewround.protocol.rows import RowSource
-from fewround.storage.block_results import BlockResults
-from fewround.storage.records import MINIMUM_SEGMENT_ROWS
 
 Entry = TypeVar("Entry")
 

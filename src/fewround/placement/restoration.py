@@ -15,7 +15,7 @@ from fewround.protocol.file_table import find_file
 from fewround.protocol.truncation import TruncatedList
 from fewround.store.records import HeldBlock
 
-_JOB_PART_NAME = re.compile(r"part-\d+-tid-(\d+)-")  # see `storage.job_markers`
+_JOB_PART_NAME = re.compile(r"part-\d+-tid-(\d+)-")  # see `blocks.scanning.job_markers`
 
 
 def list_missing_files(worker: str, changes: DiskChanges) -> MissingFiles:

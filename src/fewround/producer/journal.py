@@ -10,10 +10,10 @@ from typing import IO
 import msgspec
 from msgspec import Struct
 
+from fewround.blocks.path_encoding import join_path
 from fewround.files import stream_atomically, sync_directory, write_atomically
 from fewround.protocol.deliveries import RETAINED_DIRECTORY, Delivery
 from fewround.protocol.delivery_files import encode_delivery
-from fewround.storage.path_encoding import join_path
 
 JOURNAL_DIRECTORY = "_deliveries"
 _PENDING_NAME = "pending.json"

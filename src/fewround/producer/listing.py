@@ -8,14 +8,14 @@ from functools import partial
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
+from fewround.blocks.checksums import FileChangedError
+from fewround.blocks.partitions import parse_partitions
+from fewround.blocks.path_encoding import decode_path, join_path
+from fewround.blocks.records import inspect_file
+from fewround.blocks.scanning.directories import describe_read_error, list_files
 from fewround.errors import RefusalError
 from fewround.protocol.deliveries import RETAINED_DIRECTORY, Addition
 from fewround.resources import count_usable_cores
-from fewround.storage.checksums import FileChangedError
-from fewround.storage.directories import describe_read_error, list_files
-from fewround.storage.partitions import parse_partitions
-from fewround.storage.path_encoding import decode_path, join_path
-from fewround.storage.records import inspect_file
 
 _LISTED_PROBLEM_COUNT = 20
 # Threads contend for the GIL over small files. Fewer files take less than the start of a process.

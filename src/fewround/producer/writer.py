@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
+from fewround.blocks.path_encoding import join_path
 from fewround.client.submissions import list_strings
 from fewround.datasets.globs import match_globs
 from fewround.files import write_atomically
@@ -27,7 +28,6 @@ from fewround.producer.listing import (
     resolve_path,
 )
 from fewround.protocol.delivery_files import create_header
-from fewround.storage.path_encoding import join_path
 
 FILE_ID_KEY = "fewround.file_id"
 

@@ -10,6 +10,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fewround.blocks.partitions import Partitions, create_partition_column
 from fewround.columns.construction import convert_column
 from fewround.columns.definitions import parse_declarations
 from fewround.columns.logical_types import ISO_TIME
@@ -32,7 +33,6 @@ from fewround.protocol.results import FitResult
 from fewround.protocol.rows import Batch, Column
 from fewround.results.design_matrix import compute_predictor, tabulate_term
 from fewround.results.input_labels import InputLabels, collect_input_labels
-from fewround.storage.partitions import Partitions, create_partition_column
 
 _ROUNDING = 1e-7  # relative; a limit that was stored as float32 is still within the range
 

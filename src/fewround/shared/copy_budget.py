@@ -6,7 +6,7 @@ from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
-from fewround.storage.records import BlockFile
+from fewround.blocks.records import BlockFile
 
 _FREE_SPACE_SHARE = 0.5  # the disk cache needs room too
 

@@ -13,15 +13,15 @@ import pyarrow as pa
 import xxhash
 from msgspec.structs import replace
 
+from fewround.blocks.checksums import FileChangedError, check_digest
+from fewround.blocks.delta.delta_history import list_sidecars
+from fewround.blocks.delta.delta_log import LOG_DIRECTORY, DeltaLog, read_delta_log
+from fewround.blocks.delta.delta_schema import create_table_schema, get_logical_partitions
 from fewround.locations.objects import ObjectInfo, StorageError
 from fewround.locations.storage import Storage
 from fewround.protocol.shares import Listing, ListingQuery, pack_sources
 from fewround.protocol.sources import Deletion, FailureCause, Source, TableVersion
 from fewround.protocol.tables import find_equal_decimals
-from fewround.storage.checksums import FileChangedError, check_digest
-from fewround.storage.delta_history import list_sidecars
-from fewround.storage.delta_log import LOG_DIRECTORY, DeltaLog, read_delta_log
-from fewround.storage.delta_schema import create_table_schema, get_logical_partitions
 
 _LOG_NAME = re.compile(
     r"(?P<version>\d{20})\.(json|crc|(?P<checkpoint>checkpoint)"

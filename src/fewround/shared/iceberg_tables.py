@@ -13,6 +13,7 @@ from pyiceberg.table.snapshots import Snapshot
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import NestedField, TimestamptzNanoType, TimestamptzType
 
+from fewround.blocks.partitions import format_value
 from fewround.columns.definitions import TABLE_INSTANTS, describe_field
 from fewround.errors import abbreviate_names
 from fewround.locations.objects import StorageError
@@ -21,7 +22,6 @@ from fewround.protocol.shares import Listing, ListingQuery, pack_sources
 from fewround.protocol.sources import Source, TableColumn, TableSchema, TableVersion
 from fewround.shared.iceberg_io import MetadataLoader
 from fewround.shared.iceberg_manifests import ManifestReader, match_deletes
-from fewround.storage.partitions import format_value
 from fewround.uris import normalize_uri
 
 

@@ -8,12 +8,12 @@ from typing import TYPE_CHECKING
 
 import xxhash
 
+from fewround.blocks.scanning.directories import find_table_format
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
 from fewround.protocol.shares import Listing, ListingQuery
 from fewround.shared.delta_tables import DeltaTableReader
 from fewround.shared.plain_files import list_plain_files
-from fewround.storage.directories import find_table_format
 
 if TYPE_CHECKING:
     from fewround.shared.iceberg_tables import IcebergTableReader

@@ -17,21 +17,21 @@ import xxhash
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fewround.locations.objects import StorageError, create_changed_error
-from fewround.locations.storage import Storage
-from fewround.protocol.deliveries import RETAINED_DIRECTORY
-from fewround.protocol.shares import ShareItem
-from fewround.protocol.sources import Deletion, Source, TableSchema
-from fewround.storage.checksums import (
+from fewround.blocks.checksums import (
     FileChangedError,
     VerifiedFile,
     check_digest,
     open_regular_file,
 )
-from fewround.storage.deletion_vectors import read_vector
-from fewround.storage.partitions import parse_partitions
-from fewround.storage.records import BlockFile, RemoteObject, inspect_file
-from fewround.storage.views import delete_rows, read_field_ids, select_columns
+from fewround.blocks.decoding.views import delete_rows, read_field_ids, select_columns
+from fewround.blocks.delta.deletion_vectors import read_vector
+from fewround.blocks.partitions import parse_partitions
+from fewround.blocks.records import BlockFile, RemoteObject, inspect_file
+from fewround.locations.objects import StorageError, create_changed_error
+from fewround.locations.storage import Storage
+from fewround.protocol.deliveries import RETAINED_DIRECTORY
+from fewround.protocol.shares import ShareItem
+from fewround.protocol.sources import Deletion, Source, TableSchema
 
 _POSITION_COLUMNS = ["file_path", "pos"]
 

@@ -3,11 +3,11 @@
 import re
 from collections.abc import Iterable
 
+from fewround.blocks.scanning.directories import find_table_format, is_temporary_name
 from fewround.locations.objects import ObjectInfo, StorageError
 from fewround.protocol.datasets import FileProblem
 from fewround.protocol.shares import Listing, pack_sources
 from fewround.protocol.sources import Source
-from fewround.storage.directories import find_table_format, is_temporary_name
 from fewround.uris import normalize_uri
 
 _JOB_MARKER = re.compile(r"_(started|committed)_(vacuum)?\d+")

@@ -3,13 +3,13 @@
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from fewround.blocks.records import BlockFile
+from fewround.blocks.scanning.scanner import Scanner
 from fewround.locations.storage import Storage
 from fewround.protocol.datasets import Inventory
 from fewround.shared.copy_budget import CopyBudget
 from fewround.shared.listings import Lister
 from fewround.shared.share import Share
-from fewround.storage.records import BlockFile
-from fewround.storage.scanner import Scanner
 
 
 class SharedScanner(Scanner):

@@ -13,6 +13,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fewround import __version__
+from fewround.blocks.records import BlockFile
+from fewround.blocks.scanning.scan_records import RECORD_FORMAT
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
@@ -22,8 +24,6 @@ from fewround.protocol.shares import Failure, ItemState, ShareItem
 from fewround.protocol.sources import Source, TableSchema, decode_source
 from fewround.shared.copy_budget import CopyBudget
 from fewround.shared.loading import SourceLoader
-from fewround.storage.records import BlockFile
-from fewround.storage.scan_records import RECORD_FORMAT
 
 _THREAD_COUNT = 6  # they mostly wait for the store
 _MINIMUM_RETRY_SECONDS, _MAXIMUM_RETRY_SECONDS = 0.5, 8.0

@@ -42,7 +42,8 @@ CHANGE_PREFIX = "changes/"  # + name/sequence/: BlockChanges
 IDENTITY_PREFIX = "identities/"  # + name/sequence/: the identities added, 16 bytes each
 IMPORT_PREFIX = "imports/"  # + model/digest of the delivery's name and job id/: a result document
 EXPIRED_PREFIX = "expired/"  # + model/digest of the delivery's name/: a published ModelResult
-# + job id/index/: see `coordinator.resumption`. A full store deletes these, and backups omit them.
+# + job id/index/: see `coordinator.jobs.resumption`.
+# A full store deletes these, and backups omit them.
 EXCHANGE_LOG_PREFIX = "exchange-logs/"
 
 BLOB_PREFIXES = (
@@ -77,7 +78,7 @@ class Head(Struct, frozen=True, kw_only=True):
 
 
 class AttemptRecord(Struct, frozen=True, kw_only=True):
-    """How often unfinished jobs have seen a leader's process end; see `coordinator.attempts`."""
+    """How often unfinished jobs have seen a leader end; see `coordinator.jobs.attempts`."""
 
     ended_keys: dict[str, tuple[str, ...]] = {}  # by job id, its former leaders' `process_key`
     isolated_keys: dict[str, tuple[str, ...]] = {}  # those that ended while the job ran alone
@@ -138,7 +139,9 @@ class SnapshotRecord(Struct, frozen=True, array_like=True):
     schema: Schema | None = None  # only if it differs from that of the previous snapshot
     is_compaction: bool = False  # unused since format 5
     request_id: str | None = None  # see `CommitRequest`
-    deferred_comparison: DeferredComparison | None = None  # see `coordinator.hashing.deferred`
+    deferred_comparison: DeferredComparison | None = (
+        None  # see `coordinator.commits.hashing.deferred`
+    )
 
 
 class KeyedCommit(Struct, frozen=True, array_like=True):

@@ -10,10 +10,10 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from fewround.blocks.metadata.int128_fields import open_parquet_writer
 from fewround.columns.construction import convert_column
 from fewround.columns.hashing import hash_rows
 from fewround.errors import describe_missing_column, suggest_match
-from fewround.storage.int128_fields import open_parquet_writer
 from fewround.synthetic.layout import get_worker_name, select_holders
 from fewround.synthetic.settings import Settings
 from fewround.synthetic.writer import check_counts

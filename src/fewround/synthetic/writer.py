@@ -10,8 +10,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from fewround.blocks.records import inspect_file
 from fewround.files import TEMPORARY_NAME, write_atomically
-from fewround.storage.records import inspect_file
 from fewround.synthetic.generator import Population
 from fewround.synthetic.layout import FilePlan, get_worker_name, plan_delivery, plan_files
 from fewround.synthetic.portfolio import MAIN_FORMULA, REGION, TERRITORY_FORMULA

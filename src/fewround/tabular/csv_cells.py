@@ -19,7 +19,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 from msgspec import Struct
 
-from fewround.storage.path_encoding import decode_path
+from fewround.blocks.path_encoding import decode_path
 from fewround.tabular.csv_quotes import QUOTED_PREFIX, mark_quoted_cells
 
 DELIMITERS = (",", ";", "\t", "|")

@@ -7,12 +7,12 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fewround.storage.categoricals import list_categorical_indices
-from fewround.storage.checked_reader import CheckedReader
-from fewround.storage.int128_fields import parse_footer
-from fewround.storage.path_encoding import decode_path
-from fewround.storage.table_restorer import TableRestorer
-from fewround.storage.writer_metadata import read_range_indexes
+from fewround.blocks.metadata.categoricals import list_categorical_indices
+from fewround.blocks.metadata.checked_reader import CheckedReader
+from fewround.blocks.metadata.int128_fields import parse_footer
+from fewround.blocks.metadata.table_restorer import TableRestorer
+from fewround.blocks.metadata.writer_metadata import read_range_indexes
+from fewround.blocks.path_encoding import decode_path
 
 
 def iterate_parquet_tables(source: Path | pa.NativeFile, row_count: int) -> Iterator[pa.Table]:

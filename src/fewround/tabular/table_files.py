@@ -11,8 +11,8 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from fewround.blocks.path_encoding import decode_path
 from fewround.errors import RefusalError, abbreviate_names, suggest_match
-from fewround.storage.path_encoding import decode_path
 from fewround.tabular.csv_cells import Cells, CsvFile, CsvFormat, has_only_matches, read_cells
 from fewround.tabular.csv_types import convert_columns
 from fewround.tabular.parquet_tables import iterate_parquet_tables

@@ -10,12 +10,12 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
+from fewround.blocks.reading.reader import BlockReader
+from fewround.blocks.records import BlockFile
 from fewround.children.calls import CallChannel
 from fewround.children.supervisor import ChildProcess, run_spawned_child, spawn_child
 from fewround.node import configure_allocator, run_node
 from fewround.passes.registry import PROTOCOL_VERSION
-from fewround.storage.reader import BlockReader
-from fewround.storage.records import BlockFile
 from fewround.worker.engine import EngineSettings
 from fewround.worker.precompilation import compile_kernels
 from fewround.worker.runner import TaskRunner

@@ -6,9 +6,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
 
-from fewround.storage.derived_store import DerivedStore
-from fewround.storage.path_encoding import join_path
-from fewround.storage.scanner import Scanner
+from fewround.blocks.caches.derived_store import DerivedStore
+from fewround.blocks.path_encoding import join_path
+from fewround.blocks.scanning.scanner import Scanner
 from fewround.worker.segment_planner import SegmentPlanner
 
 _LISTING_SECONDS = 240.0  # with `ERASURE_DELAY_SECONDS`, it gives the manual's ten minutes

@@ -9,11 +9,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol
 
+from fewround.blocks.caches.derived_store import SUMS, DerivedStore
 from fewround.passes.contract import DesignRequest
 from fewround.passes.wide.level_sums import LevelSumsRequest
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, Task, TaskFailure
-from fewround.storage.derived_store import SUMS, DerivedStore
 from fewround.worker.segments.records import SegmentRecord
 
 IDLE_RANK = (2**31, 0.0)  # below the rank of every job

@@ -5,7 +5,7 @@ from functools import partial
 
 import structlog
 
-from fewround.storage.scanner import Scanner
+from fewround.blocks.scanning.scanner import Scanner
 from fewround.worker.read_timeout import start_daemon_thread
 
 _STALL_SECONDS = 10.0

@@ -9,6 +9,8 @@ from threading import Lock
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fewround.blocks.caches.derived_store import HASH_SAMPLES
+from fewround.blocks.scanning.scanner import Scanner
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.passes.registry import decode_request
 from fewround.passes.row_hashes import HashRequest
@@ -22,8 +24,6 @@ from fewround.protocol.hash_samples import (
     merge_hash_samples,
 )
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
-from fewround.storage.derived_store import HASH_SAMPLES
-from fewround.storage.scanner import Scanner
 from fewround.worker.read_timeout import access_state_file
 from fewround.worker.tasks import TaskService
 

@@ -10,9 +10,9 @@ from functools import partial
 import structlog
 from msgspec.structs import replace
 
+from fewround.blocks.scanning.scanner import Scanner
 from fewround.protocol.datasets import FileProblem, Inventory, TableFiles
 from fewround.protocol.messages import Scan, ScanReply
-from fewround.storage.scanner import Scanner
 
 # Checks are counted instead of seconds, so that a paused process does not report a stall.
 PROGRESS_CHECK_SECONDS = 1.0

@@ -13,6 +13,7 @@ from typing import Any
 from msgspec import Raw
 from msgspec.structs import replace
 
+from fewround.blocks.scanning.scanner import Scanner
 from fewround.children.calls import CallChannel, ChannelClosedError
 from fewround.children.supervisor import ChildProcess, supervise_child
 from fewround.passes.pack_request import PackRequest
@@ -25,7 +26,6 @@ from fewround.protocol.messages import (
     count_rows,
     merge_contributions,
 )
-from fewround.storage.scanner import Scanner
 from fewround.worker.assignment import (
     Ranges,
     RowAssignment,

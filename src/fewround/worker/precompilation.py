@@ -15,6 +15,7 @@ from contextlib import ExitStack, contextmanager, suppress
 import scipy.special  # noqa: F401  # the families import it on first use, which a job would wait for
 import structlog
 
+from fewround.blocks.decoding.compilation import compile_metadata_parsers, compile_page_decoders
 from fewround.columns.row_loops import compile_row_loops
 from fewround.expressions.splines import compile_splines
 from fewround.jit import get_cache_directory, read_cache_entry, write_cache_entry
@@ -36,7 +37,6 @@ from fewround.passes.review.impact_loops import compile_impact_loops
 from fewround.resources import count_usable_cores
 from fewround.segments.compilation import compile_merging, compile_packing
 from fewround.segments.sampling import compile_sampling
-from fewround.storage.compilation import compile_metadata_parsers, compile_page_decoders
 
 # In an order that gives two processes, or one for each step, shares of similar duration.
 _STEPS = (

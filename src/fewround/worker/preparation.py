@@ -15,15 +15,15 @@ from pathlib import Path
 from msgspec import Raw
 from msgspec.structs import replace
 
+from fewround.blocks.caches.block_results import BlockResults
+from fewround.blocks.caches.registered_sums import register_directories, retain_models
+from fewround.blocks.scanning.scanner import Scanner
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.passes.contract import get_segment_hints
 from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.stored_results import BlockRequest, split_ranges
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import PreparationRequest, RowRange, Task, Token
-from fewround.storage.block_results import BlockResults
-from fewround.storage.registered_sums import register_directories, retain_models
-from fewround.storage.scanner import Scanner
 from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID
 from fewround.worker.idle import IdleQueue
 from fewround.worker.segment_planner import SegmentPlanner

@@ -16,6 +16,7 @@ from typing import Any
 import numpy as np
 import structlog
 
+from fewround.blocks.reading.reader import BlockReader, BlockUnavailableError
 from fewround.passes.contract import get_segment_hints
 from fewround.passes.execution import run_request
 from fewround.passes.inference.cluster_sketch import read_sketch_key
@@ -27,7 +28,6 @@ from fewround.passes.zone_rules import add_zone_rules
 from fewround.protocol.aggregate import Aggregate, pack_result
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
-from fewround.storage.reader import BlockReader, BlockUnavailableError
 from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID, EngineSettings, describe_error
 from fewround.worker.priority import CoreQueue, QueueEntry, ScanProgress
 from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader

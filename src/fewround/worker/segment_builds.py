@@ -9,12 +9,12 @@ import structlog
 from msgspec import Raw
 from msgspec.structs import replace
 
+from fewround.blocks.scanning.scanner import Scanner
 from fewround.passes.pack_request import LoadRequest, PackRequest
 from fewround.passes.segment_selection import RemainingRows
 from fewround.protocol.codec import encode_value
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import RowRange, Task, TaskFailure, Token, count_rows
-from fewround.storage.scanner import Scanner
 from fewround.worker.engine import IDLE_RANK
 from fewround.worker.idle import IdleQueue
 from fewround.worker.segments.catalog import Division, SegmentCatalog

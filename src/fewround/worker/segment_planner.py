@@ -13,6 +13,8 @@ from msgspec import Raw
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from fewround.blocks.caches.derived_store import DerivedStore
+from fewround.blocks.scanning.scanner import Scanner
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.lru import LruCache
 from fewround.passes.contract import get_segment_hints
@@ -23,8 +25,6 @@ from fewround.protocol.codec import encode_value
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, Task, count_rows
 from fewround.segments.format import SPARSE_ROLES, SegmentHints
-from fewround.storage.derived_store import DerivedStore
-from fewround.storage.scanner import Scanner
 from fewround.worker.idle import IdleQueue
 from fewround.worker.read_timeout import access_state_file
 from fewround.worker.segment_builds import DatasetSegments

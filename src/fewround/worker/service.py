@@ -11,6 +11,9 @@ from typing import Any, NoReturn
 import aiohttp
 import structlog
 
+from fewround.blocks.caches.column_cache import compute_default_capacity
+from fewround.blocks.caches.derived_store import compute_code_version
+from fewround.blocks.reading.reader import BlockReader
 from fewround.children.supervisor import ChildProcess, fork_child
 from fewround.configuration import WorkerConfiguration
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
@@ -19,9 +22,6 @@ from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
 from fewround.resources import count_usable_cores, read_memory_limit
 from fewround.shared.scanner import SharedScanner
-from fewround.storage.cache import compute_default_capacity
-from fewround.storage.derived_store import compute_code_version
-from fewround.storage.reader import BlockReader
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 from fewround.tls import create_worker_context
 from fewround.uris import parse_location

@@ -9,11 +9,11 @@ from functools import partial
 import structlog
 from msgspec.structs import replace
 
+from fewround.blocks.checksums import FileChangedError
 from fewround.locations.objects import StorageError
 from fewround.protocol.messages import ListingReply, ListingRequest, ShareReport, ShareUpdate
 from fewround.protocol.shares import Failure
 from fewround.shared.scanner import SharedScanner
-from fewround.storage.checksums import FileChangedError
 from fewround.worker.read_timeout import start_daemon_thread
 
 _REPORT_SECONDS = 0.5  # between the reports of a series of loads, whose end is reported at once

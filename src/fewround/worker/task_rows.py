@@ -8,12 +8,12 @@ from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
+from fewround.blocks.caches.block_results import BlockResults
+from fewround.blocks.reading.merging import iterate_block_batches, iterate_merged_batches
+from fewround.blocks.reading.reader import BlockReader
 from fewround.passes.contract import SegmentFilter, SegmentSelection, SegmentSource
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.rows import Batch
-from fewround.storage.block_results import BlockResults
-from fewround.storage.merging import iterate_block_batches, iterate_merged_batches
-from fewround.storage.reader import BlockReader
 from fewround.worker.priority import QueueEntry
 from fewround.worker.segments.task_segments import TaskSegments
 

@@ -81,9 +81,9 @@ def observe_segments():
 
 
 def limit_column_cache():
-    from fewround.storage import cache
+    from fewround.blocks.caches import column_cache
 
-    cache.compute_default_capacity = lambda: int(os.environ["HISTORY_CACHE_BYTES"])
+    column_cache.compute_default_capacity = lambda: int(os.environ["HISTORY_CACHE_BYTES"])
 
 
 if NODE_MODULES & set(sys.orig_argv):

@@ -10,7 +10,6 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from fewround.coordinator.core.parts import Part
-from fewround.coordinator.documents import ExchangeRecord, describe_exchanges, list_covering_records
 from fewround.coordinator.errors import JobFailedError
 from fewround.coordinator.manifests.assignments import (
     LogHead,
@@ -18,6 +17,11 @@ from fewround.coordinator.manifests.assignments import (
     append_checkpoint,
     append_difference,
     assign_slots,
+)
+from fewround.coordinator.manifests.documents import (
+    ExchangeRecord,
+    describe_exchanges,
+    list_covering_records,
 )
 from fewround.protocol.block_table import hash_row_prefix, sort_blocks
 from fewround.protocol.datasets import Snapshot

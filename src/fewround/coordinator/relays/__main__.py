@@ -12,6 +12,12 @@ from msgspec.structs import astuple, replace
 
 from fewround.children.channel import Channel
 from fewround.children.supervisor import run_spawned_child
+from fewround.coordinator.connections.worker_socket import (
+    Rejection,
+    WorkerSocket,
+    serve_socket,
+    start_runner,
+)
 from fewround.coordinator.relays.records import (
     Admission,
     ConnectionClosed,
@@ -27,7 +33,6 @@ from fewround.coordinator.relays.records import (
     Verdict,
 )
 from fewround.coordinator.relays.subtotals import Subtotals
-from fewround.coordinator.worker_socket import Rejection, WorkerSocket, serve_socket, start_runner
 from fewround.node import run_node
 from fewround.protocol.aggregate import NO_SUMS
 from fewround.protocol.codec import create_decoder, encode_value

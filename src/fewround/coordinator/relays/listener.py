@@ -11,9 +11,9 @@ from typing import Any
 
 from aiohttp import web
 
+from fewround.coordinator.connections.worker_socket import serve_socket
+from fewround.coordinator.leadership.service import Coordinator
 from fewround.coordinator.relays.process import CheckWorker, RelayProcess
-from fewround.coordinator.service import Coordinator
-from fewround.coordinator.worker_socket import serve_socket
 from fewround.protocol.messages import CONNECT_PATH
 from fewround.resources import count_usable_cores
 from fewround.tls import WORKER_PROTOCOL_NAME, create_server_context

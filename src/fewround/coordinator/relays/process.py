@@ -12,9 +12,11 @@ from msgspec.structs import astuple, replace
 
 from fewround.children.channel import Channel
 from fewround.children.supervisor import spawn_child, supervise_child
-from fewround.coordinator.connection import HandleMessage, WorkerConnection
+from fewround.coordinator.connections.connection import HandleMessage, WorkerConnection
+from fewround.coordinator.connections.worker_socket import Credentials, Rejection
 from fewround.coordinator.core.reply_sums import HeldContribution, HeldSums, Subtotal
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
+from fewround.coordinator.leadership.service import Coordinator
 from fewround.coordinator.relays.records import (
     Admission,
     ConnectionClosed,
@@ -29,8 +31,6 @@ from fewround.coordinator.relays.records import (
     TaskDelivery,
     Verdict,
 )
-from fewround.coordinator.service import Coordinator
-from fewround.coordinator.worker_socket import Credentials, Rejection
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.messages import CoordinatorMessage, Task, Token
 

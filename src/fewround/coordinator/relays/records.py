@@ -2,8 +2,8 @@
 
 from msgspec import Raw, Struct
 
+from fewround.coordinator.connections.worker_socket import Credentials, Rejection
 from fewround.coordinator.core.reply_sums import Subtotal
-from fewround.coordinator.worker_socket import Credentials, Rejection
 from fewround.protocol.messages import Contribution, Token
 
 

@@ -5,8 +5,8 @@ from collections.abc import Mapping
 
 from xxhash import xxh3_64_digest
 
+from fewround.coordinator.inventories.uncommitted import Uncommitted, describe_uncommitted
 from fewround.coordinator.shared.workers import ListedFiles
-from fewround.coordinator.uncommitted import Uncommitted, describe_uncommitted
 from fewround.errors import Reason, create_reason
 from fewround.protocol.shares import Failure, ShareItem
 from fewround.protocol.sources import decode_source

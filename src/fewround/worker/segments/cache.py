@@ -12,6 +12,8 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
+from fewround.blocks.caches.derived_store import DerivedStore, compute_code_version
+from fewround.blocks.reading.reader import BlockReader
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.columns.memory import POOL
 from fewround.lru import LruCache
@@ -19,8 +21,6 @@ from fewround.passes.pack_request import PackRequest
 from fewround.protocol.messages import RowRange
 from fewround.segments.buffers import open_segment
 from fewround.segments.format import Segment
-from fewround.storage.derived_store import DerivedStore, compute_code_version
-from fewround.storage.reader import BlockReader
 from fewround.worker.segments.files import BufferFile, BufferOutput, DiskGuard, PackingError
 from fewround.worker.segments.records import (
     Choice,

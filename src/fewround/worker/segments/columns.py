@@ -6,12 +6,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.blocks.records import MAXIMUM_KEPT_ROW_BYTES
 from fewround.columns.construction import slice_column
 from fewround.columns.hashing import is_model_input
 from fewround.columns.logical_types import PIECE_TIMESTAMP
 from fewround.columns.operations import get_values
 from fewround.protocol.rows import Batch, Column
-from fewround.storage.records import MAXIMUM_KEPT_ROW_BYTES
 
 COMPARED_ROW_COUNT = 2**16  # of each of two periods
 _EXAMINED_ROW_COUNT = 2**12

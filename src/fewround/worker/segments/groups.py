@@ -6,10 +6,10 @@ from functools import lru_cache
 from itertools import pairwise
 from math import ceil
 
+from fewround.blocks.records import BlockFile
 from fewround.protocol.file_series import compute_series_key, group_series
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.schema import decode_schema
-from fewround.storage.records import BlockFile
 from fewround.worker.segments.records import Ranges
 
 FileFinder = Callable[[str], Sequence[BlockFile]]  # returns the copies of a block

@@ -1,0 +1,1 @@
+"""Decoding of row ranges of Parquet files into columns."""

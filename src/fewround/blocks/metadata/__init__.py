@@ -1,0 +1,1 @@
+"""The types and categories that a Parquet footer records, and Arrow's reader does not apply."""

@@ -1,0 +1,1 @@
+"""A commit: its uploads, its exchanges with workers, and its transaction."""

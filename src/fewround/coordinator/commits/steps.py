@@ -1,0 +1,287 @@
+"""The steps of a commit that involve workers: the scan, and the comparison of rows."""
+
+import asyncio
+import dataclasses
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from fewround.coordinator import metrics
+from fewround.coordinator.access.audit import audit_logger
+from fewround.coordinator.commits.hashing.collector import HashSampleCollector
+from fewround.coordinator.commits.hashing.deferred import DeferredComparisons
+from fewround.coordinator.commits.transaction import (
+    RowComparison,
+    commit_dataset,
+    is_decided_by_name,
+    load_committed_outcome,
+    record_members,
+)
+from fewround.coordinator.connections.worker_settings import WorkerSettings
+from fewround.coordinator.driver import Driver
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.inventories.replica_cache import ReplicaCache
+from fewround.coordinator.shared.commits import scan_location
+from fewround.coordinator.shared.distributor import Distributor
+from fewround.coordinator.shared.resolver import SharedCommit
+from fewround.coordinator.shared.service import SharedDatasets
+from fewround.datasets.difference import Difference
+from fewround.datasets.list_resolver import has_all_hashes
+from fewround.datasets.outcome import create_unchanged_outcome
+from fewround.datasets.schema_rule import SchemaChange
+from fewround.lru import LruCache
+from fewround.placement.zones import has_zones
+from fewround.protocol.api import CommitRequest
+from fewround.protocol.block_table import OrderedBlocks
+from fewround.protocol.commit import CommitOutcome
+from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.store.changelog import compute_snapshot_id
+from fewround.store.repository import Repository
+
+OnCandidate = Callable[[Snapshot], None]
+
+# With more changed blocks, a job's plan would compete with the commit's threads for the interpreter
+# lock and for memory, which makes each of its steps a long stall.
+_MAXIMUM_CANDIDATE_CHANGE_COUNT = 2**16
+_RESCAN_SECONDS = 0.25  # between the scans that wait for a holder
+_AWAITED_CODES = {"missing_blocks", "storage_unavailable"}
+
+
+class Leader(Protocol):
+    """What a commit needs of the leader, whose jobs commit too."""
+
+    repository: Repository
+    driver: Driver
+    hash_samples: HashSampleCollector
+    deferred_comparisons: DeferredComparisons
+    replicas: ReplicaCache
+    commit_locks: defaultdict[str, asyncio.Lock]
+    under_replicated_counts: dict[str, int]
+    single_zone_counts: dict[str, int | None]
+    workers: WorkerSettings
+    shared: SharedDatasets
+    refused_commits: LruCache[tuple[str, str], CommitOutcome]  # by dataset and `request_id`
+    accepted_commits: LruCache[tuple[str, str], CommitOutcome]  # those that made a snapshot
+
+    def check_serving(self) -> None: ...
+
+    def broadcast_leader_state(self) -> None: ...
+
+    def prepare_snapshot(self, dataset: str, snapshot_id: str) -> None: ...
+
+
+async def run_commit(
+    leader: Leader,
+    name: str,
+    request: CommitRequest,
+    submitter: str | None,
+    on_candidate: OnCandidate = lambda _: None,
+) -> CommitOutcome:
+    """Commit `request`, waiting up to its `availability_timeout` for the holders of added blocks.
+
+    Other commits may run during that wait. `on_candidate` gets the snapshot that the commit would
+    make, whenever new files are being read, unless the commit changes many committed blocks.
+    """
+    commit_inventories = partial(
+        _commit_inventories, leader, name, request, submitter, on_candidate
+    )
+    deadline = time.monotonic() + (0 if request.dry_run else request.availability_timeout)
+    examined: tuple[object, object] | None = None
+    while True:
+        async with leader.commit_locks[name]:
+            # The leadership may have ended during the wait for `commit_locks`.
+            await leader.repository.confirm_leadership()
+            if earlier := await _find_earlier_outcome(leader, name, request):
+                return earlier
+            # This also releases the shares of a deleted dataset, before a scan could count them.
+            if distributor := leader.shared.get_distributor(name):
+                outcome = await _commit_location(leader, distributor, request, commit_inventories)
+            else:
+                _check_local_options(request)
+                inventories = await _scan_workers(leader, name, request)
+                # Holding `inventories` keeps the ids of its objects unique.
+                sequence = leader.repository.datasets[name].sequence
+                state = sequence, list(map(id, inventories.values()))
+                if examined is None or state != examined[0]:
+                    examined, outcome = (state, inventories), await commit_inventories(inventories)
+                is_refused = outcome.status == "refused"
+                if is_refused and (absent := _list_absent(leader, name, inventories)):
+                    inventories = await _scan_workers(
+                        leader, name, request, absent.union(inventories)
+                    )
+                    if not absent.isdisjoint(inventories):
+                        outcome = await commit_inventories(inventories)
+            codes = {obstacle.code for obstacle in outcome.obstacles}
+            is_waiting = codes and codes <= _AWAITED_CODES
+            if not is_waiting or time.monotonic() >= deadline:
+                await _record_outcome(leader, request, outcome)
+                break
+        await asyncio.sleep(_RESCAN_SECONDS)
+    if outcome.under_replicated_count is not None:
+        leader.under_replicated_counts[name] = outcome.under_replicated_count
+        leader.single_zone_counts[name] = outcome.single_zone_count
+    elif outcome.status == "unchanged":  # a repeated request
+        outcome = replace(
+            outcome,
+            under_replicated_count=leader.under_replicated_counts.get(name),
+            single_zone_count=leader.single_zone_counts.get(name)
+            if has_zones(leader.repository.datasets[name], leader.workers.zones)
+            else None,
+        )
+    elif outcome.status == "refused" and not request.dry_run:
+        await metrics.record_failure(leader.repository, name, "refused_commit")
+    if outcome.status != "committed" and not request.dry_run:  # the repository logs a snapshot
+        audit_logger.info(
+            f"commit_{outcome.status}",
+            submitter=submitter,
+            dataset=name,
+            snapshot=outcome.snapshot,
+            codes=sorted({obstacle.code for obstacle in outcome.obstacles}),
+        )
+    leader.broadcast_leader_state()
+    if outcome.status == "committed" and outcome.snapshot:
+        leader.prepare_snapshot(name, outcome.snapshot)
+    return outcome
+
+
+async def _find_earlier_outcome(
+    leader: Leader, name: str, request: CommitRequest
+) -> CommitOutcome | None:
+    """Return the outcome of the first copy of a retransmitted request."""
+    if not request.request_id:
+        return None
+    key = name, request.request_id
+    return (
+        leader.accepted_commits.get_value(key)  # with its scan's findings
+        or await load_committed_outcome(leader.repository, *key)
+        # A delayed duplicate must not commit after its client saw that nothing has changed.
+        or leader.refused_commits.get_value(key)  # with its lists of files
+        or leader.repository.refusals.find_outcome(*key)
+    )
+
+
+async def _record_outcome(leader: Leader, request: CommitRequest, outcome: CommitOutcome) -> None:
+    """Keep `outcome` for the retransmissions of `request`. A job's status has its own."""
+    if not request.request_id or request.request_id in leader.repository.jobs:
+        return
+    key = outcome.dataset, request.request_id
+    if outcome.status == "committed":
+        leader.accepted_commits.put_value(key, outcome)
+    elif not (request.dry_run or (outcome.status == "unchanged" and outcome.delivery)):
+        await leader.repository.save_refusal(request.request_id, outcome)
+        leader.refused_commits.put_value(key, outcome)
+
+
+def _check_local_options(request: CommitRequest) -> None:
+    if request.allow_rollback or any(isinstance(x, str) for x in request.table_versions.values()):
+        raise ApiError(
+            "invalid_request",
+            "--allow-rollback, tags and branches need a dataset in shared storage. For a table on "
+            "the workers' disks, pass a version's number, and --table to roll it back.",
+        )
+
+
+async def _commit_location(
+    leader: Leader,
+    distributor: Distributor,
+    request: CommitRequest,
+    commit_inventories: Callable[..., Awaitable[CommitOutcome]],
+) -> CommitOutcome:
+    """Commit a dataset in shared storage. The repetition of a name needs no access to it."""
+    repository, name, shared = leader.repository, distributor.name, distributor.get_dataset().shared
+    label = shared.label if shared else ""
+    if await asyncio.to_thread(is_decided_by_name, repository, name, request):
+        outcome = await commit_dataset(repository, name, request, {})
+    elif isinstance(
+        scan := await scan_location(leader.shared, distributor, repository, request), list
+    ):
+        dataset = repository.datasets[name]
+        outcome = create_unchanged_outcome(dataset, dataset.latest_snapshot)
+        return replace(outcome, status="refused", obstacles=scan)
+    else:
+        outcome = await commit_inventories(scan[1], scan[0])
+        if outcome.status == "dry_run" and (table := scan[0].listed.listing.table):
+            return replace(outcome, table_versions={label: table.version})
+    dataset = repository.datasets[name]
+    table = dataset.shared.table if dataset.shared else None
+    if table and outcome.status != "refused" and outcome.snapshot == dataset.latest_snapshot:
+        return replace(outcome, table_versions={label: table.version})
+    return outcome
+
+
+async def _scan_workers(
+    leader: Leader, name: str, request: CommitRequest, awaited: frozenset[str] = frozenset()
+) -> dict[str, Inventory]:
+    """Return fresh inventories. Unless `request` names its blocks, await briefly silent members."""
+    inventories = await leader.driver.scan_dataset(name, awaited)
+    dataset, absent = leader.repository.datasets[name], _list_absent(leader, name, inventories)
+    is_stated = request.deliveries or has_all_hashes(request)
+    if not (awaited or is_stated or absent.isdisjoint(dataset.members)):
+        inventories = await leader.driver.scan_dataset(name, absent.union(inventories))
+    return await leader.driver.scan_stated_versions(dataset, request, inventories)
+
+
+def _list_absent(leader: Leader, name: str, inventories: dict[str, Inventory]) -> frozenset[str]:
+    """Return the workers that `inventories` lacks, and that may still return."""
+    core = leader.driver.core
+    workers = core.registry.list_known_workers().union(leader.repository.datasets[name].members)
+    workers -= inventories.keys() | core.get_locations(name).retired_workers
+    return frozenset(filter(core.registry.is_recently_heard, workers))
+
+
+def _create_candidate(difference: Difference, change: SchemaChange) -> Snapshot:
+    dataset, schema = difference.dataset, change.schema if change.is_changed else None
+    snapshot_id = compute_snapshot_id(dataset, difference.blocks, schema)
+    schema = dataset.get_schema(dataset.latest_snapshot) if schema is None else schema
+    return Snapshot(dataset.name, snapshot_id, OrderedBlocks(difference.blocks), schema)
+
+
+async def _commit_inventories(
+    leader: Leader,
+    name: str,
+    request: CommitRequest,
+    submitter: str | None,
+    on_candidate: OnCandidate,
+    inventories: dict[str, Inventory],
+    shared: SharedCommit | None = None,
+) -> CommitOutcome:
+    leader.check_serving()  # a worker that connected during the scan may know a later store
+
+    async def compare_rows(difference: Difference, change: SchemaChange) -> RowComparison:
+        def report_candidate() -> None:
+            if len(difference.dropped) + len(difference.renamed) <= _MAXIMUM_CANDIDATE_CHANGE_COUNT:
+                on_candidate(_create_candidate(difference, change))
+
+        store_id = leader.repository.store_revision.store_id
+        comparison = await leader.hash_samples.compare_rows(
+            leader.driver,
+            store_id,
+            difference,
+            change,
+            report_candidate,
+        )
+        leader.check_serving()
+        deferred = leader.deferred_comparisons.create_record(
+            difference.dataset, difference.request.allow_repeats, comparison.is_complete
+        )
+        return dataclasses.replace(comparison, deferred=deferred)
+
+    # Includes the inventories that jobs have scanned.
+    locations = leader.driver.core.get_locations(name)
+    absent = locations.inventories.keys() - inventories.keys() - locations.retired_workers
+    await record_members(leader.repository, name, {w: locations.inventories[w] for w in absent})
+    return await commit_dataset(
+        leader.repository,
+        name,
+        request,
+        inventories,
+        compare_rows,
+        leader.replicas,
+        submitter,
+        leader.workers.zones,
+        shared,
+    )

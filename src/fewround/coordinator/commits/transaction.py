@@ -1,0 +1,478 @@
+"""The commit of a dataset: names, order, changes, availability, content, and one transaction."""
+
+import asyncio
+import dataclasses
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from itertools import chain, pairwise
+
+from msgspec.structs import replace
+
+from fewround.coordinator.history.reverts import omit_reverted_removals
+from fewround.coordinator.inventories.replica_cache import ReplicaCache
+from fewround.coordinator.shared.resolver import SharedCommit
+from fewround.datasets import backlogs
+from fewround.datasets.backlogs import BacklogError
+from fewround.datasets.candidates import Candidate, check_row_count, create_candidate
+from fewround.datasets.copies import get_file_identity, is_active
+from fewround.datasets.difference import Difference, compute_difference
+from fewround.datasets.disk_changes import DiskChanges
+from fewround.datasets.list_resolver import has_all_hashes
+from fewround.datasets.obstacles import describe_path, report_examples
+from fewround.datasets.outcome import add_changes, add_findings, create_unchanged_outcome
+from fewround.datasets.partition_spellings import check_partition_spellings
+from fewround.datasets.path_index import PathIndex
+from fewround.datasets.resolution import Resolution
+from fewround.datasets.resolvers import resolve_request
+from fewround.datasets.schema_rule import SchemaChange, compare_column_types
+from fewround.datasets.table_resolver import has_tables, match_tables
+from fewround.placement.zones import NO_ZONES, Zones
+from fewround.protocol.api import CommitRequest
+from fewround.protocol.commit import CommitOutcome, Obstacle
+from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.protocol.deliveries import Delivery, DeliveryRecord, RowIdentity
+from fewround.store.interface import StoreFullError
+from fewround.store.records import DatasetRecord, DeferredComparison, HeldBlock
+from fewround.store.repository import Repository
+
+# Entries of a dry run's proposal. Encoding more would block the leader's event loop.
+_MAXIMUM_PROPOSAL_SIZE = 300_000
+
+
+@dataclass(frozen=True, slots=True)
+class RowComparison:
+    obstacles: list[Obstacle]
+    record_commit: Callable[[], None] = lambda: None  # to be called if the snapshot is saved
+    row_identity: RowIdentity | None = None  # if the comparison has chosen it
+    is_complete: bool = True  # False if some kept blocks had neither a sample nor a holder
+    repeated_share: float | None = None  # of the rows that have decided `row_identity`
+    deferred: DeferredComparison | None = None  # what is left to compare in the next snapshot
+
+
+CompareRows = Callable[[Difference, SchemaChange], Awaitable[RowComparison]]
+
+
+@dataclass(frozen=True, slots=True)
+class _Statement:
+    """The part of a request that is not committed yet."""
+
+    deliveries: list[Delivery]  # in order; none if a resolver must make the delivery
+    records: list[DeliveryRecord]  # those of the named ones, without a snapshot
+
+
+async def commit_dataset(
+    repository: Repository,
+    name: str,
+    request: CommitRequest,
+    inventories: Mapping[str, Inventory],
+    compare_rows: CompareRows | None = None,
+    cache: ReplicaCache | None = None,
+    submitter: str | None = None,
+    zones: Zones = NO_ZONES,
+    shared: SharedCommit | None = None,
+) -> CommitOutcome:
+    """Commit `request`, given the workers that answered. Members that it lacks are silent.
+
+    `compare_rows` is None only if the inventories describe no real files.
+    """
+    resolve = shared.resolve_request if shared else resolve_request
+    cache, dataset = cache or ReplicaCache(), repository.datasets[name]
+    if (job := repository.jobs.get(request.request_id or "")) and job.snapshot:
+        return create_unchanged_outcome(dataset, job.snapshot)  # a resumed job has committed
+    try:
+        statement = await asyncio.to_thread(_check_statement, dataset, request)
+    except BacklogError as error:
+        outcome = create_unchanged_outcome(dataset, dataset.latest_snapshot)
+        return replace(outcome, status="refused", obstacles=[error.obstacle])
+    if isinstance(statement, DeliveryRecord):
+        outcome = create_unchanged_outcome(dataset, statement.snapshot)
+        obstacles = await _check_reused_key(
+            repository, request, outcome, inventories, cache, resolve
+        )
+        if obstacles:
+            return replace(outcome, status="refused", obstacles=obstacles)
+        return replace(outcome, delivery=statement.name)
+
+    # Every step takes time for each changed file, and a first commit can have millions.
+    changes = await cache.compare_disks(repository, name, inventories)
+    paths = await cache.index_paths(name, changes.blocks)
+    deliveries, obstacles = await omit_reverted_removals(repository, dataset, statement.deliveries)
+    resolution = Resolution(obstacles=obstacles)
+    if not deliveries:
+        resolution = await asyncio.to_thread(resolve, request, changes, paths)
+        deliveries = [resolution.delivery] if resolution.delivery else []
+    candidate = await asyncio.to_thread(
+        create_candidate, deliveries, resolution.block_tables, changes, paths
+    )
+    is_listed = statement.deliveries or request.files is not None
+    if is_listed and has_tables(dataset, inventories):
+        arguments = changes.replicas.dataset, candidate.changes.blocks, inventories
+        if matched := await asyncio.to_thread(match_tables, *arguments):
+            resolution = dataclasses.replace(resolution, tables=matched.tables)
+            candidate = await asyncio.to_thread(
+                create_candidate, deliveries, matched.block_tables, changes, paths
+            )
+    if shared:
+        candidate = await asyncio.to_thread(shared.attach_sources, candidate, changes.blocks)
+    difference = await asyncio.to_thread(
+        _create_difference, request, deliveries, resolution, changes, candidate
+    )
+    obstacles = (
+        _check_resolved_parent(difference)
+        or resolution.obstacles
+        or await _check_later_commits(repository, statement.deliveries, difference)
+        or candidate.obstacles
+        or _check_stated_rows(deliveries[-1], difference)
+    )
+    comparison, change = RowComparison(obstacles), None
+    if not obstacles:
+        change = await asyncio.to_thread(SchemaChange, difference)
+        is_shared_table = bool(shared and shared.listed.listing.table)
+        comparison = await _check_content(difference, change, compare_rows, is_shared_table)
+    outcome = await asyncio.to_thread(
+        _create_outcome, difference, changes, candidate, change, comparison
+    )
+    if names := [record.name for record in statement.records]:
+        outcome = replace(outcome, delivery=names[-1], superseded=names[:-1])
+    if outcome.status in ("refused", "dry_run"):
+        await record_members(repository, name, inventories)
+        proposal = _create_proposal(request, resolution) if request.dry_run else None
+        return replace(outcome, proposal=proposal)
+
+    records = [
+        replace(record, is_superseded=True, added_ids=added_ids)
+        for record, added_ids in zip(statement.records[:-1], candidate.added_ids, strict=False)
+    ]
+    members = await asyncio.to_thread(_list_next_members, difference)
+    location = (
+        await asyncio.to_thread(shared.update_location, candidate.changes, changes.blocks)
+        if shared
+        else None
+    )
+    is_typed = change and change.is_changed and outcome.status == "committed"
+    dataset = await repository.commit_snapshot(
+        changes.replicas.dataset,
+        difference.blocks,
+        members,
+        deliveries=records + statement.records[-1:],
+        schema=change.schema if change and is_typed else None,
+        submitter=submitter,
+        request_id=request.request_id,
+        row_identity=comparison.row_identity,
+        deferred_comparison=comparison.deferred,
+        table_state=resolution.tables,
+        committed_members=[worker for worker in members if changes.replicas.files.get(worker)],
+        shared=location,
+    )
+    comparison.record_commit()
+    cache.record_commit(name, candidate.changes, candidate.paths)
+    await record_members(repository, name, inventories)
+    block_count = await asyncio.to_thread(candidate.changes.count_under_replicated)
+    keys = await cache.find_single_zone_blocks(candidate.changes, zones, dataset)
+    return replace(
+        outcome,
+        snapshot=dataset.latest_snapshot,
+        under_replicated_count=block_count,
+        single_zone_count=None if keys is None else len(keys),
+    )
+
+
+async def record_members(
+    repository: Repository, name: str, inventories: Mapping[str, Inventory]
+) -> None:
+    """Make each worker that has reported uncommitted files a member, so that scans await it."""
+    if repository.datasets[name].shared:
+        return
+    committed_ids = await repository.load_committed_ids(name)
+
+    def has_new_files(inventory: Inventory) -> bool:
+        keys = map(get_file_identity, filter(is_active, inventory.files))
+        return bool(inventory.temporary_paths) or any(key not in committed_ids for key in keys)
+
+    others = inventories.keys() - set(repository.datasets[name].members)
+    if workers := {worker for worker in others if has_new_files(inventories[worker])}:
+        with suppress(StoreFullError):  # a full store also rejects every commit
+            await repository.add_members(name, workers)
+
+
+async def load_committed_outcome(
+    repository: Repository, name: str, request_id: str
+) -> CommitOutcome | None:
+    """Return what the store records of the commit with `request_id`, if it made a snapshot."""
+    dataset = repository.datasets[name]
+    for previous_id, snapshot_id in pairwise(["", *dataset.snapshots]):
+        if (record := dataset.snapshots[snapshot_id]).request_id != request_id:
+            continue
+        previous = Snapshot(name, "", ())
+        if previous_id:
+            previous = await repository.load_snapshot(name, previous_id)
+        snapshot = await repository.load_snapshot(name, snapshot_id)
+        new_ids = await repository.load_new_ids(name, record.sequence)
+        names = [
+            item.name
+            for item in dataset.deliveries.values()
+            if (item.snapshot, item.committed_at) == (snapshot_id, record.summary.committed_at)
+        ]
+        outcome = replace(
+            create_unchanged_outcome(dataset, snapshot_id),
+            status="committed",
+            previous_snapshot=previous_id or None,
+            previous_row_count=previous.table.row_count,
+            column_types=compare_column_types(previous.schema or {}, snapshot.schema or {}),
+            delivery=names[-1] if names else None,
+            superseded=[item for item in names if dataset.deliveries[item].is_superseded],
+        )
+        old, new = (item.table.entries.create_view(HeldBlock) for item in (previous, snapshot))
+        break
+    else:
+        return None
+    return await asyncio.to_thread(add_changes, outcome, old, new, lambda key: key not in new_ids)
+
+
+def is_decided_by_name(repository: Repository, name: str, request: CommitRequest) -> bool:
+    """Return whether `commit_dataset` answers `request` without examining any file."""
+    if (job := repository.jobs.get(request.request_id or "")) and job.snapshot:
+        return True
+    try:
+        statement = _check_statement(repository.datasets[name], request)
+    except BacklogError:
+        return True
+    return isinstance(statement, DeliveryRecord) and bool(request.deliveries or request.name)
+
+
+def _check_statement(dataset: DatasetRecord, request: CommitRequest) -> _Statement | DeliveryRecord:
+    """Check the names and the order. Return the last delivery's record if all are committed."""
+    if not request.deliveries:
+        name = request.name or request.idempotency_key
+        digest = backlogs.compute_request_digest(request, name) if name else ""
+        if record := backlogs.find_repetition(dataset, name, digest):
+            return record
+        backlogs.check_previous(dataset, request.previous)
+        if not name or name == request.request_id:  # a job's status records its commit
+            return _Statement([], [])
+        record = replace(_create_record(name, digest), previous=request.previous, is_resolved=True)
+        return _Statement([], [record])
+    statement = _Statement([], [])
+    for delivery in backlogs.order_deliveries(dataset.name, request.deliveries):
+        digest = backlogs.compute_delivery_digest(delivery) if delivery.name else ""
+        if record := backlogs.find_repetition(dataset, delivery.name, digest):
+            continue
+        if request.reinstate:
+            delivery = replace(delivery, reinstate=delivery.reinstate + request.reinstate)
+        statement.deliveries.append(delivery)
+        if delivery.name:
+            links = {"previous": delivery.previous, "reverts": delivery.reverts}
+            statement.records.append(replace(_create_record(delivery.name, digest), **links))
+    if record and not statement.deliveries:
+        return record
+    first = statement.deliveries[0]
+    backlogs.check_previous(dataset, first.previous)
+    backlogs.check_parent(
+        dataset, [request.parent, *(item.parent for item in statement.deliveries)]
+    )
+    if (first.is_full_list or first.remove_globs) and not (first.parent or request.parent):
+        backlogs.check_whole_parent(dataset, first)
+    return statement
+
+
+async def _check_reused_key(
+    repository: Repository,
+    request: CommitRequest,
+    earlier: CommitOutcome,
+    inventories: Mapping[str, Inventory],
+    cache: ReplicaCache,
+    resolve: Callable[[CommitRequest, DiskChanges, PathIndex], Resolution],
+) -> list[Obstacle]:
+    """Return an obstacle if the files have changed since the `earlier` commit with this key.
+
+    A name or a list of hashes identifies a delivery. An idempotency key only marks a retry, so its
+    earlier snapshot must not hide a later change from a caller who has seen the latest one.
+    """
+    latest = repository.datasets[earlier.dataset].latest_snapshot
+    is_job = request.request_id in repository.jobs
+    if request.deliveries or request.name or has_all_hashes(request) or request.parent != latest:
+        return []
+    if request.idempotency_key == request.request_id or not (is_job or earlier.snapshot == latest):
+        return []
+    # Its other options describe a change to an earlier snapshot.
+    request = (
+        replace(request, remove=(), reinstate=()) if earlier.snapshot == latest else CommitRequest()
+    )
+    changes = await cache.compare_disks(repository, earlier.dataset, inventories)
+    paths = await cache.index_paths(earlier.dataset, changes.blocks)
+    delivery = (await asyncio.to_thread(resolve, request, changes, paths)).delivery
+
+    def iterate_paths(delivery: Delivery) -> Iterator[str]:
+        """Yield those of the added and the removed blocks, without the renamed ones."""
+        if delivery.is_full_list:
+            listed = {item.path: item.block_id for item in delivery.additions}.items()
+            known = {block.path: block.id for block in changes.blocks.iterate_blocks()}.items()
+            yield from {path for path, _ in listed ^ known}
+            return
+        removed = set(delivery.removals)
+        yield from (item.path for item in delivery.additions if item.block_id not in removed)
+        removed.difference_update(item.block_id for item in delivery.additions)
+        yield from (changes.blocks[key].path for key in removed)
+
+    return await asyncio.to_thread(
+        report_examples,
+        "conflicting_delivery",
+        f"The idempotency key belongs to snapshot {earlier.snapshot}, and these files have changed",
+        map(describe_path, iterate_paths(delivery) if delivery else ()),
+        "If they are a finished delivery, commit it with a new --idempotency-key.",
+    )
+
+
+def _create_record(name: str, digest: str) -> DeliveryRecord:
+    return DeliveryRecord(name=name, digest=digest, snapshot="", sequence=0, committed_at=0.0)
+
+
+def _create_difference(
+    request: CommitRequest,
+    deliveries: Sequence[Delivery],
+    resolution: Resolution,
+    changes: DiskChanges,
+    candidate: Candidate,
+) -> Difference:
+    dataset = changes.replicas.dataset
+    dataset = replace(dataset, table_state=resolution.tables or dataset.table_state)
+    statements: list[Delivery | CommitRequest] = [*deliveries, request]
+    request = replace(
+        request,
+        allow_repeats=tuple(chain.from_iterable(item.allow_repeats for item in statements)),
+        column_types=dict(chain.from_iterable(item.column_types.items() for item in statements)),
+    )
+    blocks = changes.blocks, candidate.changes.blocks
+    return compute_difference(dataset, request, changes.replicas, changes.committed_ids, *blocks)
+
+
+def _check_resolved_parent(difference: Difference, has_new_types: bool = False) -> list[Obstacle]:
+    """A request that finds nothing to change cannot undo the commits after its `parent`."""
+    try:
+        if difference.added or difference.dropped or difference.renamed or has_new_types:
+            backlogs.check_parent(difference.dataset, [difference.request.parent])
+    except BacklogError as error:
+        return [error.obstacle]
+    return []
+
+
+async def _check_later_commits(
+    repository: Repository, deliveries: Sequence[Delivery], difference: Difference
+) -> list[Obstacle]:
+    """Return an obstacle if a glob or a full list would undo a commit after its `previous`.
+
+    Such a commit, as of a scan or a revert, is in no producer's chain.
+    """
+    dataset, undone = difference.dataset, list[str]()
+    previous = dataset.deliveries.get(deliveries[0].previous or "") if deliveries else None
+    if not previous or difference.request.parent or any(item.parent for item in deliveries):
+        return []
+    if previous.snapshot == dataset.latest_snapshot:
+        return []
+    has_full_list = any(item.is_full_list for item in deliveries)
+    if has_full_list or any(item.remove_globs for item in deliveries):
+        first_sequence = dataset.snapshots[previous.snapshot].sequence
+        for record in dataset.snapshots.values() if difference.dropped else ():
+            if record.sequence > first_sequence:
+                new_ids = await repository.load_new_ids(dataset.name, record.sequence)
+                keys = await asyncio.to_thread(
+                    list, filter(new_ids.__contains__, difference.dropped)
+                )
+                undone += (difference.latest[key].path for key in keys)
+    if has_full_list:
+        was_committed = difference.committed_ids.__contains__
+        keys = await asyncio.to_thread(list, filter(was_committed, difference.added))
+        undone += (difference.blocks[key].path for key in keys)
+    return report_examples(
+        "out_of_order",
+        f"Another commit has followed delivery {previous.name!r}, and this one would undo its "
+        "changes to",
+        map(describe_path, undone),
+        f"If that is intended, commit it with --parent {dataset.latest_snapshot}.",
+    )
+
+
+def _check_stated_rows(delivery: Delivery, difference: Difference) -> list[Obstacle]:
+    counts = delivery.row_count, difference.request.expect_rows
+    if delivery.is_full_list and not difference.blocks.row_count and counts == (None, None):
+        message = (
+            "The full list has no rows, as after a failed export. To empty the dataset, state "
+            "that with --expect-rows 0."
+        )
+        return [Obstacle("unexpected_row_count", message)]
+    return check_row_count(difference.blocks, *counts)
+
+
+async def _check_content(
+    difference: Difference,
+    change: SchemaChange,
+    compare_rows: CompareRows | None,
+    is_shared_table: bool,
+) -> RowComparison:
+    """A table's metadata states its partition values, so its directories' names are not checked."""
+    comparison = RowComparison(
+        _check_resolved_parent(difference, change.has_stated_change)
+        or await asyncio.to_thread(list, change.find_obstacles())
+    )
+    if compare_rows and not comparison.obstacles:
+        comparison = await compare_rows(difference, change)
+    if not (comparison.obstacles or is_shared_table) and (
+        obstacles := await asyncio.to_thread(check_partition_spellings, difference, change.schema)
+    ):
+        return RowComparison(obstacles)
+    return comparison
+
+
+def _create_outcome(
+    difference: Difference,
+    changes: DiskChanges,
+    candidate: Candidate,
+    change: SchemaChange | None,
+    comparison: RowComparison,
+) -> CommitOutcome:
+    """Return the response, whose `snapshot` is still the previous one."""
+    dataset, request, committed_ids = (
+        difference.dataset,
+        difference.request,
+        difference.committed_ids,
+    )
+    has_commits = bool(committed_ids)
+    new_keys = changes.get_keys("new")  # a faster look-up than that of `committed_ids`
+    outcome = add_changes(
+        create_unchanged_outcome(dataset, dataset.latest_snapshot),
+        difference.latest.entries,
+        difference.blocks.entries,
+        lambda key: has_commits and key not in new_keys and key in committed_ids,
+    )
+    column_types = change.list_changed_types() if change else {}
+    if outcome.changes or (change and change.has_stated_change) or dataset.latest_snapshot is None:
+        outcome = replace(outcome, status="committed", column_types=column_types)
+    outcome = replace(
+        add_findings(outcome, candidate.changes),
+        row_identity=comparison.row_identity,
+        repeated_share=comparison.repeated_share,
+    )
+    if comparison.obstacles:
+        return replace(outcome, status="refused", obstacles=comparison.obstacles)
+    return replace(outcome, status="dry_run") if request.dry_run else outcome
+
+
+def _create_proposal(request: CommitRequest, resolution: Resolution) -> Delivery | None:
+    """Return the resolver's delivery under a name, so that a user can commit it."""
+    delivery = resolution.delivery
+    if not delivery or len(delivery.additions) + len(delivery.removals) > _MAXIMUM_PROPOSAL_SIZE:
+        return None
+    name = request.name or f"after-{delivery.parent}"
+    return replace(delivery, name=name, additions=tuple(delivery.additions))
+
+
+def _list_next_members(difference: Difference) -> set[str]:
+    """A worker that has lost its share of a shared location is no member any more."""
+    dataset, blocks = difference.dataset, difference.blocks
+    members = set(() if dataset.shared else dataset.members)
+    return members | {
+        worker
+        for worker in difference.replicas.workers - members
+        if any(get_file_identity(file) in blocks for file in difference.replicas.files[worker])
+    }

@@ -1,0 +1,1 @@
+"""The coordinator's connections to workers, and the settings that it keeps of each."""

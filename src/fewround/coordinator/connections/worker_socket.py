@@ -1,0 +1,207 @@
+"""The server's end of a worker's WebSocket, in a coordinator or in one of its relays."""
+
+import asyncio
+import logging
+import socket
+import ssl
+import struct
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+import structlog
+from aiohttp import WSMsgType, web
+from aiohttp.http_exceptions import HttpProcessingError
+from aiohttp.log import server_logger
+from msgspec import DecodeError, Struct
+
+from fewround.coordinator.connections.upload_budget import Upload, get_upload_budget
+from fewround.limits import MAXIMUM_MESSAGE_BYTES
+from fewround.protocol.codec import create_decoder, encode_value
+from fewround.protocol.messages import PING_SECONDS, UploadGrant, UploadRequest
+
+# A worker that reconnects may get a task and a scan for every job at once.
+_MAXIMUM_BUFFERED_BYTES = 8 * MAXIMUM_MESSAGE_BYTES
+_SHUTDOWN_SECONDS = 0.5
+_UPLOAD_REQUEST_PREFIX = encode_value(UploadRequest(0, 0))[:-2]
+
+logger = structlog.get_logger()
+
+_decode_upload_request = create_decoder(UploadRequest).decode
+
+
+class Credentials(Struct, frozen=True):
+    """What a worker's handshake presents. A missing value is empty."""
+
+    authorization: bytes
+    protocol: str
+    name: str
+    instance_id: str  # differs between processes that use one name
+    address: str = ""  # of the peer
+
+
+class Rejection(Struct, frozen=True):
+    """An HTTP response."""
+
+    status_code: int
+    body: bytes
+
+
+class TransportObserver(asyncio.Protocol):
+    """Passes a transport's events on to its earlier protocol, and each read's size to `on_read`."""
+
+    def __init__(self, transport: asyncio.Transport, on_read: Callable[[int], None]) -> None:
+        self._protocol, self._on_read = transport.get_protocol(), on_read
+        transport.set_protocol(self)
+
+    def data_received(self, data: bytes) -> None:
+        self._on_read(len(data))
+        self._protocol.data_received(data)  # type: ignore[attr-defined]
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._protocol.connection_lost(exc)
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
+
+
+class WorkerSocket:
+    """Sending never blocks, so a paused worker cannot delay the others."""
+
+    def __init__(self, request: web.Request) -> None:
+        protocol, name, instance_id = (
+            request.query.get(key, "") for key in ("protocol", "name", "instance")
+        )
+        self.credentials = Credentials(
+            read_authorization(request), protocol, name, instance_id, request.remote or ""
+        )
+        self.response = web.WebSocketResponse(
+            heartbeat=PING_SECONDS, max_msg_size=MAXIMUM_MESSAGE_BYTES, compress=False
+        )
+        self._request = request
+        self._transport = request.transport
+        self._budget = get_upload_budget(asyncio.get_running_loop())
+        self._upload: Upload | None = None
+
+    async def answer_handshake(self, rejection: Rejection | None) -> web.Response | None:
+        """Open the WebSocket, or return the response that the request gets instead."""
+        if rejection is None and self.response.can_prepare(self._request):
+            with suppress(ConnectionError):  # the worker has closed its connection
+                await self.response.prepare(self._request)
+                return None
+        reply = rejection or Rejection(200, b"{}")  # a rejected worker asks again for the reason
+        return web.Response(
+            body=reply.body, status=reply.status_code, content_type="application/json"
+        )
+
+    def observe_reads(self, on_read: Callable[[], None]) -> None:
+        def record_read(byte_count: int) -> None:
+            if self._upload:
+                self._upload.received_bytes += byte_count
+            on_read()
+
+        if self._transport and not self._transport.is_closing():
+            TransportObserver(self._transport, record_read)
+
+    def send_frame(self, content: bytes | memoryview) -> None:
+        """The frame is written here, since aiohttp's coroutine would need a task and a queue."""
+        transport = self._transport
+        if transport and not transport.is_closing():
+            transport.write(_create_frame_header(len(content)) + content)
+            if transport.get_write_buffer_size() > _MAXIMUM_BUFFERED_BYTES:
+                self.close()
+
+    async def receive_frame(self) -> bytes | None:
+        """Return None when the connection closes or a frame is not binary.
+
+        An upload counts against the budget until the call after the one that returns it.
+        """
+        if self._upload and self._upload.is_complete:
+            self._finish_upload()
+        while (content := await self._read_frame()) and content.startswith(_UPLOAD_REQUEST_PREFIX):
+            try:
+                request = _decode_upload_request(content)
+            except DecodeError:
+                break  # the coordinator reports it
+            self._finish_upload()
+            if request.byte_count:
+                grant = encode_value(UploadGrant(request.upload_id))
+                self._upload = Upload(request.byte_count, partial(self.send_frame, grant))
+                self._budget.add_upload(self._upload)
+        if self._upload and content and len(content) == self._upload.byte_count:
+            self._upload.is_complete = True
+        return content
+
+    def close(self) -> None:
+        if self._transport:
+            self._transport.abort()
+        self._finish_upload()
+
+    def _finish_upload(self) -> None:
+        if upload := self._upload:
+            self._upload = None
+            self._budget.finish_upload(upload)
+
+    async def _read_frame(self) -> bytes | None:
+        try:
+            frame = await self.response.receive()
+        except ConnectionError:  # from the reply to a ping
+            return None
+        if frame.type is WSMsgType.BINARY:
+            content: bytes = frame.data
+            return content
+        if frame.type in (WSMsgType.ERROR, WSMsgType.TEXT):
+            cause = self.response.exception() or frame.data
+            logger.warning(
+                "connection_lost" if isinstance(cause, OSError) else "invalid_message",
+                worker=self.credentials.name,
+                error=f"{frame.type.name}: {cause!s:.200}",
+            )
+        return None
+
+
+def read_authorization(request: web.Request) -> bytes:
+    return request.headers.get("Authorization", "").encode(errors="replace")
+
+
+async def start_runner(
+    application: web.Application, *, cancels_handlers: bool = False
+) -> web.AppRunner:
+    """With `cancels_handlers`, a closed connection cancels the handler of its request."""
+    server_logger.addFilter(_is_loggable)
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        handler_cancellation=cancels_handlers,
+        shutdown_timeout=_SHUTDOWN_SECONDS,
+        auto_decompress=False,  # aiohttp would inflate even the body of an unauthorized request
+    )
+    await runner.setup()
+    return runner
+
+
+async def serve_socket(
+    runner: web.AppRunner, context: ssl.SSLContext | None, accepted: socket.socket
+) -> None:
+    """Give an accepted socket to `runner`, and return after the TLS handshake."""
+    server: Callable[[], asyncio.Protocol] | None = runner.server
+    assert server is not None
+    with suppress(OSError):  # the transport has closed the socket
+        await asyncio.get_running_loop().connect_accepted_socket(server, accepted, ssl=context)
+
+
+def _is_loggable(record: logging.LogRecord) -> bool:
+    """The error of a malformed request quotes its header, which may have a token."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+
+
+def _create_frame_header(length: int) -> bytes:
+    """Return the header of a final, binary, unmasked frame (RFC 6455, section 5.2)."""
+    if length < 126:
+        return struct.pack("!BB", 0x82, length)
+    if length < 2**16:
+        return struct.pack("!BBH", 0x82, 126, length)
+    return struct.pack("!BBQ", 0x82, 127, length)

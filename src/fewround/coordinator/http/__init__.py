@@ -1,0 +1,1 @@
+"""The routes that clients use, and their middleware."""

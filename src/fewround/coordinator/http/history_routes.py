@@ -1,0 +1,159 @@
+"""The routes for a dataset's past, its retention and its settings."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from functools import partial
+
+from aiohttp import web
+from msgspec.structs import asdict
+
+from fewround.coordinator import catalog
+from fewround.coordinator.commits.steps import run_commit
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.history import listings
+from fewround.coordinator.history.expiry import vacuum_dataset
+from fewround.coordinator.history.reverts import create_revert
+from fewround.coordinator.history.settings import alter_dataset, check_deletion
+from fewround.coordinator.history.tags import add_tag, remove_tag
+from fewround.coordinator.http.middleware import create_json_response, get_submitter, require_leader
+from fewround.coordinator.http.routes import (
+    create_description_response,
+    get_dataset_name,
+    read_body,
+)
+from fewround.coordinator.leadership.leader import Leader
+from fewround.coordinator.models.records import format_run_prefix
+from fewround.protocol.datasets import Snapshot
+from fewround.protocol.history import (
+    BlockQuery,
+    DatasetAlteration,
+    RevertRequest,
+    TagRequest,
+    VacuumRequest,
+)
+from fewround.store.audit_lines import audit_write
+
+
+def create_history_routes() -> list[web.RouteDef]:
+    return [
+        web.get("/v1/datasets/{name}/history", require_leader(_get_history)),
+        web.get("/v1/datasets/{name}/files", require_leader(_get_files, query=("snapshot",))),
+        web.get("/v1/datasets/{name}/diff", require_leader(_get_difference, query=("from", "to"))),
+        web.post("/v1/datasets/{name}/tags", require_leader(_add_tag)),
+        web.delete(
+            "/v1/datasets/{name}/tags/{tag}", require_leader(_remove_tag, query=("snapshot",))
+        ),
+        web.post("/v1/datasets/{name}/reverts", require_leader(_revert_delivery)),
+        web.post("/v1/datasets/{name}/vacuum", require_leader(_vacuum_dataset)),
+        web.post("/v1/datasets/{name}/block-states", require_leader(_classify_blocks)),
+        web.patch("/v1/datasets/{name}", require_leader(_alter_dataset)),
+        web.delete("/v1/datasets/{name}", require_leader(_delete_dataset, query=("parent",))),
+    ]
+
+
+async def _get_history(request: web.Request, leader: Leader) -> web.Response:
+    dataset = catalog.get_dataset(leader.repository, request.match_info["name"])
+    return create_json_response(listings.describe_history(dataset))
+
+
+async def _get_files(request: web.Request, leader: Leader) -> web.Response:
+    dataset = catalog.get_dataset(leader.repository, request.match_info["name"])
+    async with leader.listing_lock:
+        snapshot = await _load_snapshot(request, leader, request.query.get("snapshot"))
+        is_expired = dataset.is_expired(snapshot.id)
+        content = await asyncio.to_thread(
+            listings.encode_files, snapshot, is_expired, dataset.worker_local_paths
+        )
+    return create_json_response(content)
+
+
+async def _get_difference(request: web.Request, leader: Leader) -> web.Response:
+    async with leader.listing_lock:
+        snapshot = await _load_snapshot(request, leader, request.query.get("to"))
+        dataset = catalog.get_dataset(leader.repository, snapshot.dataset)
+        previous = Snapshot(dataset.name, "", ())
+        if (
+            base := request.query.get("from", listings.find_parent(dataset, snapshot.id))
+        ) is not None:
+            previous = await _load_snapshot(request, leader, base)
+        content = await asyncio.to_thread(listings.encode_difference, previous, snapshot)
+    return create_json_response(content)
+
+
+async def _add_tag(request: web.Request, leader: Leader) -> web.Response:
+    tag: TagRequest = await read_body(request, TagRequest, {})
+    async with _change_dataset(
+        request, leader, "tag_added", tag=tag.name, snapshot=tag.snapshot
+    ) as name:
+        dataset = await leader.repository.update_dataset(name, partial(add_tag, request=tag))
+    return create_json_response(
+        {"dataset": name, "tag": tag.name, "snapshot": dataset.tags[tag.name]}
+    )
+
+
+async def _remove_tag(request: web.Request, leader: Leader) -> web.Response:
+    tag, snapshot_id = request.match_info["tag"], request.query.get("snapshot")
+    async with _change_dataset(request, leader, "tag_deleted", tag=tag) as name:
+        await leader.repository.update_dataset(name, lambda d: remove_tag(d, tag, snapshot_id))
+    return create_json_response({})
+
+
+async def _revert_delivery(request: web.Request, leader: Leader) -> web.Response:
+    name = get_dataset_name(request, leader)
+    revert: RevertRequest = await read_body(request, RevertRequest, {})
+    commit = await create_revert(leader.repository, name, revert)
+    return create_json_response(await run_commit(leader, name, commit, get_submitter(request).name))
+
+
+async def _vacuum_dataset(request: web.Request, leader: Leader) -> web.Response:
+    vacuum: VacuumRequest = await read_body(request, VacuumRequest, {})
+    if vacuum.dry_run:
+        name = get_dataset_name(request, leader)
+        return create_json_response(await vacuum_dataset(leader.repository, name, vacuum))
+    fields = {"keep": vacuum.keep, "expire_results": vacuum.expire_results, "erase": vacuum.erase}
+    async with _change_dataset(request, leader, "dataset_vacuumed", **fields) as name:
+        return create_json_response(await vacuum_dataset(leader.repository, name, vacuum))
+
+
+async def _classify_blocks(request: web.Request, leader: Leader) -> web.Response:
+    name = get_dataset_name(request, leader)
+    query: BlockQuery = await read_body(request, BlockQuery, {})
+    states = await leader.block_states.classify_blocks(name, query.ids, leader.commit_locks[name])
+    return create_json_response({"states": states})
+
+
+async def _alter_dataset(request: web.Request, leader: Leader) -> web.Response:
+    alteration: DatasetAlteration = await read_body(request, DatasetAlteration, {})
+    settings = {key: value for key, value in asdict(alteration).items() if value is not None}
+    async with _change_dataset(request, leader, "dataset_altered", **settings) as name:
+        await leader.repository.update_dataset(name, partial(alter_dataset, alteration=alteration))
+    return await create_description_response(leader, name)
+
+
+async def _delete_dataset(request: web.Request, leader: Leader) -> web.Response:
+    check = partial(check_deletion, leader.repository, parent=request.query.get("parent"))
+    async with _change_dataset(request, leader, "dataset_deleted") as name:
+        await leader.repository.delete_dataset(name, check, [format_run_prefix(name)])
+        leader.under_replicated_counts.pop(name, None)
+        leader.single_zone_counts.pop(name, None)
+    return create_json_response({})
+
+
+@asynccontextmanager
+async def _change_dataset(
+    request: web.Request, leader: Leader, event: str, **fields: object
+) -> AsyncIterator[str]:
+    """Yield the dataset's name while no commit runs, and log the write in this context."""
+    name = get_dataset_name(request, leader)
+    async with leader.commit_locks[name]:
+        catalog.get_dataset(leader.repository, name)  # it may have been deleted during the wait
+        with audit_write(event, submitter=get_submitter(request).name, dataset=name, **fields):
+            yield name
+
+
+async def _load_snapshot(request: web.Request, leader: Leader, requested: str | None) -> Snapshot:
+    dataset = catalog.get_dataset(leader.repository, request.match_info["name"])
+    if not (snapshot_id := catalog.resolve_snapshot(dataset, requested)):
+        raise ApiError("not_found", f"Dataset {dataset.name!r} has no snapshot yet.")
+    return await leader.repository.load_snapshot(dataset.name, snapshot_id)

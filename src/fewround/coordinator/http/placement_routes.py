@@ -1,0 +1,163 @@
+"""The routes that plan copies, and that drain and retire workers."""
+
+import asyncio
+from collections.abc import Set
+from dataclasses import dataclass
+
+from aiohttp import web
+
+from fewround.coordinator import catalog
+from fewround.coordinator.core.events import DrainingChanged
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.http.middleware import create_json_response, get_submitter, require_leader
+from fewround.coordinator.http.routes import (
+    create_description_response,
+    get_local_dataset_name,
+    read_query,
+)
+from fewround.coordinator.leadership.leader import Leader
+from fewround.datasets.disk_changes import DiskChanges
+from fewround.datasets.replicas import ReplicaIndex
+from fewround.errors import suggest_match
+from fewround.placement.last_copies import find_last_copies, iterate_earlier_keys
+from fewround.placement.rebalancing import plan_rebalancing
+from fewround.placement.repair import plan_repair
+from fewround.protocol.placement import DrainStatus, LastCopies
+from fewround.store.audit_lines import audit_write
+
+
+@dataclass(frozen=True, slots=True)
+class _Placement:
+    """The result of a fresh scan of one dataset."""
+
+    changes: DiskChanges
+    leaving_workers: Set[str]  # the draining ones, and the retired ones that still answer
+    needed_ids: Set[str]  # of the unexpired snapshots; empty if no worker has earlier blocks
+
+    async def find_last_copies(self, worker: str) -> LastCopies:
+        arguments = self.changes, worker, self.leaving_workers, self.needed_ids
+        return await asyncio.to_thread(find_last_copies, *arguments)
+
+
+def create_placement_routes() -> list[web.RouteDef]:
+    return [
+        web.get("/v1/datasets/{name}/plans/repair", require_leader(_plan_repair)),
+        web.get("/v1/datasets/{name}/plans/rebalance", require_leader(_plan_rebalancing)),
+        web.put("/v1/workers/{worker}/drain", require_leader(_drain_worker)),
+        web.delete("/v1/workers/{worker}/drain", require_leader(_undo_drain)),
+        web.delete(
+            "/v1/datasets/{name}/workers/{worker}",
+            require_leader(_retire_worker, query=("if_silent", "allow_loss")),
+        ),
+    ]
+
+
+async def _plan_repair(request: web.Request, leader: Leader) -> web.Response:
+    async with leader.listing_lock:
+        placement = await _scan_placement(leader, get_local_dataset_name(request, leader))
+        changes, zones = placement.changes, leader.workers.zones
+        keys = await leader.replicas.find_single_zone_blocks(changes, zones) or set()
+        arguments = changes, zones, keys, placement.leaving_workers, placement.needed_ids
+        return create_json_response(await asyncio.to_thread(plan_repair, *arguments))
+
+
+async def _plan_rebalancing(request: web.Request, leader: Leader) -> web.Response:
+    async with leader.listing_lock:
+        placement = await _scan_placement(leader, get_local_dataset_name(request, leader))
+        arguments = placement.changes, leader.workers.zones, placement.leaving_workers
+        return create_json_response(await asyncio.to_thread(plan_rebalancing, *arguments))
+
+
+async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
+    """The worker is draining before the check, so that two drains never count on each other."""
+    worker = await _save_draining(request, leader, is_draining=True)
+    last_copies = {}
+    for name in sorted(leader.repository.datasets):
+        async with leader.commit_locks[name]:  # a retirement in progress may count on `worker`
+            dataset = leader.repository.datasets.get(name)  # None if deleted during the wait
+            if not dataset or dataset.shared:
+                continue
+            placement = await _scan_placement(leader, name)
+        replicas = placement.changes.replicas
+        is_holder = worker in replicas.dataset.members or worker in replicas.workers
+        if is_holder and (found := await placement.find_last_copies(worker)).block_count:
+            last_copies[name] = found
+    return create_json_response(
+        DrainStatus(
+            worker=worker, status="draining" if last_copies else "drained", last_copies=last_copies
+        )
+    )
+
+
+async def _undo_drain(request: web.Request, leader: Leader) -> web.Response:
+    worker = await _save_draining(request, leader, is_draining=False)
+    return create_json_response(DrainStatus(worker=worker, status="active"))
+
+
+async def _save_draining(request: web.Request, leader: Leader, *, is_draining: bool) -> str:
+    """Return the name of the request's worker."""
+    worker, registry = request.match_info["worker"], leader.driver.core.registry
+    known = leader.list_members() | registry.list_known_workers() | leader.workers.draining_workers
+    if worker not in known:
+        message = f"Worker {worker!r} is not a member of any dataset, and has not connected."
+        raise ApiError("not_found", message + suggest_match(worker, known))
+    if (worker in leader.workers.draining_workers) != is_draining:
+        event = "drain_started" if is_draining else "drain_undone"
+        with audit_write(event, submitter=get_submitter(request).name, worker=worker):
+            await leader.workers.save_draining(worker, is_draining)
+        leader.driver.handle_event(DrainingChanged(leader.workers.draining_workers))
+    return worker
+
+
+async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
+    name, worker = get_local_dataset_name(request, leader), request.match_info["worker"]
+    query = read_query(request)
+    async with leader.commit_locks[name]:
+        # The scan follows the wait for `commit_locks`, during which `worker` may return.
+        placement = await _scan_placement(leader, name)
+        replicas = placement.changes.replicas
+        if worker not in (members := replicas.dataset.members):
+            message = f"Worker {worker!r} is not a member of dataset {name!r}."
+            raise ApiError("not_found", message + suggest_match(worker, members))
+        if query.if_silent and worker in replicas.workers:
+            message = f"Worker {worker!r} has returned since this request began."
+            raise ApiError("conflict", f"{message} To retire it anyway, repeat the command.")
+        if not query.allow_loss:
+            _check_last_copies(await placement.find_last_copies(worker), worker, replicas)
+        leader.members.record_retirement(name, worker)
+        fields = {"dataset": name, "worker": worker, "allow_loss": query.allow_loss}
+        with audit_write("worker_retired", submitter=get_submitter(request).name, **fields):
+            await leader.repository.retire_worker(name, worker)
+        leader.driver.core.get_locations(name).retired_workers.add(worker)
+    return await create_description_response(leader, name)
+
+
+def _check_last_copies(found: LastCopies, worker: str, replicas: ReplicaIndex) -> None:
+    if not found.block_count:
+        return
+    is_answering, name = worker in replicas.workers, replicas.dataset.name
+    remedy = (
+        f"Run `fewround worker drain {worker}`, which names the remedy."
+        if is_answering
+        else "Start the workers that are down, or deliver these files again."
+    )
+    raise ApiError(
+        "last_copies",
+        f"Worker {worker!r} {'has' if is_answering else 'may have'} the last copy of "
+        f"{found.block_count:,} of the blocks of dataset {name!r}, such as "
+        f"{found.blocks[0].path}. {remedy} To give them up, pass --allow-loss.",
+    )
+
+
+async def _scan_placement(leader: Leader, name: str) -> _Placement:
+    inventories = await leader.driver.scan_dataset(name)
+    for worker, inventory in inventories.items():
+        await leader.members.record_inventory(name, worker, inventory)
+    catalog.get_dataset(leader.repository, name)  # it may have been deleted during the scan
+    changes = await leader.replicas.compare_disks(leader.repository, name, inventories)
+    retired = {worker for worker in inventories if leader.members.is_retired(name, worker)}
+    leaving = leader.workers.draining_workers | retired
+    needed_ids: Set[str] = frozenset()
+    if await asyncio.to_thread(any, iterate_earlier_keys(changes)):
+        needed_ids = await leader.block_states.load_needed_ids(changes.replicas.dataset)
+    return _Placement(changes, leaving, needed_ids)

@@ -1,0 +1,144 @@
+"""The routes that present finished fits. They start no job."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from fewround.coordinator import catalog
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.http.middleware import LeaderHandler, create_json_response, require_leader
+from fewround.coordinator.leadership.leader import Leader
+from fewround.errors import RefusalError
+from fewround.protocol.job_kinds import JOB_KINDS
+from fewround.protocol.results import (
+    EvaluationResult,
+    FitResult,
+    RecomputationResult,
+    RefusedResult,
+    ResultType,
+)
+from fewround.results.comparison import compare_fits
+from fewround.results.csv_output import format_rating_tables
+from fewround.results.report.page import render_comparison, render_refusal, render_report
+from fewround.results.verification import verify_result
+
+_MAXIMUM_LISTED_BLOCK_COUNT = 100_000  # decoding a larger manifest would stall the event loop
+# Jobs and store writes need the other threads of the event loop's pool, which has at least five.
+_MAXIMUM_CONCURRENT_COUNT = 2
+_QUERY_PARAMETERS = {
+    "report": ("evaluation",),
+    "tables": ("evaluation", "per_value"),
+    "verification": ("recomputation",),
+}
+
+
+def create_review_routes() -> list[web.RouteDef]:
+    handlers = {
+        "report": _get_report,
+        "tables": _get_tables,
+        "verification": _get_verification,
+        "comparison/{second_job_id}": _get_comparison,
+        "comparison/{second_job_id}/report": _get_comparison_report,
+    }
+    slots = asyncio.Semaphore(_MAXIMUM_CONCURRENT_COUNT)
+    return [
+        web.get(
+            f"/v1/jobs/{{job_id}}/{path}",
+            require_leader(
+                _limit_concurrency(handler, slots), query=_QUERY_PARAMETERS.get(path, ())
+            ),
+        )
+        for path, handler in handlers.items()
+    ]
+
+
+def _limit_concurrency(handler: LeaderHandler, slots: asyncio.Semaphore) -> LeaderHandler:
+    async def handle_request(request: web.Request, leader: Leader) -> web.StreamResponse:
+        async with slots:
+            if request.transport is None or request.transport.is_closing():
+                raise ApiError("invalid_request", "The client has closed its connection.")
+            return await handler(request, leader)
+
+    return handle_request
+
+
+async def _get_report(request: web.Request, leader: Leader) -> web.Response:
+    job = catalog.get_job(leader.repository, request.match_info["job_id"])
+    evaluations = await _load_queried_results(request, leader, "evaluation", EvaluationResult)
+    if job.status == "refused":
+        refusal = msgspec.json.decode(await leader.jobs.load_result(job.job_id), type=RefusedResult)
+        page = await _present_result(
+            render_refusal, job.job_id, refusal.reason, job.dataset, job.formula
+        )
+    else:
+        fit = await _load_result(leader, job.job_id, FitResult)
+        page = await _present_result(render_report, fit, *evaluations)
+    return web.Response(text=page, content_type="text/html")
+
+
+async def _get_tables(request: web.Request, leader: Leader) -> web.Response:
+    fit = await _load_result(leader, request.match_info["job_id"], FitResult)
+    if (per_value := request.query.get("per_value", "false")) not in ("true", "false"):
+        raise ApiError("invalid_request", f"per_value must be true or false, got {per_value!r}.")
+    evaluations = await _load_queried_results(request, leader, "evaluation", EvaluationResult)
+    evaluation = next(iter(evaluations), None)
+    content = await _present_result(format_rating_tables, fit, evaluation, per_value == "true")
+    return web.Response(body=content, content_type="text/csv", charset="utf-8")
+
+
+async def _get_verification(request: web.Request, leader: Leader) -> web.Response:
+    fit = await _load_result(leader, request.match_info["job_id"], FitResult)
+    recomputations = await _load_queried_results(
+        request, leader, "recomputation", RecomputationResult
+    )
+    return create_json_response(
+        {"problems": await _present_result(verify_result, fit, *recomputations[:1])}
+    )
+
+
+async def _get_comparison(request: web.Request, leader: Leader) -> web.Response:
+    return create_json_response(
+        await _present_result(compare_fits, *await _load_pair(request, leader))
+    )
+
+
+async def _get_comparison_report(request: web.Request, leader: Leader) -> web.Response:
+    page = await _present_result(render_comparison, *await _load_pair(request, leader))
+    return web.Response(text=page, content_type="text/html")
+
+
+async def _load_pair(request: web.Request, leader: Leader) -> list[FitResult]:
+    keys = ("job_id", "second_job_id")
+    return [await _load_result(leader, request.match_info[key], FitResult) for key in keys]
+
+
+async def _load_result(leader: Leader, job_id: str, result_type: type[ResultType]) -> ResultType:
+    job, kind = catalog.get_job(leader.repository, job_id), result_type.__struct_config__.tag
+    if (JOB_KINDS[job.kind].result_type, job.status) != (result_type, "complete"):
+        message = f"Job {job_id} is a {job.status} {job.kind} job, not a complete {kind} job."
+        raise ApiError("conflict", message)
+    summary = leader.repository.datasets[job.dataset].get_snapshot_record(job.snapshot).summary
+    is_listed = summary.block_count <= _MAXIMUM_LISTED_BLOCK_COUNT
+    content = await leader.jobs.load_result(job_id, "full" if is_listed else "compact")
+    return msgspec.json.decode(content, type=result_type)
+
+
+async def _load_queried_results(
+    request: web.Request,
+    leader: Leader,
+    parameter: str,
+    result_type: type[ResultType],
+) -> list[ResultType]:
+    """Return the results of the jobs that `parameter` names."""
+    job_ids = dict.fromkeys(request.query.getall(parameter, []))
+    return [await _load_result(leader, job_id, result_type) for job_id in job_ids]
+
+
+async def _present_result(function: Callable[..., Any], *results: object) -> Any:
+    try:
+        return await asyncio.to_thread(function, *results)
+    except RefusalError as error:
+        raise ApiError("conflict", str(error)) from None

@@ -1,0 +1,1 @@
+"""What the workers' inventories show about a dataset between its commits."""

@@ -1,0 +1,137 @@
+"""The durable ends of jobs: saving, loading and deleting their results."""
+
+import asyncio
+import time
+from contextlib import AbstractContextManager, suppress
+
+from msgspec.structs import replace
+
+from fewround.coordinator import catalog, metrics
+from fewround.coordinator.access.tokens import Submitter
+from fewround.coordinator.driver import Driver
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.jobs.execution import Execution
+from fewround.coordinator.jobs.job_lock import JobLock
+from fewround.coordinator.manifests.assignments import LogHead, prepare_log
+from fewround.coordinator.manifests.block_lists import BlockLists
+from fewround.coordinator.manifests.compact import create_stored_result
+from fewround.coordinator.manifests.documents import abbreviate_status
+from fewround.coordinator.models import records
+from fewround.node import defer_cancellation
+from fewround.protocol.api import (
+    FINAL_STATES,
+    JobStatus,
+)
+from fewround.protocol.results import FitResult, ManifestForm, Result
+from fewround.store.audit_lines import audit_write
+from fewround.store.interface import (
+    ConflictError,
+)
+from fewround.store.repository import Repository
+
+_PLAN_POLL_SECONDS = 0.25
+
+
+class JobResults:
+    """The complete results of a dataset share a log of their assignments."""
+
+    def __init__(self, repository: Repository, driver: Driver) -> None:
+        self._repository = repository
+        self._driver = driver
+        self._rendering_lock = JobLock()  # a full manifest can take hundreds of megabytes
+        self._block_lists = BlockLists()
+        self._assignment_lock = JobLock()
+        self._assignment_logs: dict[str, tuple[str, LogHead]] = {}  # with its id, by dataset
+        self._latest_result = ("", b"")  # a cache for the request that follows its job
+
+    async def save_result(self, status: JobStatus, execution: Execution, result: Result) -> None:
+        async with self._assignment_lock.acquire(status.kind):
+            log_id, head = self._assignment_logs.get(status.dataset, ("", LogHead()))
+            stored = await asyncio.to_thread(
+                create_stored_result, result, execution.records, execution.snapshot, head
+            )
+            log_id = status.job_id if 0 in stored.entries else log_id
+            status = replace(
+                status, status="complete", assignment_log=log_id, assignment_indices=stored.indices
+            )
+            # A cancellation is saved first, so the write fails if this task is cancelled.
+            await self.save_final_status(status, stored.content, stored.entries)
+            if (saved := self._repository.jobs.get(status.job_id)) and saved.assignment_log:
+                self._assignment_logs[status.dataset] = log_id, stored.head
+                changes = result.changes if isinstance(result, FitResult) else None
+                if changes and changes.exceeds_max_rate_change:
+                    await metrics.record_failure(self._repository, status.dataset, "broken_limit")
+
+    async def save_final_status(
+        self,
+        status: JobStatus,
+        content: bytes,
+        assignments: dict[int, bytes] | None = None,
+        canceller: Submitter | None = None,
+    ) -> None:
+        status = replace(abbreviate_status(status), finished_at=time.time())
+        with suppress(ConflictError):  # the first final status is kept
+            code = status.reason.code if status.reason else None
+            submitter = canceller.name if canceller else status.submitter
+            with audit_job_event("job_finished", status, submitter, code=code):
+                await self._repository.finish_job(status, content, assignments)
+            self._latest_result = (status.job_id, content)
+            metrics.FINISHED_JOBS.labels(status.status).inc()
+            metrics.JOB_SECONDS.observe(time.time() - status.submitted_at)
+            if status.status in ("refused", "failed") and code != "commit_refused":
+                cause = f"{status.status}_job"
+                await metrics.record_failure(self._repository, status.dataset, cause)
+
+    async def load_result(self, job_id: str, manifest: ManifestForm = "full") -> bytes:
+        status = catalog.get_job(self._repository, job_id)
+        if status.status not in FINAL_STATES:
+            raise ApiError("conflict", f"Job {job_id} has not finished.")
+        stored = self._latest_result[1] if self._latest_result[0] == job_id else None
+        stored = stored or await catalog.load_stored_result(self._repository, job_id)
+        if status.status != "complete" or (manifest == "compact" and status.assignment_log):
+            return stored
+        async with self._rendering_lock.acquire(status.kind):
+            return await defer_cancellation(  # its thread uses `_block_lists`
+                catalog.render_result(self._repository, status, stored, manifest, self._block_lists)
+            )
+
+    async def delete_job(self, status: JobStatus, submitter: Submitter, event: str) -> None:
+        job_id = status.job_id
+        if status.status not in FINAL_STATES:
+            raise ApiError("conflict", f"Job {job_id} has not finished. Cancel it first.")
+        if model := records.index_retained_jobs(self._repository).get(job_id):
+            raise ApiError(
+                "conflict",
+                f"Job {job_id} has a result that model {model!r} keeps. To free its space, shorten "
+                f"the model's history with `fewround model update {model} --keep N`.",
+            )
+        async with self._assignment_lock.acquire(status.kind):
+            log_id = self._assignment_logs.get(status.dataset, ("",))[0]
+            users = (job for job in self._repository.jobs.values() if job.assignment_log == log_id)
+            if log_id and all(job.job_id == job_id for job in users):
+                del self._assignment_logs[status.dataset]  # the log is deleted with the job
+            audit = audit_job_event(event, status, submitter.name, job_submitter=status.submitter)
+            with suppress(KeyError), audit:  # `KeyError` if a concurrent request deleted it
+                await self._repository.delete_job(job_id)
+
+    def begin_assignment_log(self, dataset: str, head: LogHead) -> None:
+        """`head` is a result of `prepare_log`. It is ignored if a job has begun a log."""
+        self._assignment_logs.setdefault(dataset, ("", head))
+
+    async def prepare_assignment_log(self, dataset: str) -> None:
+        """Compute the checkpoint that this leader's first result needs, once there is a plan."""
+        while dataset not in self._assignment_logs:
+            if prepared := self._driver.core.get_prepared_plan(dataset):
+                snapshot, plan = prepared
+                if plan.parts and not plan.unassigned_rows:
+                    head = await asyncio.to_thread(prepare_log, plan.parts, snapshot)
+                    self.begin_assignment_log(dataset, head)
+                return
+            await asyncio.sleep(_PLAN_POLL_SECONDS)
+
+
+def audit_job_event(
+    event: str, job: JobStatus, submitter: str | None, **fields: object
+) -> AbstractContextManager[None]:
+    fields |= {name: getattr(job, name) for name in ("job_id", "kind", "dataset", "status")}
+    return audit_write(event, submitter=submitter, **fields)

@@ -1,0 +1,1 @@
+"""A coordinator as leader and as standby, and the leader's periodic work."""

@@ -1,0 +1,61 @@
+"""The leader's maintenance of the store: the deletion of expired jobs, and checkpoints."""
+
+import asyncio
+import time
+from contextlib import suppress
+from typing import NoReturn
+
+import structlog
+
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.leadership.leader import Leader
+from fewround.coordinator.models.records import index_retained_jobs
+from fewround.protocol.api import JobStatus
+from fewround.store.changelog import is_checkpoint_due
+from fewround.store.interface import StoreFullError
+
+_SECONDS_PER_DAY = 86_400
+_MINIMUM_INTERVAL_SECONDS, _MAXIMUM_INTERVAL_SECONDS = 0.1, 60.0
+
+logger = structlog.get_logger()
+
+
+async def expire_jobs(leader: Leader, retention_days: float) -> NoReturn:
+    """Delete jobs as `fewround delete` does, except the results that models keep."""
+    period = retention_days * _SECONDS_PER_DAY
+    interval = min(max(period / 4, _MINIMUM_INTERVAL_SECONDS), _MAXIMUM_INTERVAL_SECONDS)
+    while True:
+        await asyncio.sleep(interval)
+        cutoff, jobs = time.time() - period, leader.repository.jobs.values()
+        retained = index_retained_jobs(leader.repository)
+        finished = (job for job in jobs if job.finished_at and job.finished_at < cutoff)
+        for job in [job for job in finished if job.job_id not in retained]:
+            # The store may be unconfirmed or without a reserve, or a client has deleted the job.
+            with suppress(ApiError, StoreFullError):
+                leader.check_serving()
+                await _expire_job(leader, job)
+
+
+async def _expire_job(leader: Leader, job: JobStatus) -> None:
+    """Also free the key of a refit's commit, unless a later job has that key."""
+    repository, key = leader.repository, job.idempotency_key
+    async with leader.commit_locks[job.dataset]:
+        await leader.jobs.delete_job(job.job_id, event="job_expired")
+        other_keys = (
+            x.idempotency_key for x in repository.jobs.values() if x.dataset == job.dataset
+        )
+        if job.kind == "refit" and key and key not in other_keys:
+            with suppress(StoreFullError):  # the key then keeps its snapshot
+                await repository.delete_commit_key(job.dataset, key)
+
+
+async def write_checkpoints(leader: Leader) -> NoReturn:
+    """Write a dataset's checkpoint while no job runs, before a commit would have to."""
+    while True:
+        await asyncio.sleep(_MAXIMUM_INTERVAL_SECONDS)
+        for name, dataset in list(leader.repository.datasets.items()):
+            if is_checkpoint_due(dataset) and leader.is_serving and not leader.jobs.active:
+                async with leader.commit_locks[name]:
+                    with suppress(StoreFullError):
+                        await leader.repository.write_checkpoint(name)
+                        logger.info("checkpoint_written", dataset=name)

@@ -1,0 +1,1 @@
+"""Runs: one commit, and a job for each registered model."""

@@ -1,0 +1,97 @@
+"""Runs the commands and the Python code of docs/tutorial.md as they are printed."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import statsmodels.api as sm
+import statsmodels.formula.api as smf
+
+from fewround import Fit
+from fewround.cluster.local import stop_cluster
+from fewround.columns.row_loops import compute_hashes
+from tests.support import fremtpl
+from tests.support.cluster import create_environment
+
+TUTORIAL = Path(__file__).parents[3] / "docs" / "tutorial.md"
+_, DEVELOPMENT, PRICING = re.split(r"^## Part .*", TUTORIAL.read_text(), flags=re.M)
+
+
+def run_code_blocks(text, language, command, directory):
+    blocks = re.findall(rf"^```{language}\n(.*?)^```", text, re.M | re.S)
+    path = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]])
+    process = subprocess.run(
+        [*command, "".join(blocks)],
+        cwd=directory,
+        env=create_environment() | {"PATH": path},
+        capture_output=True,
+        text=True,
+    )
+    assert process.returncode == 0, process.stderr
+    return process.stdout
+
+
+def run_commands(text, directory):
+    try:
+        return run_code_blocks(text, "sh", ["bash", "-euc"], directory)
+    finally:
+        if (directory / "state").exists():
+            stop_cluster(directory / "state")
+
+
+def generate_policies(row_count=100_000):
+    """Return rows with the columns of freMTPL2freq, whose licence keeps it out of here."""
+    generator = np.random.default_rng(0)
+    ranges = {"VehPower": (4, 16), "VehAge": (0, 25), "DrivAge": (18, 90), "BonusMalus": (50, 180)}
+    labels = {"Area": "ABCDEF", "VehBrand": "ABCD", "VehGas": "DR", "Region": "ABCDEFGH"}
+    frame = pd.DataFrame(
+        {name: generator.integers(*limits, row_count) for name, limits in ranges.items()}
+        | {name: generator.choice(list(text), row_count) for name, text in labels.items()}
+    )
+    frame["IDpol"], frame["Density"] = np.arange(row_count), generator.integers(1, 9999, row_count)
+    frame["Exposure"] = generator.uniform(0.1, 1, row_count)
+    effect = np.exp((18 - frame.DrivAge) / 6) + (frame.VehAge == 0) + frame.BonusMalus / 100
+    return frame.assign(ClaimNb=generator.poisson(0.05 * frame.Exposure * np.exp(effect)))
+
+
+def test_development_of_a_frequency_model(tmp_path):
+    if fremtpl.DATA_PATH.exists():
+        shutil.copy(fremtpl.DATA_PATH, tmp_path)
+    else:
+        generate_policies().to_parquet(tmp_path / fremtpl.DATA_PATH.name)
+    output = run_commands(DEVELOPMENT, tmp_path)
+    plain, splines = (Fit.load(tmp_path / f"{name}.json").result for name in ("plain", "splines"))
+    assert splines.holdout.deviance < plain.holdout.deviance
+    assert splines.model.alpha > 0 and len(splines.cross_validation.path) == 20
+    for text in ("Dropped term", "Added term", "chosen", "Filter: hash(IDpol) % 5 == 0 (excludes"):
+        assert text in output
+    assert "Penalty path" in (tmp_path / "splines.html").read_text()
+    if fremtpl.DATA_PATH.exists():
+        assert all(f"{fit.holdout.deviance:,.0f}" in DEVELOPMENT for fit in (plain, splines))
+
+
+def test_severity_and_pure_premium(tmp_path):
+    output = run_commands(PRICING, tmp_path)
+    assert "risk_premium" in run_code_blocks(PRICING, "python", [sys.executable, "-c"], tmp_path)
+    assert "is verified" in output
+    assert abs(float(re.search(r"^Pure premium.*/expected ([\d.]+)", output, re.M)[1]) - 1) < 0.05
+    assert abs(Fit.load(tmp_path / "premium.json").result.actual_over_expected - 1) < 0.01
+    assert "C(bonus_class)" in set(pd.read_csv(tmp_path / "frequency.csv").table)
+
+    pooled = pd.concat(map(pd.read_parquet, tmp_path.glob("data/*/claims/*")))
+    is_fitted = compute_hashes(pooled.policy_id.to_numpy(np.uint64), 0) % 5 > 0
+    claims = pooled[is_fitted & (pooled.claim_count > 0)]
+    severity = smf.glm(
+        "I(claim_amount / claim_count) ~ C(cover) + C(vehicle_group) + np.log(vehicle_value)",
+        claims,
+        family=sm.families.Gamma(sm.families.links.Log()),
+        var_weights=claims.claim_count,
+    ).fit()
+    scores = pd.read_parquet(tmp_path / "scores.parquet")
+    np.testing.assert_allclose(scores.expected_cost, severity.predict(scores), rtol=1e-3)
+    assert abs(scores.expected_claims.sum() / scores.claim_count.sum() - 1) < 0.04
