@@ -77,7 +77,7 @@ class Book:
                 continue
             partial_directory = self.root / f"{stage}.partial"
             shutil.rmtree(partial_directory, ignore_errors=True)
-            write = functools.partial(self._write_file, stage, partial_directory)
+            write = functools.partial(self.write_file, stage, partial_directory)
             with ProcessPoolExecutor(pa.cpu_count(), get_context("spawn")) as executor:
                 list(executor.map(write, self._plan_stage(index)))
             partial_directory.rename(self.root / stage)
@@ -94,7 +94,7 @@ class Book:
         paths = [Path(get_worker_name(plan.holders[0]), DATASET, plan.path) for plan in plans]
         return [(path, earlier.get(path, plan)) for path, plan in zip(paths, plans, strict=True)]
 
-    def _write_file(self, stage, directory, item):
+    def write_file(self, stage, directory, item):
         path, source = item
         generator = np.random.default_rng([self.seed, zlib.crc32(f"{stage}/{path}".encode())])
         if isinstance(source, Path):

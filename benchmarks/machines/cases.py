@@ -1,0 +1,156 @@
+"""Runs one case on a deployment whose workers have the files of worker_files.py.
+
+Each timed request is a line of RESULTS/cases.jsonl, which time_table.py reads. `check` compares the
+saved results of equal rows and models, and with --recompute has the last one recomputed.
+"""
+
+import argparse
+import contextlib
+import json
+import random
+import statistics
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.request import urlopen
+
+from jobs.book_cases import create_model
+from support import DATASET, DRIFT_LIMIT, create_unseen_formula, describe_exchanges
+
+from fewround import Client, Fit
+from fewround.synthetic.portfolio import MAIN_FORMULA
+
+
+class Cases:
+    def __init__(self, arguments):
+        self._arguments, self._results = arguments, arguments.results
+        self._client = Client(arguments.config, on_notice=lambda _: None)
+        self._generator = random.Random()
+
+    def run_commit(self):
+        """A release without deliveries commits by a scan."""
+        self._client.create_dataset(DATASET, self._arguments.workers, 2)
+        options = self._get_commit_options()
+        with self._time_request():
+            self._client.commit_dataset(DATASET, **options)
+
+    def run_fits(self):
+        """Each of the clients fits the main model under new formulas."""
+        path = self._results / "coefficients.txt"
+        if not path.exists():
+            path.write_text("\n".join(self._fit_formula(MAIN_FORMULA).params.index))
+            return
+        truth = {"formula": MAIN_FORMULA, "coefficients": path.read_text().splitlines()}
+        count, started_at = self._arguments.repeats * self._arguments.clients, time.time()
+        formulas = [create_unseen_formula(truth, self._generator) for _ in range(count)]
+        with ThreadPoolExecutor(self._arguments.clients) as executor:
+            list(executor.map(self._fit_formula, formulas))
+        lines = (self._results / "cases.jsonl").read_text().splitlines()[-count:]
+        seconds = sorted(item["end"] - item["start"] for item in map(json.loads, lines))
+        print(
+            f"{count} fits, {count * 3600 / (time.time() - started_at):.0f} per hour: median "
+            f"{statistics.median(seconds):.2f} s, 95% {seconds[int(0.95 * count)]:.2f}, "
+            f"worst {seconds[-1]:.2f}"
+        )
+
+    def run_models(self):
+        """Register the main model, or with --perils two for each peril, and fit them."""
+        models = {
+            f"{family}.{peril}": create_model(MAIN_FORMULA, family, peril)
+            for peril in range(self._arguments.perils)
+            for family in ("poisson", "gamma")
+        }
+        for name in self._client.list_models():
+            self._client.delete_model(name["name"])
+        for name, model in (models or {"frequency": create_model(MAIN_FORMULA)}).items():
+            self._client.create_model(name, DATASET, **model["options"])
+        self._run_models({"snapshot": "latest"})
+
+    def run_night(self):
+        self._run_models(self._get_commit_options())
+
+    def run_check(self):
+        groups = defaultdict(list)
+        for path in sorted(self._results.glob("*.json"), key=lambda path: path.stat().st_mtime):
+            fit = Fit(document := json.loads(path.read_text()))
+            if problems := fit.verify():
+                raise AssertionError(f"{path}: {problems}")
+            response = document["model"]["formula"].partition("~")[0]
+            groups[document["manifest"]["snapshot_row_count"], response].append(fit)
+        shifts = [
+            abs(row["shift"])
+            for first, *others in groups.values()
+            for other in others
+            for row in first.compare(other)["coefficients"]
+        ]
+        print(f"{sum(map(len, groups.values()))} fits in {len(groups)} groups")
+        for job_id in self._arguments.recompute:
+            shifts.append(self._client.recompute(job_id)["drift"])
+            print(f"{job_id} recomputed: drift {shifts[-1]:.1e} SE")
+        print(f"Largest difference {max(shifts):.1e} SE")
+        if not max(shifts) <= DRIFT_LIMIT:
+            raise AssertionError("wrong answer")
+
+    def _get_commit_options(self):
+        if not hasattr(Client, "run_models"):
+            return {}
+        name, paths = f"night-{self._arguments.night}", []
+        for index in range(self._arguments.workers):
+            paths.append(self._results / "deliveries" / f"{name}-{index}.jsonl")
+            paths[-1].parent.mkdir(exist_ok=True)
+            with urlopen(f"{self._arguments.urls.format(index)}/{name}.jsonl") as response:
+                paths[-1].write_bytes(response.read())
+        return {"delivery": paths, "availability_timeout": 600}
+
+    def _fit_formula(self, formula):
+        client = Client(self._arguments.config, on_notice=lambda _: None)
+        with self._time_request() as documents:
+            fit = client.fit(DATASET, formula, exposure="exposure")
+            documents.append(fit.document)
+        return fit
+
+    def _run_models(self, options):
+        with self._time_request():
+            run = self._client.run_models(DATASET, **options)
+        for result in run["results"]:
+            self._save_result(document := self._client.get_fit(result["job_id"]).document)
+        print(f"  {document['job_id']}: {describe_exchanges(document)}")
+
+    @contextlib.contextmanager
+    def _time_request(self):
+        documents, item = [], {"label": self._arguments.label, "start": time.time()}
+        yield documents
+        item["end"] = time.time()
+        with (self._results / "cases.jsonl").open("a") as file:
+            file.write(f"{json.dumps(item)}\n")
+        list(map(self._save_result, documents))
+        if self._arguments.clients == 1:
+            steps = "".join(f" ({describe_exchanges(document)})" for document in documents)
+            print(f"{item['label']}: {item['end'] - item['start']:.2f} s{steps}", flush=True)
+
+    def _save_result(self, document):
+        (self._results / f"{document['job_id']}.json").write_text(json.dumps(document))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case", choices=["commit", "fits", "models", "night", "check"])
+    parser.add_argument("--config", type=Path, required=True)
+    parser.add_argument("--results", type=Path, required=True, help="a directory")
+    parser.add_argument("--workers", type=int, required=True)
+    parser.add_argument("--urls", help="as in worker_files.py")
+    parser.add_argument("--label", help="the case by default")
+    parser.add_argument("--night", type=int, default=0)
+    parser.add_argument("--perils", type=int, default=0)
+    parser.add_argument("--clients", type=int, default=1)
+    parser.add_argument("--repeats", type=int, default=1, help="of each client")
+    parser.add_argument("--recompute", nargs="*", default=[], metavar="JOB")
+    arguments = parser.parse_args()
+    arguments.label = arguments.label or arguments.case
+    arguments.results.mkdir(parents=True, exist_ok=True)
+    getattr(Cases(arguments), f"run_{arguments.case}")()
+
+
+if __name__ == "__main__":
+    main()
