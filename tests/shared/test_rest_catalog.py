@@ -89,3 +89,43 @@ def test_a_catalog_that_does_not_answer_times_out(servers, tmp_path, monkeypatch
         list_location(tmp_path)
     released.set()
     assert error.value.cause == "unavailable"
+
+
+@pytest.fixture
+def token_server(servers, store, monkeypatch):
+    """The OAuth2 endpoint of the catalog `rest`."""
+    server = StoreProxy(store.port)
+    options = {"client_id": "id", "client_secret": "secret", "token_url": server.endpoint}
+    auth = {"type": "oauth2", "oauth2": options}
+    settings = {"rest": {"type": "rest", "uri": servers[0].endpoint, "auth": auth}}
+    monkeypatch.setattr(_ENV_CONFIG, "config", {"catalog": settings})
+    yield server
+    server.close()
+
+
+def test_an_oauth2_token_is_used_until_it_expires(token_server):
+    manager = iceberg_io.GuardedOAuth2Manager("id", "secret", token_server.endpoint)
+    headers = []
+    for token, lifetime in [("first", 0), ("second", 3600), ("third", 3600)]:
+        grant = json.dumps({"access_token": token, "expires_in": lifetime}).encode()
+        token_server.fault = lambda *_, grant=grant: (200, JSON_HEADERS, grant)
+        headers.append(manager.auth_header())
+    assert headers == ["Bearer first", "Bearer second", "Bearer second"]
+
+
+@pytest.mark.parametrize(("status", "cause"), [(307, "unavailable"), (401, "credentials")])
+def test_a_request_for_a_token_follows_no_redirect(servers, token_server, tmp_path, status, cause):
+    token_server.fault = lambda *_: (status, {"Location": servers[1].endpoint}, b"secret")
+    with pytest.raises(StorageError) as error:
+        list_location(tmp_path)
+    assert error.value.cause == cause and "secret" not in error.value.message
+    assert token_server.requests and not servers[0].requests
+
+
+def test_a_request_for_a_token_times_out(token_server, tmp_path, monkeypatch):
+    monkeypatch.setattr(iceberg_io, "_CATALOG_TIMEOUT_SECONDS", 0.1)
+    released = threading.Event()
+    token_server.fault = lambda *_: released.wait(20) and None
+    with pytest.raises(StorageError, match="Timeout"):
+        list_location(tmp_path)
+    released.set()

@@ -120,6 +120,7 @@ class StoreProxy:
             disable_nagle_algorithm = True
 
             def forward_request(self):
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))  # only a fault's POST
                 status, headers, body = proxy.fault(self.command, self.path) or self.fetch_reply()
                 proxy.requests.append((self.command, unquote(self.path), len(body)))
                 with suppress(OSError):
@@ -138,7 +139,7 @@ class StoreProxy:
                 connection.close()
                 return response.status, headers, body
 
-            do_GET = do_HEAD = forward_request  # noqa: N815
+            do_GET = do_HEAD = do_POST = forward_request  # noqa: N815
 
         self.server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         self.server.handle_error = lambda *_: None  # a killed worker resets its connections

@@ -3,25 +3,25 @@
 import io
 import json
 import re
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import Any, NoReturn
 
 import pydantic
 from pyiceberg import exceptions
 from pyiceberg.catalog import AVAILABLE_CATALOGS, Catalog, CatalogType, load_catalog
 from pyiceberg.catalog.rest import PREFIX, RestCatalog
+from pyiceberg.catalog.rest.auth import AuthManager, AuthManagerFactory, OAuth2TokenProvider
 from pyiceberg.io import PY_IO_IMPL, FileIO, InputFile
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.typedef import Properties
+from requests import Session
 
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
-
-if TYPE_CHECKING:
-    from requests import Session
 
 _CATALOG_TIMEOUT_SECONDS = 30  # without a byte
 _LOCATIONS_PROPERTY = "fewround.allowed-locations"
@@ -67,11 +67,10 @@ class GuardedFileIO(FileIO):
 class GuardedRestCatalog(RestCatalog):
     """Sends its requests, which have the worker's token, only to the configured URIs."""
 
-    def _config_headers(self, session: "Session") -> None:
+    def _config_headers(self, session: Session) -> None:
         """pyiceberg calls this for each new session, before any request for a token."""
         super()._config_headers(session)
-        session.max_redirects = 0
-        vars(session)["request"] = partial(session.request, timeout=_CATALOG_TIMEOUT_SECONDS)
+        _guard_session(session)
 
     def _fetch_config(self) -> None:
         """The server's other settings could name an endpoint, or a class to import."""
@@ -81,7 +80,34 @@ class GuardedRestCatalog(RestCatalog):
         self.uri = configured["uri"]
 
 
+class GuardedOAuth2Manager(OAuth2TokenProvider, AuthManager):
+    """`auth.type: oauth2`. pyiceberg's own manager bypasses the catalog's session."""
+
+    def auth_header(self) -> str:
+        return f"Bearer {self.get_token()}"
+
+    def _refresh_token(self) -> None:
+        form = {"grant_type": "client_credentials", "scope": self.scope or None}
+        with Session() as session:
+            _guard_session(session)
+            headers = {"Authorization": self._client_secret_header}
+            response = session.post(self.token_url, form, headers=headers)
+        if response.status_code in (400, 401, 403):
+            raise exceptions.OAuthError(f"HTTP {response.status_code}")
+        response.raise_for_status()
+        grant = response.json()
+        lifetime = int(grant.get("expires_in") or self.expires_in or 0)  # 0: for one request
+        self._token = grant["access_token"]
+        self._expires_at = int(time.monotonic()) + lifetime - int(self.refresh_margin)
+
+
+def _guard_session(session: Session) -> None:
+    session.max_redirects = 0
+    vars(session)["request"] = partial(session.request, timeout=_CATALOG_TIMEOUT_SECONDS)
+
+
 AVAILABLE_CATALOGS[CatalogType.REST] = lambda name, options: GuardedRestCatalog(name, **options)
+AuthManagerFactory.register("oauth2", GuardedOAuth2Manager)
 
 
 class MetadataLoader:
