@@ -33,14 +33,15 @@ _DECIMAL = re.compile(r"-?\d+\.\d+")
 def check_partition_spellings(difference: Difference, schema: Schema) -> list[Obstacle]:
     """Return an obstacle for new directories that may name the value of another directory.
 
-    All committed blocks are visited only if a text column has a new directory name.
+    A Delta table's log states its partition values, so its own directories are not checked. All
+    committed blocks are visited only if a text column has a new directory name.
     """
     names = {name for name, item in schema.items() if item.type.kind == "text"}
     globs, entries = difference.request.allow_repeats, difference.blocks.entries
 
     def iterate_new_blocks() -> Iterator[Block]:
         for _, block in entries.select_items(difference.added):
-            if block.row_count and not match_globs(globs, [block.path]):
+            if block.row_count and not (block.table or match_globs(globs, [block.path])):
                 yield block
 
     @cache

@@ -1,5 +1,6 @@
 """Compares the live files of each table's version with the blocks of a snapshot. No I/O."""
 
+import posixpath
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
@@ -87,8 +88,10 @@ class TableBlocks:
         fixed = {} if table.authority else {block.path: block for block in committed.values()}
         for files in _omit_equal_copies(source.files for source in sources.values()):
             for file in files:  # the log has given the file other deleted rows or column names
-                if file.path.startswith(VIEW_PREFIX) and file.block_id in committed:
-                    fixed.pop(committed[file.block_id].path, None)
+                if file.path.startswith(VIEW_PREFIX):
+                    path = posixpath.normpath(file.path)  # it is part of an empty block's identity
+                    if block := committed.get(get_identity(file.block_id, path, file.row_count)):
+                        fixed.pop(block.path, None)
         logs = (*(item.log for item in sources.values()), *(item.table_log for item in holders))
         has_views = any(log and log.has_views for log in logs)
         # With views, a copy at another version may have another block at the same path.

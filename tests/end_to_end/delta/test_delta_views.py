@@ -92,3 +92,35 @@ def test_a_vector_that_no_current_copy_knows_needs_a_statement(cluster):
     assert get_obstacle(cluster, "vacuumed")[0] == "table_conflict"
     cluster.client.commit_dataset("vacuumed", tables={"": "primary"})
     check_fit(cluster, "vacuumed", read_delta_rows(editor.table))
+
+
+def test_a_rename_after_a_vector_has_deleted_a_whole_file(cluster):
+    editor = create_table(cluster, "emptied")
+    editor.delete_rows(editor.list_live_actions()[0], range(len(create_rows(0))))
+    copy_table(cluster, "emptied")
+    cluster.client.commit_dataset("emptied", delivery_name="deleted")
+    rows = read_delta_rows(editor.table)
+    names = {"age": "month", "month": "age"}
+    editor.rename_columns(names)
+    copy_table(cluster, "emptied")
+    outcome = cluster.client.commit_dataset("emptied")
+    assert [change["kind"] for change in outcome["changes"]] == ["replaced"] * 3
+    assert (outcome["uncommitted"], outcome["under_replicated_count"]) == ([], 0)
+    check_fit(cluster, "emptied", rows.rename_columns(names))
+    check_fit(cluster, "emptied", rows, snapshot="deleted")
+
+
+def test_text_partitions_that_differ_only_in_padding_are_two_levels(cluster):
+    directory = cluster.data_root / "primary" / "padded"
+    cluster.client.create_dataset("padded", 1)
+    for seed, code in enumerate(["1", "01", "001"]):
+        rows = create_rows(seed)
+        rows = rows.append_column("code", pa.array([code] * len(rows)))
+        write_deltalake(directory, rows, mode="append", partition_by=["code"])
+        if seed:  # the first commit has two spellings, and the next adds a third
+            cluster.client.commit_dataset("padded")
+    fit = cluster.client.fit("padded", "age ~ C(code)", family="gaussian")
+    means = (
+        read_delta_rows(edit_local_table(directory).table).to_pandas().groupby("code").age.mean()
+    )
+    assert fit.predict(means.index.to_frame()).tolist() == pytest.approx(means.tolist())
