@@ -1,5 +1,6 @@
 """A repeated `init` keeps every secret and edit, and the units start only what is safe."""
 
+import re
 import shutil
 import ssl
 import subprocess
@@ -33,7 +34,7 @@ def test_renewal_keeps_edited_tokens_and_roles(root):
     for name in ("alice", "bob"):
         assert run_init(root, f"--issue-token={name}", "--role=administer") == 0
     path, old_token = root / "coordinator-1/coordinator.toml", read_tokens(root)[0]["token"]
-    settings = path.read_text().partition("\n")[2]
+    settings = re.sub(r"(?m)^named_tokens.*\n", "", path.read_text())
     path.write_text(
         "named_tokens = [  # [bob] has left\n"
         f'{{name = "alice", role = "read", token = "{old_token}"}},\n'
@@ -124,3 +125,28 @@ def test_revocation_edits_tokens_that_are_an_array_of_tables(root):
     assert run_init(root, "--revoke-token=alice") == 0
     assert read_tokens(root) == tokens[1:]
     assert "# of bob" in path.read_text()
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n"])
+def test_renewal_keeps_comments_and_tables_that_name_a_token(root, newline):
+    path = root / "worker/worker.toml"
+    previous = tomllib.loads(path.read_text())
+    text = f'# token = "old"\n{path.read_text()}zone = \'a\'  # rack 4\n[extra]\ntoken = "other"\n'
+    path.write_text(text, newline=newline)
+    assert run_init(root, "--renew-tokens") == 0
+    assert path.read_text() == text.replace(
+        previous["token"], read_tokens(root, "worker_tokens")[0]
+    )
+
+
+@pytest.mark.parametrize("name", ["worker/worker.toml", "cluster.json"])
+@pytest.mark.parametrize(
+    "text", ['token = "secret', "[1]]", 'a = "secret"\na = 2', "[a]\nb = 1\nb = 2"]
+)
+def test_renewal_changes_nothing_if_a_file_is_invalid(root, name, text, capsys):
+    (root / name).write_text(text)
+    contents = {path: path.read_bytes() for path in root.rglob("*.*")}
+    assert run_init(root, "--renew-tokens") == 1
+    assert {path: path.read_bytes() for path in root.rglob("*.*")} == contents
+    message = capsys.readouterr().err
+    assert f"{name} is invalid" in message and "secret" not in message.replace(str(root), "")

@@ -1,11 +1,12 @@
 """Writing of configuration files, which hold tokens and keys."""
 
-import json
 import secrets
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import msgspec
+import tomlkit
+from tomlkit.items import AoT, Array, Comment
 
 from fewround.files import write_atomically
 
@@ -15,22 +16,35 @@ def format_json(settings: object) -> bytes:
 
 
 def format_toml(settings: Mapping[str, object]) -> bytes:
-    """A key whose value is None is omitted."""
-    return "".join(
-        f"{key} = {format_toml_value(value)}\n"
-        for key, value in settings.items()
-        if value is not None
-    ).encode()
+    """Return one line for each setting whose value is not None."""
+    return update_toml("", settings).encode()
 
 
-def format_toml_value(value: object) -> str:
-    """A struct becomes an inline table. Strings, numbers and lists are written as in JSON."""
-    if isinstance(value, msgspec.Struct):
-        fields = msgspec.structs.asdict(value).items()
-        return "{" + ", ".join(f"{key} = {format_toml_value(x)}" for key, x in fields) + "}"
-    if isinstance(value, list):
-        return f"[{', '.join(map(format_toml_value, value))}]"
-    return json.dumps(value, ensure_ascii=False)
+def update_toml(text: str, settings: Mapping[str, object]) -> str:
+    """Return `text` with the `settings` that are not None, keeping its other lines and comments.
+
+    Raises `ValueError` if `text` is not TOML.
+    """
+    document = tomlkit.parse(text)
+    for key, value in msgspec.to_builtins(_omit_none(settings)).items():
+        if isinstance(document.get(key), AoT):  # a table also has the comments above the next one
+            for table in document.pop(key):
+                for _, item in table.value.body:
+                    if isinstance(item, Comment):
+                        document.add(item)
+        document[key] = _create_inline_array(value) if isinstance(value, list) else value
+    return tomlkit.dumps(document)
+
+
+def _create_inline_array(values: list[object]) -> Array:
+    """Unlike `[[key]]` tables, an inline array does not capture settings that are appended."""
+    array = tomlkit.array()
+    array.extend(_omit_none(value) if isinstance(value, dict) else value for value in values)
+    return array
+
+
+def _omit_none(settings: Mapping[str, object]) -> dict[str, object]:
+    return {key: value for key, value in settings.items() if value is not None}
 
 
 def write_private_file(path: Path, content: bytes) -> None:

@@ -1,7 +1,5 @@
 """The renewal, issue and revocation of a deployment's tokens, which keep the operator's edits."""
 
-import json
-import re
 import secrets
 import tomllib
 from contextlib import suppress
@@ -18,7 +16,7 @@ from fewround.cluster.deployment import (
     format_client_directory,
     load_deployment,
 )
-from fewround.cluster.formats import format_json, format_toml, format_toml_value, write_private_file
+from fewround.cluster.formats import format_json, update_toml, write_private_file
 from fewround.cluster.state import ClusterError
 from fewround.configuration import NamedToken, Role
 
@@ -97,7 +95,7 @@ def update_tokens(root: Path, **tokens: list[str] | list[NamedToken]) -> None:
     for path, token in added.items():
         is_new = path.startswith(format_client_directory("")) and not (root / path).exists()
         text = defaults[path].decode() if is_new else (root / path).read_text()
-        contents[path] = replace_value(root / path, text, "token", token)
+        contents[path] = _replace_token(root / path, text, token)
     record = {RECORD: format_json(deployment).decode()}
     for path, text in (record | contents if added else contents | record).items():
         (root / path).parent.mkdir(mode=0o700, exist_ok=True)
@@ -124,10 +122,10 @@ def _edit_coordinator_file(path: Path, previous: Deployment, deployment: Deploym
         _merge_tokens(accepted.worker_tokens, previous.worker_tokens, deployment.worker_tokens),
         _merge_named_tokens(accepted.named_tokens, previous.named_tokens, deployment.named_tokens),
     )
-    for key, value in asdict(edited).items():
-        if value != getattr(accepted, key):
-            text = replace_value(path, text, key, value)
-    return text
+    changes = {
+        key: value for key, value in asdict(edited).items() if value != getattr(accepted, key)
+    }
+    return update_toml(text, changes)
 
 
 def _merge_tokens(accepted: list[str], previous: list[str], recorded: list[str]) -> list[str]:
@@ -154,25 +152,13 @@ def _merge_named_tokens(
     return [named for named in merged if named.token not in revoked] + issued
 
 
-def replace_value(path: Path, text: str, key: str, value: object) -> str:
-    """Return `text`, of the TOML or JSON file `path`, with another string or list at `key`.
-
-    The parser confirms the edit, since a comment or a string can contain any delimiter.
-    """
-    parse_text = json.loads if path.suffix == ".json" else tomllib.loads
-    candidates = [
-        text[: start.end()] + format_toml_value(value) + text[end.end() :]
-        for start in re.finditer(rf"""\b{key}["']?\s*[=:]\s*""", text)
-        for end in re.compile(r"""[]"']""").finditer(text, start.end())
-    ]
-    tables = rf"""(?m)^[ \t]*\[\[\s*["']?{key}["']?\s*]].*(\n(?![ \t]*\[).*)*\n?"""
-    prepended = format_toml({key: value}).decode() + re.sub(tables, _keep_comments, text)
-    for candidate in [*candidates, prepended]:
-        with suppress(ValueError):
-            if parse_text(candidate) == parse_text(text) | {key: msgspec.to_builtins(value)}:
-                return candidate
-    raise ClusterError(f"{path} is invalid, so {key} cannot be set; no file was changed")
-
-
-def _keep_comments(match: re.Match[str]) -> str:
-    return "".join(x for x in match[0].splitlines(keepends=True) if x.lstrip().startswith("#"))
+def _replace_token(path: Path, text: str, token: str) -> str:
+    """Return `text`, of the TOML or JSON file `path`, with the setting `token`."""
+    try:
+        if path.suffix == ".json":
+            return format_json(msgspec.json.decode(text, type=dict) | {"token": token}).decode()
+        return update_toml(text, {"token": token})
+    except ValueError:  # its message may quote a token
+        raise ClusterError(
+            f"{path} is invalid, so token cannot be set; no file was changed"
+        ) from None

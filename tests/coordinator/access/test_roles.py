@@ -13,7 +13,7 @@ from structlog.testing import capture_logs
 
 from fewround import Client, ClientError
 from fewround.client.errors import CommitRefusedError
-from fewround.cluster.formats import format_toml_value
+from fewround.cluster.formats import update_toml
 from fewround.configuration import ROLES, NamedToken
 from fewround.coordinator.access import audit
 from fewround.coordinator.http import review_routes
@@ -103,8 +103,7 @@ def cluster(tmp_path_factory):
     with run_cluster(root / "data", root / "state") as running:
         path = root / "state/coordinator.toml"
         tokens = [NamedToken(name, role, TOKENS[name]) for name, role in ROLES_BY_NAME.items()]
-        setting = f"named_tokens = {format_toml_value(tokens)}"
-        path.write_text(path.read_text().replace("named_tokens = []", setting))
+        path.write_text(update_toml(path.read_text(), {"named_tokens": tokens}))
         settings = json.loads(running.configuration_path.read_text())
         for name, token in TOKENS.items():
             (root / f"state/{name}.json").write_text(json.dumps(settings | {"token": token}))
