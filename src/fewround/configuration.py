@@ -54,6 +54,7 @@ class CoordinatorConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown
     client_tokens: Tokens  # several tokens are valid during a renewal
     worker_tokens: Tokens
     named_tokens: list[NamedToken] = []  # of clients; those of `client_tokens` may administer
+    coordinators: list[str] = []  # the base URLs of all of them, among which a dashboard fails over
     etcd_endpoints: list[str] = []  # empty selects the SQLite store in `state_directory`
     ca_file: str | None = None
     certificate_file: str | None = None
@@ -85,7 +86,7 @@ class CoordinatorConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown
             if roles.setdefault(named.name, named.role) != named.role:
                 raise ValueError(f"named_tokens: {named.name!r} has two roles")
             tokens.add(named.token)
-        for url in self.etcd_endpoints:
+        for url in self.coordinators + self.etcd_endpoints:
             parse_url(url)
 
 

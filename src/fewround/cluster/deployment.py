@@ -174,6 +174,7 @@ def format_coordinator_file(deployment: Deployment, server: Server) -> bytes:
             "client_tokens": deployment.client_tokens,
             "worker_tokens": deployment.worker_tokens,
             "named_tokens": deployment.named_tokens or None,
+            "coordinators": deployment.coordinator_urls,
             "etcd_endpoints": [member.list_urls()[0] for member in deployment.etcd_members],
             "ca_file": "ca.pem",
             "certificate_file": "certificate.pem",

@@ -137,6 +137,7 @@ class LocalCluster:
             state_directory=str(node.state_directory),
             client_tokens=[self.layout.client_token],
             worker_tokens=[self.layout.worker_token],
+            coordinators=self.layout.coordinator_urls,
             etcd_endpoints=[member.client_url for member in self.list_etcd_members()],
             ca_file=tls_files.ca_file if tls_files else None,
             etcd_certificate_file=tls_files.certificate_file if tls_files else None,
