@@ -16,11 +16,12 @@ PeriodFormat = str | int  # directives such as "%d%m%y", or the length of a cycl
 YEAR = r"(?:19|20|21)[0-9]{2}"
 _MONTH_NAME = rf"(?:{'|'.join(sorted(MONTHS, key=len, reverse=True))})\.?"
 # The smallest and the largest value of each directive, the most significant first.
-_RANGES = {"Y": (1900, 2199), "y": (0, 99), "q": (1, 4), "m": (1, 12), "b": (1, 12), "V": (1, 53)}
-_RANGES |= {"W": (0, 53), "j": (1, 366), "d": (1, 31), "H": (0, 23), "M": (0, 59), "n": (0, 10**9)}
+FIELD_RANGES = {"Y": (1900, 2199), "y": (0, 99), "q": (1, 4), "m": (1, 12), "b": (1, 12)}
+FIELD_RANGES |= {"V": (1, 53), "W": (0, 53), "j": (1, 366), "d": (1, 31), "H": (0, 23)}
+FIELD_RANGES |= {"M": (0, 59), "n": (0, 10**9)}
 _PATTERNS = {"Y": YEAR, "q": "[1-4]", "b": _MONTH_NAME, "j": "[0-9]{1,3}", "n": "[0-9]{1,9}"}
 _SYNONYMS = str.maketrans("GgBU", "YybW")
-_FIRST_SHORT_YEAR = 1969  # as in POSIX
+FIRST_SHORT_YEAR = 1969  # as in POSIX
 _PADDED = re.compile(
     rf"{YEAR}([-_/. ]?([QH][1-4]|[MW]?[0-9]{{2}})([-_/.]?[0-9]{{2}})?|[-/]?{YEAR})?", re.IGNORECASE
 )
@@ -47,17 +48,20 @@ def parse_period(period_format: PeriodFormat, label: Label) -> float | None:
                 time = datetime.fromisoformat(text)
                 return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
         return None
-    pattern, directives = _compile_format(period_format)
+    pattern, directives = compile_format(period_format)
     if period_format in ("%y%m", "%y%m%d") and not isinstance(label, str):  # the year 2000
         text = text.zfill(len(period_format))
     if not (match := pattern.fullmatch(text)):
         return None
     position, fields = 0, zip(directives, match.groups(), strict=True)
-    for directive, field in sorted(fields, key=lambda pair: list(_RANGES).index(pair[0])):
-        value, (minimum, maximum) = int(MONTHS.get(field.rstrip("."), field)), _RANGES[directive]
+    for directive, field in sorted(fields, key=lambda pair: list(FIELD_RANGES).index(pair[0])):
+        value, (minimum, maximum) = (
+            int(MONTHS.get(field.rstrip("."), field)),
+            FIELD_RANGES[directive],
+        )
         if not minimum <= value <= maximum:
             return None
-        value = (value - _FIRST_SHORT_YEAR) % 100 if directive == "y" else value
+        value = (value - FIRST_SHORT_YEAR) % 100 if directive == "y" else value
         position = position * (maximum - minimum + 1) + value - minimum
     return position
 
@@ -67,18 +71,18 @@ def locate_period(period_format: PeriodFormat, label: Label) -> float | None:
     position = parse_period(period_format, label)
     if position is not None or "%Y" not in str(period_format) or not re.fullmatch(YEAR, str(label)):
         return position
-    first, last = _RANGES["Y"]
-    year_length = _count_positions(str(period_format)) // (last - first + 1)
+    first, last = FIELD_RANGES["Y"]
+    year_length = count_positions(str(period_format)) // (last - first + 1)
     return (int(str(label)) - first) * year_length - 0.5
 
 
-def _count_positions(period_format: str) -> int:
-    ranges = map(_RANGES.__getitem__, _compile_format(period_format)[1])
+def count_positions(period_format: str) -> int:
+    ranges = map(FIELD_RANGES.__getitem__, compile_format(period_format)[1])
     return math.prod(maximum - minimum + 1 for minimum, maximum in ranges)
 
 
 @lru_cache(256)
-def _compile_format(period_format: str) -> tuple[re.Pattern[str], str]:
+def compile_format(period_format: str) -> tuple[re.Pattern[str], str]:
     """Return the pattern and the directives of `period_format`."""
     pieces = re.split("%(.)", period_format.replace("%%", "\0"))
     literals, directives = pieces[::2], "".join(pieces[1::2]).translate(_SYNONYMS)
@@ -100,7 +104,9 @@ def find_format_problem(period_format: Label) -> str | None:
         is_valid = type(period_format) is int and 2 <= period_format <= 10**6
         return None if is_valid else "cycle must be a whole number from 2 to 1000000"
     directives = re.sub("%%|%(.)|.", r"\1", period_format, flags=re.DOTALL).translate(_SYNONYMS)
-    if period_format != "%F" and (not 1 <= len(directives) <= 6 or set(directives) - {*_RANGES}):
+    if period_format != "%F" and (
+        not 1 <= len(directives) <= 6 or set(directives) - {*FIELD_RANGES}
+    ):
         return "format must have one to six of %Y %y %q %m %b %V %W %j %d %H %M %n, or be %F"
     is_valid = "n" not in directives or directives in ("n", "Yn", "yn", "nY", "ny")
     return None if is_valid else "%n must stand alone, or with a year"
@@ -110,7 +116,7 @@ def get_cycle_length(period_format: PeriodFormat) -> int | None:
     """Return the difference of positions after which labels recur, or None if they never do."""
     if re.search("%[YyGgnF]", str(period_format)):
         return None
-    length = period_format if isinstance(period_format, int) else _count_positions(period_format)
+    length = period_format if isinstance(period_format, int) else count_positions(period_format)
     return 52 if length in (53, 54) else length  # most years have only the weeks 1 to 52
 
 

@@ -103,6 +103,7 @@ class FittedModel:
                 self.axes[name] = axis
         self._curve_indices = self._find_curves()
         self.table_values: dict[str, list[float]] = {}  # of each numeric axis, for interpolation
+        self.tolerances: dict[str, float] = {}  # of the interpolation of each curve, by axis
         for axis in [x for x in self.axes.values() if x.is_numeric]:
             if values := self._refine_axis(axis):
                 self.table_values[axis.name] = values
@@ -117,6 +118,15 @@ class FittedModel:
             for name, axis in self.axes.items()
             if name in used
         }
+
+    def set_base(self, name: str, value: Any) -> None:
+        """Move the base of the axis `name` to one of its levels, or to a number in its range."""
+        axis = replace(self.axes[name], base=value)
+        if axis.is_numeric:
+            axis = replace(axis, values=sorted({*axis.values, value}), exposures=None)
+            values = self._refine_axis(axis) or {*self.table_values[name], value}
+            self.table_values[name] = sorted(values)
+        self.axes[name] = axis
 
     def list_axis_names(self, term: Term) -> list[str]:
         names = [self.design.factors[index].name for index in term.factor_indices]
@@ -288,6 +298,7 @@ class FittedModel:
             if design.specification.link == "identity":  # the effects have the response's unit
                 curves = compute_curves(np.array(axis.values, float))
                 tolerance *= np.fmax.reduce(np.ptp(curves, 0), initial=0) or 1.0
+            self.tolerances[axis.name] = tolerance
             return refine_values(grid, compute_curves, breakpoints, tolerance, is_integer)
 
     def _accepts_null(self, name: str) -> bool:

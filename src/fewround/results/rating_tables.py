@@ -83,7 +83,7 @@ def list_rating_tables(fit: FitResult) -> list[RatingTable]:
         divisor = "" if unit == 1 else f" / {unit:g}"
         variable_name = variable.name + divisor if variable else None
         tables.append(RatingTable(name, names, variable_name, cells, is_polynomial))
-    return tables + _list_offset_tables(design)
+    return tables + list_offset_tables(design)
 
 
 def list_rating_rows(
@@ -164,11 +164,7 @@ def _tabulate_values(model: FittedModel, tables: Sequence[RatingTable]) -> list[
     """Replace each term that a table can represent by the report's base and relativities."""
     terms, kept = [], []
     for table, term in itertools.zip_longest(tables, model.design.terms):
-        names = model.list_axis_names(term) if term else []
-        sizes = [len(model.table_values.get(x, model.axes[x].values)) for x in names]
-        is_product = len(model.table_values.keys() & names) > 1
-        is_too_large = is_product and math.prod(sizes) > _MAXIMUM_PRODUCT_CELL_COUNT
-        if term and not is_too_large and model.can_tabulate(term):
+        if term and has_value_table(model, term):
             terms.append(term)
         else:
             kept.append(table)
@@ -176,9 +172,19 @@ def _tabulate_values(model: FittedModel, tables: Sequence[RatingTable]) -> list[
     return tabulated + kept
 
 
-def _tabulate_axes(model: FittedModel, names: tuple[str, ...], terms: list[Term]) -> RatingTable:
+def has_value_table(model: FittedModel, term: Term) -> bool:
+    """Return whether a table with a row for each value of its inputs can represent `term`."""
+    names = model.list_axis_names(term)
+    sizes = [len(model.table_values.get(x, model.axes[x].values)) for x in names]
+    is_product = len(model.table_values.keys() & names) > 1
+    is_too_large = is_product and math.prod(sizes) > _MAXIMUM_PRODUCT_CELL_COUNT
+    return not is_too_large and model.can_tabulate(term)
+
+
+def list_value_notes(model: FittedModel, names: Sequence[str]) -> list[dict[Any, list[str]]]:
+    """Return, for each of the axes `names` of one table, the notes of each value with a row."""
     axes, factors = [model.axes[x] for x in names], {x.name: x for x in model.design.factors}
-    notes: list[dict[Any, list[str]]] = []  # of each axis, by value
+    notes: list[dict[Any, list[str]]] = []
     for axis in axes:
         if axis.is_numeric:
             note = [] if axis.is_discrete else ["interpolate the estimate between values"]
@@ -190,6 +196,11 @@ def _tabulate_axes(model: FittedModel, names: tuple[str, ...], terms: list[Term]
         else:
             factor, indices = factors[axis.name], enumerate(axis.values)
             notes.append({x: list(_describe_level(factor, i, len(axes) > 1)) for i, x in indices})
+    return notes
+
+
+def _tabulate_axes(model: FittedModel, names: tuple[str, ...], terms: list[Term]) -> RatingTable:
+    axes, notes = [model.axes[x] for x in names], list_value_notes(model, names)
     keys, cells = list(itertools.product(*notes)), []
     for key, effect in zip(keys, model.compute_relativities(names, keys, terms), strict=True):
         is_reference = any(value == axis.base for axis, value in zip(axes, key, strict=True))
@@ -243,7 +254,7 @@ def _define_splines(design: Design, variable: Variable | None) -> Iterator[str]:
             yield f"{name} has the knots {', '.join(map(repr, spline.knots))}"
 
 
-def _list_offset_tables(design: Design) -> list[RatingTable]:
+def list_offset_tables(design: Design) -> list[RatingTable]:
     """Return a table per `lookup` of the offset or its logarithm, and one for any other part."""
     offset = design.roles.offset
     if offset is None:

@@ -105,11 +105,17 @@ def _locate(
         bands = factor.expression.constants[3::2]
         return [bands.index(label) if label in bands else None for label in labels]
     positions = [parse_period(period_format, label) for label in labels]
-    if not (_has_horizon(factor, period_format) and factor.periods):
+    if (limit := find_horizon_limit(factor, period_format)) is None:
         return positions
-    known = sorted(parse_period(period_format, label) or 0 for label in factor.periods)
-    limit = known[-1] + np.diff(known).max(initial=factor.period_horizon or 0)
     return [None if position is None or position > limit else position for position in positions]
+
+
+def find_horizon_limit(factor: Factor, period_format: PeriodFormat) -> float | None:
+    """Return the largest running number that is a period, or None if there is no such limit."""
+    if not (_has_horizon(factor, period_format) and factor.periods):
+        return None
+    known = sorted(parse_period(period_format, label) or 0 for label in factor.periods)
+    return float(known[-1] + np.diff(known).max(initial=factor.period_horizon or 0))
 
 
 def _has_horizon(factor: Factor, period_format: PeriodFormat) -> bool:
