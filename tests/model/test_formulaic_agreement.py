@@ -1,12 +1,9 @@
 """Names, order and columns equal those of formulaic on the pooled rows."""
 
-import formulaic
 import numpy as np
-import pandas as pd
 import pytest
 
-from fewround.model.design.design import get_coefficient_transform
-from tests.support.designs import bind_tables, create_working_matrix
+from tests.support.formulaic_designs import assert_agreement
 
 OPERANDS = [
     ["a", "C(a)", "C(a, Treatment(reference='b'))", 'C(a, contr.treatment(base="c"))'],
@@ -17,36 +14,6 @@ OPERANDS = [
     ["z", "exp(z/4)", "abs(z)", "poly(z, 3, raw=True)", "I(z * z / 10)", "np.clip(z, -1, 1)"],
     ["age", "I(age // 10)", "C(age // 30)", "np.maximum(age, 40)", "poly(age, degree=3)"],
 ]
-
-
-def create_frame(row_count=600):
-    generator = np.random.default_rng(0)
-    return pd.DataFrame(
-        {
-            "y": generator.poisson(1, row_count),
-            "a": generator.choice(["b", "a", "Z", "c"], row_count),
-            "k": generator.choice([10, 2, -3], row_count),
-            "flag": generator.random(row_count) < 0.4,
-            "my region": generator.choice(["é", "north"], row_count),
-            "half": generator.choice([0.5, 2.0], row_count),
-            "x": generator.uniform(0.5, 4, row_count),
-            "z": generator.normal(1, 1, row_count),
-            "age": generator.integers(18, 80, row_count),
-            "single": "only",
-        }
-    )
-
-
-def assert_agreement(formula):
-    frame = create_frame()
-    ordered = frame.sort_values("a", ignore_index=True)
-    blocks = [ordered[:7], ordered[7:250], ordered[250:250], ordered[250:]]
-    expected = formulaic.model_matrix(formula, ordered, context={}).rhs
-    design = bind_tables(formula, *blocks).design
-    assert list(design.parameter_names) == list(expected.columns), formula
-    matrix, transform = expected.to_numpy(np.float64), get_coefficient_transform(design)
-    error = np.abs(matrix @ transform - create_working_matrix(design, *blocks))
-    assert (error <= 1e-9 * (np.abs(matrix) @ np.abs(transform)).max(axis=0)).all(), formula
 
 
 @pytest.mark.parametrize("operand", [operand for group in OPERANDS for operand in group])

@@ -6,8 +6,8 @@ import pytest
 
 from fewround.model.design.predictor_bounds import create_predictor_bounds
 from fewround.passes.binding.quantiles import MAXIMUM_DISTINCT_COUNT
-from tests.model.test_formulaic_agreement import assert_agreement, create_frame
 from tests.support.designs import bind_tables, create_table, create_working_matrix, get_refusal
+from tests.support.formulaic_designs import assert_agreement, create_frame
 
 GENERATOR = np.random.default_rng(3)
 SAMPLES = {

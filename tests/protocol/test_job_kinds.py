@@ -8,17 +8,7 @@ import pytest
 from fewround.protocol.api import AnySubmission, EvaluationSubmission, RefitSubmission
 from fewround.protocol.job_kinds import JOB_KINDS, embed_fits, get_formula, list_fit_references
 from fewround.protocol.saved_fits import SavedFit
-from fewround.protocol.specification import FitOptions, ModelSpecification
-
-SAVED_FIT = SavedFit(
-    job_id="a1",
-    dataset="claims",
-    snapshot="1",
-    options=FitOptions(),
-    model=ModelSpecification(formula="y ~ x", link="log"),
-    design={},
-    coefficients=[],
-)
+from tests.support.saved_fits import SAVED_FIT
 
 
 def test_table_has_every_submission_type():

@@ -22,9 +22,9 @@ from fewround.protocol.messages import Registration
 from fewround.store.records import HeldBlock
 from fewround.store.sqlite import SqliteStore
 from fewround.worker.session import _RECENT_CONTACT_SECONDS
-from tests.coordinator.jobs.test_races import Connection
 from tests.support.cluster import run_cluster, run_command, wait_until
 from tests.support.commits import X
+from tests.support.leaders import Connection
 from tests.support.stores import open_repository, run_in_event_loop
 
 FIT = ("fit", "claims", "--formula", "claims ~ age", "--output")

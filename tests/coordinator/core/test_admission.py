@@ -8,7 +8,7 @@ import pytest
 from fewround.coordinator.core import events
 from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
 from fewround.protocol.datasets import Block, Snapshot
-from tests.coordinator.core.test_machine import ROW_COUNT, Scenario
+from tests.support.core_scenarios import ROW_COUNT, Scenario
 
 REFIT_SHARE = 0.02
 

@@ -21,7 +21,7 @@ from fewround.coordinator.jobs import attempts, job_submissions, service
 from fewround.protocol.api import CommitRequest
 from fewround.store import audit_lines
 from fewround.store.sqlite import SqliteStore
-from tests.coordinator.jobs.test_races import run_leader
+from tests.support.leaders import run_leader
 from tests.support.stores import SUBMISSION, run_in_event_loop
 
 

@@ -16,43 +16,31 @@ from fewround.coordinator.http import placement_routes
 from fewround.coordinator.leadership import retention
 from fewround.errors import RefusalError
 from fewround.passes.inference.cluster_sketch import read_sketch_key
-from fewround.protocol.api import CommitRequest, DatasetCreation, RefitSubmission
+from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.deliveries import Addition, Delivery
 from fewround.protocol.messages import Registration
 from fewround.store.interface import ConflictError, StoreFullError
 from fewround.store.repository import Repository
 from fewround.store.sqlite import SqliteStore
-from tests.coordinator.jobs.test_races import Connection, answer_scan, commit_files, run_leader
-from tests.protocol.test_job_kinds import SAVED_FIT
 from tests.support.commits import X, Y
+from tests.support.leaders import (
+    REFIT,
+    Connection,
+    answer_scan,
+    commit_files,
+    run_leader,
+    set_files,
+    wait_until,
+)
+from tests.support.saved_fits import SAVED_FIT
 from tests.support.stores import SUBMISSION, create_file, run_in_event_loop
 
 REQUEST_ID, OTHER_REQUEST_ID = "a" * 32, "b" * 32
-REFIT = RefitSubmission(
-    dataset="claims", fit=SAVED_FIT, commit=CommitRequest(), idempotency_key="monday"
-)
-
-
-def set_files(leader, **paths_by_worker):
-    """Have each commit find these files, and each job's fit end in a refusal that is final."""
-    inventories = {
-        worker: Inventory(tuple(map(create_file, paths)))
-        for worker, paths in paths_by_worker.items()
-    }
-    leader.driver.scan_dataset = AsyncMock(return_value=inventories)
-    leader.hash_samples.compare_rows = AsyncMock(return_value=RowComparison([]))
-    leader.jobs._execute_job = AsyncMock(side_effect=RefusalError("null_value", "x has nulls."))
 
 
 async def run_job(leader, submission=REFIT):
     return await leader.jobs.wait_for_job((await leader.jobs.submit_job(submission)).job_id, 60)
-
-
-async def wait_until(condition):
-    async with asyncio.timeout(60):
-        while not condition():
-            await asyncio.sleep(0.005)
 
 
 def patch_full_store(store):
@@ -207,7 +195,7 @@ async def test_new_leader_reports_the_changes_of_a_retransmitted_commit(tmp_path
         leader.driver.scan_dataset.return_value = {"worker": Inventory(files)}
         expected = await run_commit(leader, "claims", request, None)
         assert len({change.kind for change in expected.changes}) == 5
-    monkeypatch.setattr("tests.coordinator.jobs.test_races.commit_files", AsyncMock())
+    monkeypatch.setattr("tests.support.leaders.commit_files", AsyncMock())
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         set_files(leader, worker="z")
         assert await run_commit(leader, "claims", request, None) == replace(

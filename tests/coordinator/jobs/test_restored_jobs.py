@@ -7,8 +7,7 @@ from fewround.protocol.api import CommitRequest
 from fewround.store.backup import accept_current_content
 from fewround.store.fenced_store import read_head
 from fewround.store.sqlite import SqliteStore
-from tests.coordinator.jobs.test_races import run_leader
-from tests.coordinator.jobs.test_repeated_requests import REFIT, set_files, wait_until
+from tests.support.leaders import REFIT, run_leader, set_files, wait_until
 from tests.support.stores import run_in_event_loop
 
 PATH_LIST = dict.fromkeys(["a", "b"])

@@ -8,10 +8,9 @@ from msgspec.structs import replace
 
 from fewround.coordinator.leadership import retention
 from fewround.store.sqlite import SqliteStore
-from tests.coordinator.jobs.test_races import run_leader
-from tests.end_to_end.refits.test_refit_commands import TERMS, create_dataset
-from tests.end_to_end.refits.test_refit_with_commit import start_cluster
 from tests.support.cluster import wait_until
+from tests.support.leaders import run_leader
+from tests.support.refit_clusters import TERMS, create_dataset, start_cluster
 from tests.support.stores import SUBMISSION, create_status, run_in_event_loop
 
 

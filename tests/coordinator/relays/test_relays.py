@@ -16,15 +16,9 @@ from fewround.cluster.ports import reserve_ports
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH
 from fewround.tls import create_worker_context
-from tests.end_to_end.operations.test_deployment import (
-    MEMBERS,
-    TABLE,
-    WORKERS,
-    RunningDeployment,
-    wait_for_workers,
-)
 from tests.end_to_end.portfolio import FORMULA, assert_matches_pooled_fit, write_blocks
 from tests.support.cluster import wait_until
+from tests.support.deployments import MEMBERS, TABLE, WORKERS, RunningDeployment, wait_for_workers
 
 COORDINATOR = "coordinator-1"
 

@@ -6,8 +6,8 @@ import pyarrow.parquet as pq
 import pytest
 
 import fewround
-from tests.compatibility import test_legacy_bands as legacy
 from tests.end_to_end.portfolio import create_table, write_blocks
+from tests.support import legacy_bands
 from tests.support.cluster import run_cluster
 from tests.support.fixtures import convert_to_release
 
@@ -33,17 +33,17 @@ def test_command_keeps_an_earlier_holdout_that_compares_bands(tmp_path, holdout,
 
 def test_term_that_compares_bands_by_code_point_can_be_refitted(tmp_path):
     (directory := tmp_path / "data/w0/claims").mkdir(parents=True)
-    pq.write_table(legacy.TABLE, directory / "a.parquet")
+    pq.write_table(legacy_bands.TABLE, directory / "a.parquet")
     with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        invalid_term = f"I({legacy.BANDS} >= 'm')"  # for a new fit
+        invalid_term = f"I({legacy_bands.BANDS} >= 'm')"  # for a new fit
         for template in ("I({})", "C({})", "x + x:I({})", "offset(0.1 * ({}))", invalid_term):
-            term = template.format(f"{legacy.BANDS} >= 'medium'")
-            document = legacy.create_legacy_document(f"y ~ {term}")
+            term = template.format(f"{legacy_bands.BANDS} >= 'medium'")
+            document = legacy_bands.create_legacy_document(f"y ~ {term}")
             document["manifest"]["dataset"] = "claims"
             saved = fewround.Fit(document)
             for _ in range(3):  # the later refits use stored sums
                 (tmp_path / "fit.json").write_text(json.dumps(document))
                 fit = fewround.Fit(document := cluster.run_json("refit", tmp_path / "fit.json"))
                 assert list(fit.params.index) == list(saved.params.index)
-                expected = list(saved.predict(legacy.TABLE))
-                assert list(fit.predict(legacy.TABLE)) == pytest.approx(expected, rel=1e-3)
+                expected = list(saved.predict(legacy_bands.TABLE))
+                assert list(fit.predict(legacy_bands.TABLE)) == pytest.approx(expected, rel=1e-3)

@@ -8,10 +8,9 @@ import pytest
 from fewround import Fit
 from fewround.cli import main
 from fewround.client.transport import Transport
-from tests.end_to_end.refits.test_refit_commands import NEW, OLD, TERMS, create_dataset, write_block
-from tests.end_to_end.refits.test_refit_with_commit import start_cluster
 from tests.support.fits import create_policies
 from tests.support.manifests import convert_to_compact
+from tests.support.refit_clusters import NEW, OLD, TERMS, create_dataset, start_cluster, write_block
 
 FORMULA = f"claims ~ {TERMS}"
 

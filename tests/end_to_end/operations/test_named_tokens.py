@@ -10,14 +10,9 @@ from fewround.cli.arguments import UsageError
 from fewround.cli.main import main
 from fewround.cli.node_commands import load_coordinator_configuration
 from tests.coordinator.processes import create_submission
-from tests.end_to_end.operations.test_deployment import (
-    COORDINATORS,
-    WORKERS,
-    read_files,
-    wait_for_workers,
-)
-from tests.end_to_end.operations.test_deployment import deployment as deployment
 from tests.support.cluster import run_command
+from tests.support.deployments import COORDINATORS, WORKERS, read_files, wait_for_workers
+from tests.support.deployments import deployment as deployment
 
 
 def test_submitters_survive_failover_restore_and_revocation(deployment):

@@ -10,12 +10,17 @@ import pytest
 from fewround import ClientError, Fit, RateChangeError, RefusalError
 from fewround.client.submissions import encode_fit_reference
 from tests.support.cluster import run_cluster
-from tests.support.fits import create_policies, fit_statsmodels
+from tests.support.fits import create_policies
 from tests.support.fixtures import FAMILY_FITS, FORMAT_1, get_result_path
-
-TERMS = "C(area) + fuel + age"
-OLD, NEW = create_policies(), create_policies(2000, seed=1)
-POOLED = pd.concat([OLD, NEW], ignore_index=True)
+from tests.support.refit_clusters import (
+    NEW,
+    OLD,
+    POOLED,
+    TERMS,
+    assert_is_pooled_fit,
+    create_dataset,
+    write_block,
+)
 
 
 @pytest.fixture(scope="module")
@@ -27,18 +32,6 @@ def cluster(tmp_path_factory):
         yield running
 
 
-def write_block(cluster, dataset, name, frame, worker="second"):
-    (cluster.data_root / worker / dataset).mkdir(exist_ok=True)
-    frame.to_parquet(cluster.data_root / worker / dataset / f"{name}.parquet", index=False)
-
-
-def create_dataset(cluster, dataset):
-    write_block(cluster, dataset, "a", OLD[:5000], "first")
-    write_block(cluster, dataset, "b", OLD[5000:])
-    cluster.client.create_dataset(dataset, 2)
-    cluster.client.commit_dataset(dataset)
-
-
 def fit_and_deliver(cluster, dataset, delivery=NEW):
     """Return a fit of `OLD`, after the commit of `delivery`."""
     create_dataset(cluster, dataset)
@@ -46,12 +39,6 @@ def fit_and_deliver(cluster, dataset, delivery=NEW):
     write_block(cluster, dataset, "c", delivery)
     cluster.client.commit_dataset(dataset)
     return fit
-
-
-def assert_is_pooled_fit(fit, frame=POOLED):
-    expected = fit_statsmodels(frame, "poisson", TERMS)
-    assert np.abs((fit.params - expected.params) / expected.bse).max() < 0.01
-    assert fit.verify() == []
 
 
 def test_refit_of_a_job_has_the_experience_of_the_new_blocks(cluster, tmp_path):

@@ -5,23 +5,18 @@ import shutil
 import pytest
 
 from fewround import ClientError, CommitRefusedError, Fit, RefusalError
-from tests.end_to_end.refits.test_refit_commands import (
+from tests.support.cluster import wait_until
+from tests.support.fits import create_policies
+from tests.support.refit_clusters import (
     NEW,
     OLD,
     POOLED,
     TERMS,
     assert_is_pooled_fit,
     create_dataset,
+    start_cluster,
     write_block,
 )
-from tests.support.cluster import run_cluster, wait_until
-from tests.support.fits import create_policies
-
-
-def start_cluster(root, **options):
-    for worker in ("first", "second"):
-        (root / "data" / worker).mkdir(parents=True)
-    return run_cluster(root / "data", root / "state", **options)
 
 
 @pytest.fixture(scope="module")

@@ -15,11 +15,11 @@ from fewround.programs.selection.term_tests import compute_term_changes
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from fewround.results.rating_tables import list_rating_rows
-from tests.programs.selection.test_terms import run_terms
 from tests.support.fits import complete_document, create_policies, fit_locally, split_frame
 from tests.support.fixtures import convert_to_release
 from tests.support.refits import fit_claims, get_levels, load_saved_fit, refit_locally
 from tests.support.rows import run_program
+from tests.support.term_tests import run_terms
 
 MONTH = "period(month, cycle=12)"
 # An operand for the column `month`, and consecutive periods whose sorted order is another one.

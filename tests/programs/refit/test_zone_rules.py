@@ -15,9 +15,9 @@ from fewround.programs.jobs import create_program
 from fewround.protocol.api import FitSubmission
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.specification import ModelSpecification
-from tests.programs.refit.test_refit_sequences import Worker
 from tests.support import rows
 from tests.support.fits import create_policies
+from tests.support.refit_workers import Worker
 
 ZONE = "Asia/Almaty"
 FORMULA = "claims ~ C(month(start) >= 4, fallback=False) + age"

@@ -5,27 +5,17 @@ import pytest
 from scipy.stats import chi2
 
 from fewround import RefusalError
-from fewround.programs.selection.term_tests import compute_term_changes
-from fewround.protocol.saved_fits import extract_saved_fit
 from tests.support.fits import (
     MODELS,
     create_policies,
     fit_family,
     fit_locally,
     fit_statsmodels,
-    parse_fit,
-    split_frame,
 )
-from tests.support.rows import run_program
+from tests.support.term_tests import POLICIES, run_terms
 
-POLICIES = create_policies().sort_values(["area", "age"], ignore_index=True)
 TERMS = ["C(area)", "fuel", "age", "log(density)", "poly(power, 2)"]
 R_FIGURES = [290.9688, 20.7843, 232.1856, 88.8468, 1.2363, 8.3939]
-
-
-def run_terms(fit, add=(), frame=POLICIES, exchanges=None):
-    program = compute_term_changes(extract_saved_fit(parse_fit(fit)), add)
-    return run_program(program, split_frame(frame), exchanges)
 
 
 @pytest.mark.parametrize("family", MODELS)
