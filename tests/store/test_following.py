@@ -8,7 +8,7 @@ import pytest
 from fewround.coordinator.commits.transaction import commit_dataset
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
-from fewround.store import repository as repository_module
+from fewround.store import snapshot_repository
 from fewround.store.changelog import replay_entries
 from fewround.store.repository import Repository
 from fewround.store.sqlite import SqliteStore
@@ -67,6 +67,6 @@ async def test_new_leader_replays_only_what_it_has_not_followed(tmp_path, monkey
         await commit_paths(leader, paths)
         standby = await Repository.read(store)
         await commit_paths(leader, paths | {"new"})
-        monkeypatch.setattr(repository_module, "replay_entries", count_entries)
+        monkeypatch.setattr(snapshot_repository, "replay_entries", count_entries)
         assert len((await load_state(await Repository.open(store, standby)))[1]) == 101
     assert entry_counts == [1]

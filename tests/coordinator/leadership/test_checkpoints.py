@@ -16,7 +16,7 @@ from fewround.protocol.datasets import Inventory
 from fewround.protocol.file_table import FileTable
 from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import Scan, ScanReply, decode_worker_message
-from fewround.store import repository as repository_module
+from fewround.store import snapshot_repository
 from fewround.store.repository import Repository
 from fewround.store.sqlite import SqliteStore
 from tests.support.stores import create_file, run_in_event_loop
@@ -33,13 +33,13 @@ def save_small_datasets(monkeypatch):
 @pytest.fixture
 def replayed_counts(monkeypatch):
     """The number of log entries of each replay."""
-    counts, replay_entries = [], repository_module.replay_entries
+    counts, replay_entries = [], snapshot_repository.replay_entries
 
     def count_entries(dataset, entries, blocks):
         counts.append(len(entries))
         return replay_entries(dataset, entries, blocks)
 
-    monkeypatch.setattr(repository_module, "replay_entries", count_entries)
+    monkeypatch.setattr(snapshot_repository, "replay_entries", count_entries)
     return counts
 
 

@@ -1,28 +1,28 @@
 """The execution of jobs, from their acceptance or resumption until their final status."""
 
 import asyncio
-import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, TypeVar, cast
+from typing import Any, cast
 
 import structlog
 from msgspec.structs import replace
 
-from fewround.coordinator import catalog, metrics
+from fewround.coordinator import catalog
 from fewround.coordinator.access.quotas import JobUsage
 from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER, Submitter
 from fewround.coordinator.commits.hashing.deferred import DeferredComparisons
 from fewround.coordinator.core.events import JobOpened, LatestCommit
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError, JobFailedError
+from fewround.coordinator.jobs.active_job import ActiveJob
 from fewround.coordinator.jobs.attempts import JobAttempts
 from fewround.coordinator.jobs.early_run import EarlyRun
 from fewround.coordinator.jobs.equal_jobs import EqualJobs, compute_sharing_key
 from fewround.coordinator.jobs.execution import Execution
+from fewround.coordinator.jobs.job_commits import JobCommits
 from fewround.coordinator.jobs.job_results import JobResults
 from fewround.coordinator.jobs.job_submissions import (
     JobSubmissions,
@@ -37,17 +37,15 @@ from fewround.coordinator.jobs.removed_files import compare_with_fit
 from fewround.coordinator.jobs.resumption.exchange_log import ExchangeLog, LogBudget
 from fewround.coordinator.manifests.documents import abbreviate_status, encode_unsuccessful_job
 from fewround.coordinator.models.lineage import Lineage
-from fewround.errors import Reason, RefusalError, abbreviate_names, create_reason
+from fewround.errors import RefusalError
 from fewround.programs.jobs import create_program, estimate_work_share
 from fewround.protocol.api import (
     FINAL_STATES,
     AnySubmission,
-    CommitRequest,
     JobStatus,
     Progress,
 )
 from fewround.protocol.block_table import PackedBlocks
-from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.job_kinds import get_job_kind
 from fewround.protocol.results import FitResult, Result
@@ -55,38 +53,17 @@ from fewround.protocol.saved_fits import DataIdentity
 from fewround.store.interface import (
     ConflictError,
     LeadershipLostError,
-    StoreFullError,
     StoreUnavailableError,
 )
 from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 
-_FULL_STORE_RETRY_SECONDS = 1.0
-_MEMBER_POLL_SECONDS = 0.1
 _RESUMPTION_POLL_SECONDS = 0.002
 _RESUMPTION_POLL_COUNT = 100  # it limits the wait for a job that commits or loads a snapshot
 
 logger = structlog.get_logger()
 
-_Value = TypeVar("_Value")
 CreateTask = Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]
-
-
-@dataclass(slots=True)
-class _ActiveJob:
-    task: asyncio.Task[None]
-    usage: JobUsage
-    finished: asyncio.Event = field(default_factory=asyncio.Event)
-    may_resume: asyncio.Event = field(default_factory=asyncio.Event)
-    age: float = 0.0  # see `JobOpened`
-    scanned_workers: frozenset[str] | None = None  # see `JobOpened`
-    execution: Execution | None = None
-    store_problem: Reason | None = None
-    commit_delay: Reason | None = None
-    is_committing: bool = False
-    commit: CommitOutcome | None = None
-    # Of `start_early_job`: its snapshot, and its status once the store has it.
-    candidate: tuple[Snapshot, asyncio.Future[JobStatus]] | None = None
 
 
 class JobService:
@@ -103,13 +80,13 @@ class JobService:
         run_commit: RunCommit,
         deferred_comparisons: DeferredComparisons,
     ) -> None:
-        self.active: dict[str, _ActiveJob] = {}
+        self.active: dict[str, ActiveJob] = {}
         self.attempts = JobAttempts(repository, self.active, self._is_waiting)
         self.lineage = Lineage(repository)
         self._repository = repository
         self._driver = driver
         self._create_task = create_task
-        self._run_commit = run_commit
+        self._commits = JobCommits(repository, driver, run_commit)
         self._deferred_comparisons = deferred_comparisons
         self._levels = LevelsCache()
         self._log_budget = LogBudget()
@@ -237,8 +214,8 @@ class JobService:
 
     def _start_job(
         self, status: JobStatus, submission: AnySubmission | None, usage: JobUsage
-    ) -> _ActiveJob:
-        job = _ActiveJob(self._create_task(self._run_job(status, submission)), usage)
+    ) -> ActiveJob:
+        job = ActiveJob(self._create_task(self._run_job(status, submission)), usage)
         self.active[status.job_id] = job
         job.task.add_done_callback(lambda _: self.active.pop(status.job_id).finished.set())
         return job
@@ -254,8 +231,10 @@ class JobService:
                 await job.may_resume.wait()
             async with EarlyRun(partial(self._execute_job, status, submission)) as early:
                 if commit := get_commit(submission):
-                    status = await _retry_while_full(
-                        job, partial(self._commit_delivery, status, submission, commit, early)
+                    status = await job.retry_while_full(
+                        partial(
+                            self._commits.commit_delivery, job, status, submission, commit, early
+                        )
                     )
                 elif job.candidate:
                     early.start_job(job.candidate[0])
@@ -271,8 +250,8 @@ class JobService:
             held = await self.lineage.list_held_deliveries(status)
             result = replace(result, commit=job.commit, manifest=manifest, held_deliveries=held)
             schedule_preparation(self._repository, self._driver, status, job.execution)
-            return await _retry_while_full(
-                job, partial(self._results.save_result, status, job.execution, result)
+            return await job.retry_while_full(
+                partial(self._results.save_result, status, job.execution, result)
             )
         except RefusalError as error:
             status = replace(status, status="refused", reason=error.reason)
@@ -289,81 +268,7 @@ class JobService:
             if job.execution:
                 job.execution.close_job()
         content = encode_unsuccessful_job(status, job.commit)
-        return await _retry_while_full(
-            job, partial(self._results.save_final_status, status, content)
-        )
-
-    async def _commit_delivery(
-        self, status: JobStatus, submission: AnySubmission, request: CommitRequest, early: EarlyRun
-    ) -> JobStatus:
-        """Return `status` with the commit's snapshot.
-
-        The commit has the job's key, so a resumed or repeated job gets the same snapshot.
-        """
-        job = self.active[status.job_id]
-        key = status.idempotency_key or status.job_id
-        request = replace(request, idempotency_key=key, request_id=status.job_id)
-        if status.snapshot:  # the commit is done, so files that have arrived since do not matter
-            request = replace(request, parent=None)
-        elif (
-            job.may_resume.is_set()
-            and self._repository.is_restored_since(status.submitted_at)
-            and request.expect_rows is None
-            and not (request.deliveries or request.table_versions)
-            and (request.files is None or not all(request.files.values()))
-        ):
-            message = (
-                "The store was restored after this job's submission, so its commit may have run "
-                "already, on other files. Submit it again when the delivery is complete."
-            )
-            await metrics.record_failure(self._repository, status.dataset, "refused_commit")
-            raise RefusalError("commit_refused", message)
-        commit = partial(
-            self._run_commit, status.dataset, request, status.submitter, early.start_job
-        )
-        deadline = time.monotonic() + submission.delay_timeout
-        job.is_committing = True
-        try:
-            outcome = await commit()
-            while job.may_resume.is_set() and await self._wait_for_members(job, outcome, deadline):
-                outcome = await commit()
-            job.commit = outcome
-        finally:
-            job.is_committing = False
-        if outcome.obstacles:
-            message = " ".join(obstacle.message for obstacle in outcome.obstacles)
-            paths = dict.fromkeys(path for obstacle in outcome.obstacles for path in obstacle.paths)
-            raise RefusalError("commit_refused", message, paths)
-        status = replace(status, snapshot=outcome.snapshot or "")
-        await early.record_commit(status.snapshot)
-        with suppress(StoreFullError):  # the final status has the snapshot too
-            await self._repository.save_job(status, submission)
-        return status
-
-    async def _wait_for_members(
-        self, job: _ActiveJob, outcome: CommitOutcome, deadline: float
-    ) -> bool:
-        """Return whether a member that the refusal names has connected before `deadline`.
-
-        After a power loss, the workers of a resumed job start at different times.
-        """
-        registry = self._driver.core.registry
-        named = {worker for obstacle in outcome.obstacles for worker in obstacle.workers}
-        absent = named.intersection(outcome.silent_workers) - registry.list_known_workers()
-        message = (
-            "The commit waits for these members, which have not connected since the leader "
-            f"started: {abbreviate_names(sorted(absent))}. Start them, or retire them."
-        )
-        try:
-            job.commit_delay = create_reason("unreachable_blocks", message, sorted(absent))
-            while absent and time.monotonic() < deadline:
-                members = set(self._repository.datasets[outcome.dataset].members)
-                if not absent <= members - registry.list_known_workers():
-                    return True
-                await asyncio.sleep(_MEMBER_POLL_SECONDS)
-            return False
-        finally:
-            job.commit_delay = None
+        return await job.retry_while_full(partial(self._results.save_final_status, status, content))
 
     async def _load_snapshot(self, status: JobStatus) -> Snapshot:
         if not status.snapshot:
@@ -435,14 +340,3 @@ class JobService:
         if known is None or known.blocks is not blocks or known.members is not members:
             known = self._latest_commits[dataset] = LatestCommit(members, blocks)
         return known
-
-
-async def _retry_while_full(job: _ActiveJob, save: Callable[[], Awaitable[_Value]]) -> _Value:
-    while True:
-        try:
-            value, job.store_problem = await save(), None
-            return value
-        except StoreFullError as error:
-            message = f"The result cannot be saved yet. {error}"
-            job.store_problem = Reason("limit_exceeded", message, True, ())
-            await asyncio.sleep(_FULL_STORE_RETRY_SECONDS)

@@ -34,7 +34,8 @@ from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.datasets import FileEntry, FileGroup, StoreRevision
 from fewround.protocol.file_table import FileTable
 from fewround.store.records import DatasetRecord, HeldBlock
-from fewround.store.repository import LoadedTables, Repository
+from fewround.store.repository import Repository
+from fewround.store.snapshot_repository import LoadedTables
 
 _FORMAT = (
     f"checkpoint 1, {__version__}, {HeldBlock.__struct_fields__}, {FileEntry.__struct_fields__}"

@@ -1,0 +1,50 @@
+"""What the leader keeps in memory of a job until its status is final."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from fewround.coordinator.access.quotas import JobUsage
+from fewround.coordinator.jobs.execution import Execution
+from fewround.errors import Reason
+from fewround.protocol.api import (
+    JobStatus,
+)
+from fewround.protocol.commit import CommitOutcome
+from fewround.protocol.datasets import Snapshot
+from fewround.store.interface import (
+    StoreFullError,
+)
+
+_FULL_STORE_RETRY_SECONDS = 1.0
+
+_Value = TypeVar("_Value")
+
+
+@dataclass(slots=True)
+class ActiveJob:
+    task: asyncio.Task[None]
+    usage: JobUsage
+    finished: asyncio.Event = field(default_factory=asyncio.Event)
+    may_resume: asyncio.Event = field(default_factory=asyncio.Event)
+    age: float = 0.0  # see `JobOpened`
+    scanned_workers: frozenset[str] | None = None  # see `JobOpened`
+    execution: Execution | None = None
+    store_problem: Reason | None = None
+    commit_delay: Reason | None = None
+    is_committing: bool = False
+    commit: CommitOutcome | None = None
+    # Of `JobService.start_early_job`: its snapshot, and its status once the store has it.
+    candidate: tuple[Snapshot, asyncio.Future[JobStatus]] | None = None
+
+    async def retry_while_full(self, save: Callable[[], Awaitable[_Value]]) -> _Value:
+        """Return the value of `save`. While the store is full, the job shows as delayed."""
+        while True:
+            try:
+                value, self.store_problem = await save(), None
+                return value
+            except StoreFullError as error:
+                message = f"The result cannot be saved yet. {error}"
+                self.store_problem = Reason("limit_exceeded", message, True, ())
+                await asyncio.sleep(_FULL_STORE_RETRY_SECONDS)
