@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $value }} workers do not answer. `fewround status` names them."
 
+      - alert: FewroundWorkerRejected
+        expr: max(fewround_rejected_workers) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The leader rejects a worker. `fewround workers` prints its address and the cause.
+
       - alert: FewroundWorkerSlow
         expr: max(fewround_slow_workers) > 0
         for: 30m
@@ -95,6 +102,36 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.dataset }} has had no new snapshot for {{ humanizeDuration $value }}."
+
+      # With last_over_time, these two continue while no coordinator leads. Exclude the models that
+      # have no daily run, as with {model!="yearly"}.
+      - alert: FewroundModelStale
+        expr: >-
+          min by (dataset, model) (last_over_time(fewround_model_publication_age_seconds[10m]))
+          > 26 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Model {{ $labels.model }} has published no result for {{ humanizeDuration $value }}.
+            See `fewround model history {{ $labels.model }}`.
+
+      - alert: FewroundModelUnpublished
+        expr: min by (dataset, model) (last_over_time(fewround_model_unpublished[10m])) == 1
+        for: 20m # a scheduler repeats a run whose cause may pass
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The latest result of model {{ $labels.model }} is held, refused or failed.
+            `fewround model show {{ $labels.model }}` prints the cause.
+
+      - alert: FewroundTokenFileInvalid
+        expr: fewround_token_file_valid == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} cannot use its coordinator.toml, so it still accepts its earlier
+            tokens. Its log has the cause, as token_file_invalid.
 
       - alert: FewroundCertificateExpiring
         expr: fewround_certificate_remaining_seconds < 30 * 86400

@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from fewround import Client, Fit
 from fewround.cli.main import COMMANDS
+from fewround.coordinator.server import create_routes
 from fewround.protocol import commit, impact, results, selection_results
 
 ROOT = Path(__file__).parents[1]
@@ -109,9 +110,8 @@ def test_python_methods_are_documented():
 
 
 def test_routes_are_documented():
-    source = "".join(path.read_text() for path in (ROOT / "src/fewround/coordinator").glob("*.py"))
-    routes = re.findall(r'web\.(get|post|put|patch|delete)\(\s*"([^"]+)"', source)
-    patterns = [f"{verb.upper()} {re.sub('{.*?}', '[A-Z]+', path)}[`?]" for verb, path in routes]
+    routes = create_routes()
+    patterns = [f"{x.method} {re.sub('{.*?}', '[A-Z]+', x.pattern)}[`?]" for x in routes]
     page = (ROOT / "docs" / "http-api.md").read_text()
     assert routes and [pattern for pattern in patterns if not re.search(pattern, page)] == []
 

@@ -27,6 +27,14 @@ def parse_url(url: str) -> tuple[str, int, bool]:
     return host, int(match[4] or (443 if uses_tls else 80)), uses_tls
 
 
+def parse_address(address: str) -> tuple[str, int]:
+    """Return the host and the port of HOST:PORT, or raise `ValueError`."""
+    match = re.fullmatch(_URL_PATTERN, f"http://{address}", re.ASCII)
+    if match is None or not 0 < int(match[4] or 0) <= 65535:
+        raise ValueError(f"address {address!r} does not have the form HOST:PORT")
+    return match[2] or match[3], int(match[4])
+
+
 def format_authority(host: str, port: int) -> str:
     """Return HOST:PORT, with brackets around an IPv6 address."""
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

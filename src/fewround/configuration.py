@@ -5,21 +5,23 @@ from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, Struct
 
-from fewround.addresses import is_loopback, parse_url
+from fewround.addresses import is_loopback, parse_address, parse_url
 from fewround.uris import parse_location
 
 Name = Annotated[str, Meta(min_length=1, max_length=255)]
 Zone = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 Token = Annotated[str, Meta(pattern=r"\A[!-~]+\Z")]  # printable ASCII, as in an HTTP header
 Tokens = Annotated[list[Token], Meta(min_length=1)]
-Role = Literal["read", "submit", "administer"]  # each includes the earlier ones
+Role = Literal["read", "submit", "commit", "administer"]  # each includes the earlier ones
 ROLES: tuple[Role, ...] = get_args(Role)
 
 
-class NamedToken(Struct, frozen=True, forbid_unknown_fields=True):
+class NamedToken(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     name: str  # during a renewal, several tokens have one name
     role: Role
     token: Token
+    datasets: Annotated[tuple[Name, ...], Meta(min_length=1)] | None = None  # None allows all
+    max_priority: Annotated[int, Meta(ge=-1000, le=1000)] | None = None
 
     def __post_init__(self) -> None:
         if not re.fullmatch(r"[a-z0-9][a-z0-9_.@-]{0,63}", self.name):
@@ -79,12 +81,15 @@ class CoordinatorConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown
         if set(self.client_tokens) & set(self.worker_tokens):
             raise ValueError("client_tokens and worker_tokens must have no token in common")
         tokens = {*self.client_tokens, *self.worker_tokens}
-        roles: dict[str, Role] = {}
+        first_entries: dict[str, NamedToken] = {}
         for named in self.named_tokens:
             if named.token in tokens:
                 raise ValueError(f"named_tokens: the token of {named.name!r} has another entry")
-            if roles.setdefault(named.name, named.role) != named.role:
+            first = first_entries.setdefault(named.name, named)
+            if first.role != named.role:
                 raise ValueError(f"named_tokens: {named.name!r} has two roles")
+            if (first.datasets, first.max_priority) != (named.datasets, named.max_priority):
+                raise ValueError(f"named_tokens: the entries of {named.name!r} differ in a limit")
             tokens.add(named.token)
         for url in self.coordinators + self.etcd_endpoints:
             parse_url(url)
@@ -105,8 +110,11 @@ class WorkerConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     allowed_locations: list[str] = []  # the URIs below which it may read shared storage
     # Of its copies of files in shared storage. None selects half of the free space.
     shared_copy_bytes: Annotated[int, Meta(ge=0)] | None = None
+    health_address: str | None = None  # HOST:PORT of /healthz and /readyz
 
     def __post_init__(self) -> None:
+        if self.health_address is not None:
+            parse_address(self.health_address)
         for uri in self.allowed_locations:
             parse_location(uri)
         for url in self.coordinators:

@@ -47,7 +47,7 @@ class _LibraryLogHandler(logging.Handler):
 
 def run_node(name: str, main: Coroutine[Any, Any, None], tokens: Iterable[str] = ()) -> None:
     """Run `main` until SIGTERM or SIGINT. The log omits `tokens`."""
-    _tokens[:] = sorted(tokens, key=len, reverse=True)
+    add_redacted_tokens(tokens)
     configure_logging(name, ThreadedLogFile(2, name))
     limit_library_threads()
     configure_allocator()
@@ -73,6 +73,10 @@ def configure_logging(name: str, log_file: LogFile | None = None) -> None:
     )
     logging.basicConfig(handlers=[_LibraryLogHandler()], force=True)
     logging.captureWarnings(True)
+
+
+def add_redacted_tokens(tokens: Iterable[str]) -> None:
+    _tokens[:] = sorted({*_tokens, *tokens}, key=len, reverse=True)
 
 
 def redact_tokens(text: str) -> str:

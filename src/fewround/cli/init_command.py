@@ -4,18 +4,22 @@ import re
 from argparse import ArgumentParser, Namespace
 from pathlib import Path
 
+import msgspec
+
 from fewround.cli.arguments import UsageError
 from fewround.cli.output import print_document
+from fewround.client.validation import reword_validation_error
 from fewround.cluster import deployment, tokens
 from fewround.cluster.certificates import get_expiry
 from fewround.cluster.deployment import Server
 from fewround.cluster.state import lock_directory
-from fewround.configuration import ROLES
+from fewround.configuration import ROLES, NamedToken
+from fewround.protocol.schema import DatasetName
 
 COORDINATOR_PORTS = (7420,)
 ETCD_PORTS = (2379, 2380)
 _ADDRESS_PATTERN = r"(?:\[([0-9a-f]*:[0-9a-f:]+)\]|([\w-]+(?:\.[\w-]+)*))((?::[0-9]{1,5})*)"
-_RESTART_COORDINATORS = "Copy the coordinators' directories and restart them one at a time."
+_COPY_TOKENS = "Copy each coordinator.toml to its machine. It takes effect without a restart."
 
 # Each option that changes an existing deployment, with its function, its help and the next step.
 RENEWALS = {
@@ -27,13 +31,12 @@ RENEWALS = {
     "--renew-tokens": (
         tokens.renew_tokens,
         "add new tokens; the old ones stay valid",
-        f"{_RESTART_COORDINATORS} Then update the workers and clients, and finish with "
-        "--revoke-old-tokens.",
+        f"{_COPY_TOKENS} Then update the workers and clients, and finish with --revoke-old-tokens.",
     ),
     "--revoke-old-tokens": (
         tokens.revoke_old_tokens,
         "keep only the newest tokens",
-        _RESTART_COORDINATORS,
+        _COPY_TOKENS,
     ),
 }
 
@@ -55,6 +58,19 @@ def add_init_arguments(parser: ArgumentParser) -> None:
     action.add_argument("--revoke-token", metavar="NAME", help="remove a named token")
     parser.add_argument("--role", choices=ROLES, help="each includes the earlier ones")
     parser.add_argument(
+        "--datasets",
+        nargs="+",
+        action="extend",
+        metavar="NAME",
+        help="limit the token to these datasets",
+    )
+    parser.add_argument(
+        "--max-priority",
+        type=int,
+        metavar="NUMBER",
+        help="the highest priority of the token's jobs",
+    )
+    parser.add_argument(
         "--etcd",
         action="append",
         metavar="HOST[:CLIENT_PORT:PEER_PORT]",
@@ -65,6 +81,8 @@ def add_init_arguments(parser: ArgumentParser) -> None:
 def run_init(arguments: Namespace) -> int:
     if (arguments.issue_token is None) != (arguments.role is None):
         raise UsageError("--issue-token and --role must be used together")
+    if arguments.role is None and (arguments.datasets, arguments.max_priority) != (None, None):
+        raise UsageError("--datasets and --max-priority need --issue-token")
     if arguments.coordinator:
         parse_servers(arguments.coordinator, arguments.etcd)  # a usage error creates nothing
         arguments.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -75,17 +93,20 @@ def run_init(arguments: Namespace) -> int:
 
 
 def update_deployment(arguments: Namespace) -> int:
-    root, next_step = arguments.directory, _RESTART_COORDINATORS
+    root, next_step = arguments.directory, _COPY_TOKENS
     if arguments.coordinator:
         deployment.create_deployment(root, *parse_servers(arguments.coordinator, arguments.etcd))
         next_step = "Copy each directory to its machines, and keep `authority` on this one."
         if any(root.glob(pattern := f"etcd-*/{deployment.EMPTY_START_NAME}")):
             next_step += f" Then delete {root / pattern}."
     elif arguments.issue_token is not None:
+        datasets = parse_dataset_names(arguments.datasets) if arguments.datasets else None
         try:
-            tokens.issue_token(root, arguments.issue_token, arguments.role)
+            tokens.issue_token(
+                root, arguments.issue_token, arguments.role, datasets, arguments.max_priority
+            )
         except ValueError as error:
-            raise UsageError(f"--issue-token: {error}") from error
+            raise UsageError(f"--issue-token: {reword_validation_error(str(error))}") from error
     elif arguments.revoke_token is not None:
         tokens.revoke_token(root, arguments.revoke_token)
     else:
@@ -96,7 +117,7 @@ def update_deployment(arguments: Namespace) -> int:
     expiry = min(get_expiry((root / s.name / "certificate.pem").read_bytes()) for s in servers)
     targets = {server.name: server.host for server in servers}
     targets |= {"worker": "every worker", "cluster.json": "administrators", "ca.pem": "clients"}
-    targets |= {directory: f"{x.name} (role {x.role})" for directory, x in named_tokens.items()}
+    targets |= {directory: describe_token(x) for directory, x in named_tokens.items()}
     lines = [f"{root / name}  for {target}" for name, target in targets.items()]
     lines += [f"The certificates expire on {expiry:%Y-%m-%d}.", next_step]
     document = {
@@ -107,6 +128,25 @@ def update_deployment(arguments: Namespace) -> int:
     }
     print_document(document, "\n".join(lines), arguments.json)
     return 0
+
+
+def parse_dataset_names(names: list[str]) -> tuple[str, ...]:
+    for name in names:
+        try:
+            msgspec.convert(name, DatasetName)
+        except msgspec.ValidationError:
+            message = f"--datasets: {name!r} is not a dataset's name. Separate names by spaces."
+            raise UsageError(message) from None
+    return tuple(dict.fromkeys(names))
+
+
+def describe_token(named: NamedToken) -> str:
+    rights = [f"role {named.role}"]
+    if named.datasets:
+        rights.append(f"datasets {' '.join(named.datasets)}")
+    if named.max_priority is not None:
+        rights.append(f"priority at most {named.max_priority}")
+    return f"{named.name} ({', '.join(rights)})"
 
 
 def parse_servers(

@@ -138,12 +138,14 @@ def format_status(status: ClusterStatus) -> str:
         state: [worker.name for worker in status.workers if worker.state == state]
         for state in ("ready", "late", "missing")
     }
+    rejected_count = len(status.rejected_workers)
     lines = [
         f"Leader: {status.leader} (epoch {status.epoch}, version {status.version})",
         f"Datasets: {', '.join(status.datasets) or 'none'}",
         f"Workers: {', '.join(f'{len(names[state])} {state}' for state in names)}",
         *(f"  {state}: {', '.join(names[state])}" for state in ("late", "missing") if names[state]),
         *format_placement(status.workers),
+        *([f"  rejected: {rejected_count:,} (see `fewround workers`)"] if rejected_count else []),
         *(
             f"Under-replicated blocks of {name}: "
             + ("not yet counted" if block_count is None else f"{block_count:,}")

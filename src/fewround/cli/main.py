@@ -25,6 +25,7 @@ COMMANDS = {
     "cancel": ("job_commands", "Cancel a job."),
     "delete": ("job_commands", "Delete a finished job and its result."),
     "status": ("job_commands", "Print the leader, the workers and the unfinished jobs."),
+    "workers": ("workers_command", "List each worker's state, and the rejected workers."),
     "verify": ("review_commands", "Check a fit's row coverage, and optionally its drift."),
     "compare": ("review_commands", "Show which coefficients and blocks changed between two fits."),
     "evaluate": ("review_commands", "Compute deviance, lift, Gini and actual against expected."),

@@ -3,10 +3,12 @@
 import re
 import socket
 from argparse import ArgumentParser, Namespace
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
+from msgspec.structs import asdict
 
 from fewround.cli.arguments import UsageError
 from fewround.cli.input_files import read_toml_file
@@ -14,6 +16,7 @@ from fewround.cli.output import print_notice
 from fewround.client.errors import ClientError
 from fewround.client.validation import reword_validation_error
 from fewround.configuration import ROLES, CoordinatorConfiguration, WorkerConfiguration
+from fewround.watched_files import TokenFile
 
 Configuration = TypeVar("Configuration", CoordinatorConfiguration, WorkerConfiguration)
 _ROLE_ERROR = f"Expected one of {', '.join(ROLES)} - at"
@@ -28,11 +31,13 @@ def add_coordinator_arguments(parser: ArgumentParser) -> None:
 
 def run_coordinator(arguments: Namespace) -> int:
     configuration = load_coordinator_configuration(arguments.config, arguments.state_dir)
+    keys = "client_tokens", "worker_tokens", "named_tokens"
+    token_file = create_token_file(arguments.config, configuration, keys)
     from fewround.coordinator import server
     from fewround.store.interface import StoreFormatError
 
     try:
-        server.run_coordinator(configuration)
+        server.run_coordinator(configuration, token_file)
     except StoreFormatError as error:
         raise ClientError("store_error", str(error)) from error
     return 0
@@ -42,6 +47,7 @@ def add_worker_arguments(parser: ArgumentParser) -> None:
     add_coordinator_arguments(parser)
     parser.add_argument("--data-dir", metavar="DIR", help="overrides data_directory")
     parser.add_argument("--name", help="unique in the cluster (default: the host name)")
+    parser.add_argument("--health-address", metavar="HOST:PORT", help="overrides health_address")
 
 
 def run_worker(arguments: Namespace) -> int:
@@ -51,8 +57,9 @@ def run_worker(arguments: Namespace) -> int:
         data_directory=arguments.data_dir,
         state_directory=arguments.state_dir,
     )
-    if arguments.name is not None:
-        settings["name"] = arguments.name
+    for key in ("name", "health_address"):
+        if (value := getattr(arguments, key)) is not None:
+            settings[key] = value
     configuration = convert_settings(arguments.config, WorkerConfiguration, settings)
     from fewround.node import configure_logging
 
@@ -61,7 +68,7 @@ def run_worker(arguments: Namespace) -> int:
         print_notice(f"data_directory {configuration.data_directory} does not exist yet")
     from fewround.worker import service
 
-    service.run_worker(configuration)
+    service.run_worker(configuration, create_token_file(arguments.config, configuration, ["token"]))
     return 0
 
 
@@ -70,6 +77,23 @@ def load_coordinator_configuration(
 ) -> CoordinatorConfiguration:
     settings = read_settings(path, CoordinatorConfiguration, state_directory=state_directory)
     return convert_settings(path, CoordinatorConfiguration, settings)
+
+
+def create_token_file(
+    path: str, configuration: Configuration, token_keys: Collection[str]
+) -> TokenFile[Configuration] | None:
+    """Return None for a pipe. The keys other than `token_keys` keep their values."""
+    absolute_path, configuration_type = Path(path).absolute(), type(configuration)
+    fixed = {key: x for key, x in asdict(configuration).items() if key not in token_keys}
+
+    def load_configuration() -> Configuration:
+        try:
+            settings = read_toml_file(str(absolute_path), configuration_type.__struct_fields__)
+            return convert_settings(path, configuration_type, settings | fixed)
+        except (UsageError, OSError) as error:
+            raise ValueError(str(error)) from None
+
+    return TokenFile(absolute_path, load_configuration) if absolute_path.is_file() else None
 
 
 def read_settings(

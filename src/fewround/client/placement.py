@@ -1,4 +1,4 @@
-"""The methods of `Client` that plan copies and drain workers."""
+"""The methods of `Client` that plan copies, and list and drain workers."""
 
 from __future__ import annotations
 
@@ -14,6 +14,10 @@ class PlacementMethods(Connection):
     def plan_rebalance(self, dataset: str) -> Document:
         """Return the `copies` that give each worker its share of the dataset's rows."""
         return self._send_request("GET", f"/v1/datasets/{quote_segment(dataset)}/plans/rebalance")
+
+    def list_workers(self) -> Document:
+        """Return the state of each of the `workers`, and the `rejected_workers`."""
+        return self._send_request("GET", "/v1/workers")
 
     def drain_worker(self, worker: str) -> Document:
         """Move work away from `worker`. Raise `LastCopiesError` while it has a block's last copy.

@@ -24,7 +24,17 @@ def create_transport(
     except (OSError, ValueError) as error:
         message = f"cannot use the client configuration {path}: {error}"
         raise ClientError("invalid_configuration", message) from error
-    return Transport(endpoints, token, timeout, on_notice)
+    absolute_path = os.path.abspath(path)
+
+    def reload_token() -> str | None:
+        """A file that now names other coordinators has no token for these."""
+        try:  # a pipe can be read only once
+            present = read_settings(absolute_path) if os.path.isfile(absolute_path) else ([], "")
+        except (OSError, ValueError):
+            return None
+        return present[1] if {x.url for x in present[0]} == {x.url for x in endpoints} else None
+
+    return Transport(endpoints, token, timeout, on_notice, reload_token)
 
 
 def read_settings(path: str) -> tuple[list[Endpoint], str]:

@@ -48,7 +48,9 @@ class Transport:
         token: str,
         timeout: float,
         on_notice: Callable[[str], None],
+        reload_token: Callable[[], str | None] = lambda: None,
     ) -> None:
+        self._reload_token = reload_token
         self._endpoints = endpoints
         self._token = token
         self._timeout = timeout
@@ -89,11 +91,11 @@ class Transport:
             else:
                 raise ConnectionError("no longer the leader")
 
-        self._leader = leader
+        self._leader, sent_token = leader, self._token
         stall_timeout = STALL_TIMEOUT_SECONDS * 2**outage.stall_count
         try:
             status_code, content = leader.send_request(
-                method, path, self._token, body, check_leader, stall_timeout
+                method, path, sent_token, body, check_leader, stall_timeout
             )
         except StalledConnectionError as error:
             outage.stall_count += 1
@@ -108,6 +110,9 @@ class Transport:
             if status_code < 300:
                 return status_code, content
             failure = parse_error(status_code, content)
+            if status_code == 401 and (token := self._reload_token()) and token != sent_token:
+                self._token = token
+                return None
             if status_code != 503 or failure.code == "store_behind":
                 raise failure
             self._problems[leader.url] = failure.message

@@ -53,9 +53,16 @@ def revoke_old_tokens(root: Path) -> None:
     )
 
 
-def issue_token(root: Path, name: str, role: Role) -> None:
-    """Raise `ValueError` if `name` is invalid."""
-    issued = NamedToken(name, role, secrets.token_hex(32))
+def issue_token(
+    root: Path,
+    name: str,
+    role: Role,
+    datasets: tuple[str, ...] | None = None,
+    max_priority: int | None = None,
+) -> None:
+    """Raise `ValueError` if `name` or a limit is invalid."""
+    issued = NamedToken(name, role, secrets.token_hex(32), datasets, max_priority)
+    msgspec.convert(asdict(issued), NamedToken)
     tokens = load_deployment(root).named_tokens
     if any(named.name == name for named in tokens):
         raise ClusterError(f"token {name!r} exists; to replace it, use --revoke-token first")
@@ -139,15 +146,15 @@ def _merge_tokens(accepted: list[str], previous: list[str], recorded: list[str])
 def _merge_named_tokens(
     accepted: list[NamedToken], previous: list[NamedToken], recorded: list[NamedToken]
 ) -> list[NamedToken]:
-    """Each name keeps the role that it has in `accepted`."""
-    roles, known_names = {x.name: x.role for x in accepted}, {x.name for x in previous}
+    """Each name keeps the role and the limits that it has in `accepted`."""
+    entries, known_names = {x.name: x for x in accepted}, {x.name for x in previous}
     issued = [named for named in recorded if named.name not in known_names]
-    if names := [named.name for named in issued if named.name in roles]:
+    if names := [named.name for named in issued if named.name in entries]:
         raise ClusterError(f"a coordinator.toml has a token {names[0]!r}; choose another name")
     merged = []
-    for name, role in roles.items():
+    for name, entry in entries.items():
         lists = ([x.token for x in y if x.name == name] for y in (accepted, previous, recorded))
-        merged += [NamedToken(name, role, token) for token in _merge_tokens(*lists)]
+        merged += [replace(entry, token=token) for token in _merge_tokens(*lists)]
     revoked = {x.token for x in previous} - {x.token for x in recorded}  # under any name
     return [named for named in merged if named.token not in revoked] + issued
 

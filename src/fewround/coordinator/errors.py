@@ -1,6 +1,6 @@
 """Errors of the coordinator's API."""
 
-_STATUS_CODES = {
+STATUS_CODES = {
     "invalid_request": 400,
     "unauthorized": 401,
     "forbidden": 403,
@@ -25,7 +25,7 @@ class ApiError(Exception):
     def __init__(self, code: str, message: str) -> None:
         super().__init__(message)
         self.code = code
-        self.status_code = _STATUS_CODES[code]
+        self.status_code = STATUS_CODES[code]
 
 
 class JobFailedError(Exception):

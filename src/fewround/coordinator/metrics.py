@@ -4,6 +4,7 @@ import collections
 import time
 from itertools import product
 from pathlib import Path
+from typing import get_args
 
 import structlog
 from cryptography import x509
@@ -11,7 +12,9 @@ from prometheus_client import Counter, Gauge, Histogram
 
 from fewround.configuration import CoordinatorConfiguration
 from fewround.coordinator.core.row_coverage import Discard
-from fewround.protocol.api import FINAL_STATES, ClusterStatus
+from fewround.coordinator.models import records
+from fewround.coordinator.models.decisions import find_previous_result
+from fewround.protocol.api import FINAL_STATES, ClusterStatus, RejectionCause
 from fewround.store.repository import Repository
 
 _FAILURE_CAUSES = ("refused_commit", "broken_limit", "refused_job", "failed_job")
@@ -52,6 +55,18 @@ FAILURE_AGE = Gauge(
 )
 CERTIFICATE_REMAINING = Gauge(
     "fewround_certificate_remaining_seconds", "Time until the first expiry in a file", ["setting"]
+)
+REJECTED_WORKERS = Gauge("fewround_rejected_workers", "Workers that may not connect", ["cause"])
+IS_TOKEN_FILE_VALID = Gauge("fewround_token_file_valid", "0 while earlier tokens stay in effect")
+MODEL_PUBLICATION_AGE = Gauge(
+    "fewround_model_publication_age_seconds",
+    "Time since the model's last publication, or else since its registration",
+    ["dataset", "model"],
+)
+IS_MODEL_UNPUBLISHED = Gauge(
+    "fewround_model_unpublished",
+    "1 if the result of the model's latest delivery is held, refused or failed",
+    ["dataset", "model"],
 )
 
 logger = structlog.get_logger()
@@ -101,7 +116,11 @@ def record_cluster(cluster: ClusterStatus | None, repository: Repository | None)
         WORKERS.labels(state).set(workers[state])
     for status in ("queued", "running", "delayed"):
         ACTIVE_JOBS.labels(status).set(jobs[status])
+    rejections = collections.Counter(x.cause for x in (cluster.rejected_workers if cluster else ()))
+    for rejection_cause in get_args(RejectionCause):
+        REJECTED_WORKERS.labels(rejection_cause).set(rejections[rejection_cause])
     _record_placement(cluster)
+    _record_models(repository)
     UNDER_REPLICATED_BLOCKS.clear()
     SNAPSHOT_AGE.clear()
     for name, block_count in cluster.under_replicated_counts.items() if cluster else ():
@@ -109,6 +128,21 @@ def record_cluster(cluster: ClusterStatus | None, repository: Repository | None)
             UNDER_REPLICATED_BLOCKS.labels(name).set(block_count)
         snapshot = datasets[name].snapshots[datasets[name].latest_snapshot or ""]
         SNAPSHOT_AGE.labels(name).set(time.time() - snapshot.summary.committed_at)
+
+
+def _record_models(repository: Repository | None) -> None:
+    """The store has all of these values, so the next leader reports the same."""
+    MODEL_PUBLICATION_AGE.clear()
+    IS_MODEL_UNPUBLISHED.clear()
+    if repository is None:
+        return
+    histories = records.index_results(repository)
+    for model in records.list_models(repository):
+        history, labels = histories[model.name], (model.dataset, model.name)
+        published = find_previous_result(history)
+        since = published.recorded_at if published else model.created_at
+        MODEL_PUBLICATION_AGE.labels(*labels).set(max(time.time() - since, 0))
+        IS_MODEL_UNPUBLISHED.labels(*labels).set(bool(history) and history[-1] is not published)
 
 
 def _record_placement(cluster: ClusterStatus | None) -> None:

@@ -1,11 +1,11 @@
-"""The coordinator process: its listener, the workers' endpoint, health checks and metrics."""
+"""The coordinator process: its listener, its route table and the workers' endpoint."""
 
 import asyncio
 import sys
 import tempfile
-from functools import partial
+from functools import cache, partial
 
-import prometheus_client
+import msgspec
 from aiohttp import web
 
 from fewround.configuration import CoordinatorConfiguration
@@ -19,9 +19,11 @@ from fewround.coordinator.connections.worker_socket import (
     start_runner,
 )
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.http.cluster_routes import create_cluster_routes
 from fewround.coordinator.http.history_routes import create_history_routes
 from fewround.coordinator.http.middleware import (
     COORDINATOR,
+    add_routes,
     authorize_request,
     convert_errors,
     create_json_response,
@@ -29,10 +31,11 @@ from fewround.coordinator.http.middleware import (
     shield_handler,
 )
 from fewround.coordinator.http.model_routes import create_model_routes
+from fewround.coordinator.http.openapi import create_openapi_document
 from fewround.coordinator.http.placement_routes import create_placement_routes
 from fewround.coordinator.http.review_routes import create_review_routes
+from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.http.routes import create_client_routes
-from fewround.coordinator.leadership.leader import Access
 from fewround.coordinator.leadership.service import Coordinator
 from fewround.coordinator.relays.listener import open_listener
 from fewround.limits import MAXIMUM_REQUEST_BYTES
@@ -40,19 +43,54 @@ from fewround.model.formula.parser import check_specification
 from fewround.node import collect_garbage_while_idle, run_node
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH
+from fewround.protocol.responses import EmptyResponse, JsonObject
 from fewround.protocol.specification import ModelSpecification
 from fewround.store.factory import open_store
+from fewround.watched_files import TokenFile, watch_token_file
 
 # While a thread computes, the event loop waits this long after each of its system calls.
 _THREAD_SWITCH_SECONDS = 0.0005
 
 
-def run_coordinator(configuration: CoordinatorConfiguration) -> None:
+def run_coordinator(
+    configuration: CoordinatorConfiguration,
+    token_file: TokenFile[CoordinatorConfiguration] | None = None,
+) -> None:
     """Serve until SIGTERM."""
     check_specification(ModelSpecification(formula="y ~ C(x)"))  # loads the parser
     sys.setswitchinterval(_THREAD_SWITCH_SECONDS)
     tempfile.tempdir = str(configuration.state_directory)  # /tmp may be in memory
-    run_node(configuration.name, _serve_requests(configuration), list_tokens(configuration))
+    main = _serve_requests(configuration, token_file)
+    run_node(configuration.name, main, list_tokens(configuration))
+
+
+def create_routes() -> list[Route]:
+    return [
+        *create_client_routes(),
+        *create_history_routes(),
+        *create_placement_routes(),
+        *create_review_routes(),
+        *create_model_routes(),
+        *create_cluster_routes(),
+        Route(
+            "GET",
+            CONNECT_PATH,
+            _connect_worker,
+            "Open a worker's WebSocket, with a worker token",
+            EmptyResponse,
+            role=None,
+            access=None,
+        ),
+        Route(
+            "GET",
+            "/openapi.json",
+            _get_openapi_document,
+            "Get this document",
+            JsonObject,
+            role=None,
+            access=None,
+        ),
+    ]
 
 
 def create_application() -> web.Application:
@@ -60,33 +98,27 @@ def create_application() -> web.Application:
         middlewares=[shield_handler, convert_errors, authorize_request],
         client_max_size=MAXIMUM_REQUEST_BYTES,
     )
-    application.add_routes(
-        [
-            *create_client_routes(),
-            *create_history_routes(),
-            *create_placement_routes(),
-            *create_review_routes(),
-            *create_model_routes(),
-            web.get(CONNECT_PATH, _connect_worker),
-            web.get("/healthz", _check_health),
-            web.get("/readyz", _check_readiness),
-            web.get("/metrics", _export_metrics),
-        ]
-    )
+    add_routes(application, create_routes())
     return application
 
 
-async def _serve_requests(configuration: CoordinatorConfiguration) -> None:
+async def _serve_requests(
+    configuration: CoordinatorConfiguration, token_file: TokenFile[CoordinatorConfiguration] | None
+) -> None:
     store, application = open_store(configuration), create_application()
     metrics.record_certificates(configuration)
     coordinator = application[COORDINATOR] = Coordinator(configuration, store)
     runner = await start_runner(application, cancels_handlers=True)
     collection = asyncio.create_task(collect_garbage_while_idle(coordinator.is_idle))
+    reloading = asyncio.create_task(
+        watch_token_file(token_file, coordinator.replace_tokens, metrics.IS_TOKEN_FILE_VALID.set)
+    )
     try:
         async with open_listener(coordinator, partial(_check_worker, coordinator), runner):
             await coordinator.run()
     finally:
         collection.cancel()
+        reloading.cancel()
         coordinator.rejections.end_interval()
         await store.close()
         coordinator.close_connections()
@@ -110,7 +142,9 @@ def _check_worker(coordinator: Coordinator, credentials: Credentials) -> Rejecti
             coordinator.rejections.log_rejection(
                 "worker_token_rejected", None, address=credentials.address, worker=credentials.name
             )
+        coordinator.rejected_workers.record_rejection(credentials, error)
         return Rejection(error.status_code, encode_error(error))
+    coordinator.rejected_workers.remove_worker(credentials)
     return None
 
 
@@ -130,21 +164,10 @@ def _validate_credentials(coordinator: Coordinator, credentials: Credentials) ->
     coordinator.check_worker_name(name, instance_id)
 
 
-async def _check_health(_: web.Request) -> web.Response:
-    return create_json_response({"status": "alive"})
+async def _get_openapi_document(_: web.Request) -> web.Response:
+    return create_json_response(await asyncio.to_thread(_encode_openapi_document))
 
 
-async def _check_readiness(request: web.Request) -> web.Response:
-    await request.app[COORDINATOR].get_leader().repository.confirm_leadership()
-    return create_json_response({"status": "ready"})
-
-
-async def _export_metrics(request: web.Request) -> web.Response:
-    coordinator = request.app[COORDINATOR]
-    try:
-        leader = coordinator.get_leader(Access.STATUS)
-        metrics.record_cluster(leader.describe_cluster(), leader.repository)
-    except ApiError:
-        metrics.record_cluster(None, None)
-    headers = {"Content-Type": prometheus_client.CONTENT_TYPE_LATEST}
-    return web.Response(body=prometheus_client.generate_latest(), headers=headers)
+@cache
+def _encode_openapi_document() -> bytes:
+    return msgspec.json.encode(create_openapi_document(create_routes()))

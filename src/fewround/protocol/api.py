@@ -33,6 +33,8 @@ _TableVersion = (
 _ICEBERG_TABLE = re.compile(r"[\w-]{1,200}:[^\x00-\x1f]{1,1000}")
 _ListedHash = Annotated[str, Meta(pattern=r"\A([0-9a-fA-F]{32})?\Z")]
 JobState = Literal["queued", "running", "delayed", "complete", "refused", "cancelled", "failed"]
+DEFAULT_JOB_KIND = "fit"  # of an HTTP request without `kind`
+RejectionCause = Literal["invalid_token", "incompatible_protocol", "invalid_name", "duplicate_name"]
 FINAL_STATES = frozenset({"complete", "refused", "cancelled", "failed"})
 _JOB_ID = re.compile("[0-9a-f]{16}")
 _RESOLVER_FIELDS = (
@@ -213,6 +215,7 @@ class JobStatus(Struct, frozen=True, kw_only=True):
     submitted_at: float  # Unix seconds
     submitter: str | None = None  # the name of the submission's token, if it has one
     submitter_role: str = "administer"
+    is_submitter_limited: bool = False  # its token has a list of datasets
     finished_at: float | None = None
     formula: str | None = None
     model: str | None = None  # the registered model for which a run has submitted it
@@ -281,6 +284,20 @@ class WorkerStatus(Struct, frozen=True):
     zone: str | None = None  # the last that it has reported
     is_draining: bool = False
     is_slow: bool = False  # its replicas compute its tasks too
+    address: str | None = None  # of its connection
+    silent_seconds: float | None = None  # since its last message to this leader
+    relative_speed: float | None = None  # its rows per second, divided by the median worker's
+
+
+class RejectedWorker(Struct, frozen=True, kw_only=True):
+    """A process that keeps trying to connect as a worker."""
+
+    name: str
+    address: str
+    cause: RejectionCause
+    message: str
+    first_rejected_at: float  # Unix seconds
+    last_rejected_at: float
 
 
 class ClusterStatus(Struct, frozen=True, kw_only=True):
@@ -296,3 +313,4 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     # The same for its blocks in fewer than two zones, if any of its members has a zone.
     single_zone_counts: dict[str, int | None] = {}
     key_versions: dict[str, int] = {}  # by dataset, the number of changes of its key
+    rejected_workers: list[RejectedWorker] = []

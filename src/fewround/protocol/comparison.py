@@ -1,6 +1,6 @@
 """The comparison of two fits, as `fewround compare --json` prints it."""
 
-from typing import Literal
+from typing import Any, Literal
 
 from fewround.protocol.results import Label, MergedLevel, Record
 
@@ -16,8 +16,8 @@ class ComparedFit(Record, kw_only=True):
 
 
 class SettingChange(Record):
-    first: object
-    second: object
+    first: Any
+    second: Any
 
 
 class DevianceTest(Record, kw_only=True):

@@ -4,6 +4,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from fewround.configuration import Role
 from fewround.protocol.api import CommitRequest, FitReference
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.deliveries import DeliveryName
@@ -62,6 +63,7 @@ class ModelRecord(Struct, frozen=True, kw_only=True):
     max_rate_change: float | None
     max_delivery_ratio: float | None
     keep_count: int | None
+    created_at: float = 0.0  # Unix seconds; 0 if it is unknown
 
     @property
     def has_limits(self) -> bool:
@@ -179,4 +181,5 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     request: RunRequest  # with `snapshot` instead of `commit`, and with all of its `models`
     target: RunTarget
     submitter: str | None
+    submitter_role: Role = "administer"
     results: tuple[ModelResult, ...] | None = None  # None until it has finished

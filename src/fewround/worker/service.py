@@ -25,12 +25,14 @@ from fewround.shared.scanner import SharedScanner
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 from fewround.tls import create_worker_context
 from fewround.uris import parse_location
+from fewround.watched_files import TokenFile, watch_token_file
 from fewround.worker.attempts import ATTEMPTS_FILE_NAME, TaskAttempts
 from fewround.worker.child import run_child
 from fewround.worker.disk_maintenance import DiskMaintenance
 from fewround.worker.engine import Engine, EngineSettings
 from fewround.worker.first_scans import run_first_scans
 from fewround.worker.hash_samples import HashSampleService
+from fewround.worker.health import Health, RejectedError
 from fewround.worker.idle import IdleQueue
 from fewround.worker.inventories import InventoryService
 from fewround.worker.pauses import PauseDetector
@@ -55,7 +57,9 @@ _TIMEOUT = aiohttp.ClientTimeout(total=30, sock_connect=5)
 logger = structlog.get_logger()
 
 
-def run_worker(configuration: WorkerConfiguration) -> None:
+def run_worker(
+    configuration: WorkerConfiguration, token_file: TokenFile[WorkerConfiguration] | None = None
+) -> None:
     """Serve until SIGTERM. Compilation and hashing precede the first connection."""
     configure_allocator()
     compile_kernels()
@@ -75,7 +79,7 @@ def run_worker(configuration: WorkerConfiguration) -> None:
     first_scans = run_first_scans(scanner)
     run_node(
         configuration.name,
-        _serve_coordinators(configuration, scanner, settings, children, first_scans),
+        _serve_coordinators(configuration, scanner, settings, children, first_scans, token_file),
     )
 
 
@@ -106,6 +110,7 @@ async def _serve_coordinators(
     settings: EngineSettings,
     children: list[ChildProcess],
     first_scans: Future[None],
+    token_file: TokenFile[WorkerConfiguration] | None,
 ) -> None:
     core_count = len(children) or 1
     logger.info("started", core_count=core_count, core_cache_bytes=settings.cache_bytes)
@@ -152,23 +157,30 @@ async def _serve_coordinators(
         "name": configuration.name,
         "instance": secrets.token_hex(8),
     }
-    async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=context),
-        headers={"Authorization": f"Bearer {configuration.token}"},
-        timeout=_TIMEOUT,
-    ) as client:
+    health, connector = Health(worker, first_scans.done), aiohttp.TCPConnector(ssl=context)
+    async with (
+        aiohttp.ClientSession(connector=connector, timeout=_TIMEOUT) as client,
+        health.serve_requests(configuration.health_address),
+    ):
+
+        def set_token(present: WorkerConfiguration) -> None:
+            """An open connection stays, until its coordinator revokes the earlier token."""
+            client.headers["Authorization"] = f"Bearer {present.token}"
+
+        set_token(configuration)
         await asyncio.gather(
+            watch_token_file(token_file, set_token),
             worker.pauses.run_ticks(),
             worker.shares.run_reports(),
             *(
-                _maintain_connection(client, url.rstrip("/") + CONNECT_PATH, query, worker)
+                _maintain_connection(client, url.rstrip("/") + CONNECT_PATH, query, worker, health)
                 for url in configuration.coordinators
             ),
         )
 
 
 async def _maintain_connection(
-    client: aiohttp.ClientSession, url: str, query: dict[str, str], worker: Worker
+    client: aiohttp.ClientSession, url: str, query: dict[str, str], worker: Worker, health: Health
 ) -> NoReturn:
     backoff, logged_problem = _MINIMUM_RECONNECT_SECONDS, ""
     while True:
@@ -176,8 +188,10 @@ async def _maintain_connection(
             async with await _open_socket(client, url, query) as socket:
                 logger.info("connected", coordinator=url)
                 backoff, logged_problem = _MINIMUM_RECONNECT_SECONDS, ""
-                await Session(worker, socket).run()
+                session = health.connections[url] = Session(worker, socket)
+                await session.run()
         except* Exception as errors:  # no state of a session outlives it
+            health.connections[url] = type(errors.exceptions[0])
             problem = str(errors.exceptions[0]) or repr(errors.exceptions[0])
             if problem != logged_problem:
                 logged_problem = problem
@@ -201,4 +215,4 @@ async def _open_socket(
     except aiohttp.WSServerHandshakeError as error:
         # The exception lacks the response's body, which has the coordinator's reason.
         async with client.get(url, params=query) as response:
-            raise ConnectionError(f"HTTP {error.status}: {await response.text()}") from None
+            raise RejectedError(f"HTTP {error.status}: {await response.text()}") from None

@@ -4,16 +4,14 @@ import asyncio
 import json
 import re
 import socket
-import subprocess
 from unittest.mock import AsyncMock, Mock
 from urllib.parse import quote
 
 import pytest
 from structlog.testing import capture_logs
 
-from fewround import Client, ClientError
+from fewround import ClientError
 from fewround.client.errors import CommitRefusedError
-from fewround.cluster.formats import update_toml
 from fewround.configuration import ROLES, NamedToken
 from fewround.coordinator.access import audit
 from fewround.coordinator.http import review_routes
@@ -29,13 +27,21 @@ from tests.coordinator.processes import (
     send_request,
 )
 from tests.end_to_end.portfolio import FORMULA, create_table, write_blocks, write_table
-from tests.support.cluster import COMMAND, is_listening, run_cluster, run_command, wait_until
+from tests.support.cluster import run_cluster, wait_until
+from tests.support.named_tokens import (
+    create_client,
+    list_audit_lines,
+    read_log_text,
+    run_cluster_with_tokens,
+    run_named_command,
+)
 from tests.support.stores import run_in_event_loop
 
 ROLES_BY_NAME = {
     "reader": "read",
     "alice": "submit",
     "bob": "submit",
+    "scheduler": "commit",
     "nightly": "administer",
     "operator": "administer",
 }
@@ -43,9 +49,11 @@ TOKENS = {name: f"secret-of-{name}" for name in ROLES_BY_NAME}
 EXPECTED_ROLES = {
     "GET /healthz": None,
     "GET /readyz": None,
+    "GET /openapi.json": None,
     f"GET {CONNECT_PATH}": "worker",
     "GET /metrics": "read",
     "GET /v1/status": "read",
+    "GET /v1/workers": "read",
     "GET /v1/jobs": "read",
     "GET /v1/jobs/{job_id}": "read",
     "GET /v1/jobs/{job_id}/result": "read",
@@ -73,14 +81,14 @@ EXPECTED_ROLES = {
     "PATCH /v1/models/{name}": "administer",
     "DELETE /v1/models/{name}": "administer",
     "POST /v1/models/{name}/results": "administer",
-    "POST /v1/runs": "administer",
+    "POST /v1/runs": "commit",
     "POST /v1/datasets": "administer",
-    "POST /v1/datasets/{name}/commits": "administer",
+    "POST /v1/datasets/{name}/commits": "commit",
     "DELETE /v1/datasets/{name}/workers/{worker}": "administer",
     "PUT /v1/workers/{worker}/drain": "administer",
     "DELETE /v1/workers/{worker}/drain": "administer",
     "POST /v1/store/confirm": "administer",
-    "PUT /v1/uploads/{digest}": "administer",
+    "PUT /v1/uploads/{digest}": "commit",
     "GET /v1/datasets/{name}/history": "read",
     "GET /v1/datasets/{name}/files": "read",
     "GET /v1/datasets/{name}/diff": "read",
@@ -100,44 +108,9 @@ def cluster(tmp_path_factory):
     root = tmp_path_factory.mktemp("access")
     for dataset in ("claims", "growing", "retiring"):
         write_blocks(TABLE, root / "data", dataset, worker_count=2)
-    with run_cluster(root / "data", root / "state") as running:
-        path = root / "state/coordinator.toml"
-        tokens = [NamedToken(name, role, TOKENS[name]) for name, role in ROLES_BY_NAME.items()]
-        path.write_text(update_toml(path.read_text(), {"named_tokens": tokens}))
-        settings = json.loads(running.configuration_path.read_text())
-        for name, token in TOKENS.items():
-            (root / f"state/{name}.json").write_text(json.dumps(settings | {"token": token}))
-        running.kill("coordinator-1")
-        log_path = running.state_directory / "access.log"
-        with log_path.open("w") as log_file:
-            command = [*COMMAND, "coordinator", "--config", path]
-            coordinator = subprocess.Popen(command, stderr=log_file)
-        try:
-            wait_until(lambda: is_listening(running.local.layout.coordinator_urls[0]))
-            running.client.list_jobs()  # waits until the coordinator serves
-            yield running
-        finally:
-            coordinator.terminate()
-            coordinator.wait()
-
-
-def create_client(cluster, name):
-    return Client(cluster.state_directory / f"{name}.json")
-
-
-def run_named_command(cluster, name, *words, **options):
-    path = cluster.state_directory / f"{name}.json"
-    return run_command(*words, configuration_path=path, **options)
-
-
-def read_log_text(cluster):
-    return (cluster.state_directory / "access.log").read_text()
-
-
-def list_audit_lines(cluster, event, **fields):
-    expected = {"audit": True, "event": event, **fields}
-    lines = map(json.loads, read_log_text(cluster).splitlines())
-    return [line for line in lines if line.items() >= expected.items()]
+    tokens = [NamedToken(name, role, TOKENS[name]) for name, role in ROLES_BY_NAME.items()]
+    with run_cluster_with_tokens(root, tokens) as running:
+        yield running
 
 
 @pytest.mark.parametrize(("method", "route"), ROUTES)
@@ -191,11 +164,11 @@ def test_reader_gets_a_report_without_an_evaluation(cluster, tmp_path, words):
         assert "needs the role 'submit'" in process.stderr
 
 
-def test_job_that_commits_needs_administer(cluster):
+def test_job_that_commits_needs_the_role_commit(cluster):
     alice, nightly = create_client(cluster, "alice"), create_client(cluster, "nightly")
     fit = alice.refit(alice.fit("growing", FORMULA, exposure="exposure"))
     write_table(create_table(500, seed=1), cluster.data_root / "w0/growing/new.parquet")
-    with pytest.raises(ClientError, match="A job that commits needs the role 'administer'"):
+    with pytest.raises(ClientError, match="A job that commits needs the role 'commit'"):
         alice.refit(fit, commit=True, expect_rows=12_500)
     with pytest.raises(CommitRefusedError):
         nightly.refit(fit, commit=True, expect_rows=1)
@@ -327,7 +300,6 @@ async def test_reports_take_two_threads_and_none_for_a_closed_connection(monkeyp
         await may_finish.wait()
 
     monkeypatch.setattr(review_routes, "_get_report", render := AsyncMock(wraps=wait_for_finish))
-    monkeypatch.setattr(review_routes, "require_leader", lambda handler, **_: handler)
     handler = review_routes.create_review_routes()[0].handler
     request = Mock(**{"transport.is_closing.return_value": False})
     calls = [asyncio.create_task(handler(request, None)) for _ in range(40)]

@@ -9,6 +9,7 @@ from aiohttp import web
 from fewround.coordinator.connections.worker_socket import start_runner
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http.middleware import COORDINATOR, require_leader, shield_handler
+from fewround.coordinator.leadership.leader import Access
 from fewround.node import defer_cancellation
 from tests.support.stores import run_in_event_loop
 
@@ -56,7 +57,7 @@ async def test_connection_that_closes_within_the_body_is_no_internal_error():
         app={COORDINATOR: Mock()}, query={}, read=AsyncMock(side_effect=ConnectionResetError)
     )
     with pytest.raises(ApiError) as raised:
-        await require_leader(AsyncMock())(request)
+        await require_leader(Mock(query=()), Access.CURRENT)(request)
     assert raised.value.code == "invalid_request"
 
 

@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import subprocess
+import time
 import urllib.request
 from contextlib import suppress
 from datetime import timedelta
@@ -16,6 +17,7 @@ from fewround import CommitRefusedError, RefusalError
 from fewround.cli.main import main
 from fewround.cluster import certificates
 from fewround.cluster.ports import reserve_ports
+from fewround.protocol.messages import CONNECT_PATH
 from fewround.tls import create_client_context
 from tests.coordinator.processes import (
     TABLE,
@@ -36,9 +38,12 @@ from tests.end_to_end.portfolio import (
 )
 from tests.support.cluster import COMMAND, run_cluster, run_command, wait_until
 from tests.support.etcd import find_program
+from tests.support.named_tokens import get_token_path, run_cluster_with_tokens
+from tests.support.runs import Portfolio, create_rows
 
 RULES_PATH = Path(__file__).parents[3] / "deploy" / "alerts.yml"
 PHASE_MINUTES = 35  # longer than every `for` of the rules
+FIRING_ALERTS = 'count by (alertname, dataset, model, setting) (ALERTS{alertstate="firing"})'
 DATASET = "motor.claims-1"
 DELIVERY = create_table(3000, seed=1)
 
@@ -56,10 +61,10 @@ def scrape_cluster(cluster):
     return samples
 
 
-def assert_alerts(*phases):
+def assert_alerts(*phases, last_phase_minutes=PHASE_MINUTES):
     """Each phase is a scrape, which is repeated each minute, and the alerts that fire at its end.
 
-    An alert is its name without the prefix, followed by any `dataset` or `setting` label.
+    An alert is its name without the prefix, followed by any of the labels in `FIRING_ALERTS`.
     """
 
     def format_values(series):
@@ -74,14 +79,15 @@ def assert_alerts(*phases):
         name, _, label = alert.partition(" ")
         return f'{{alertname="Fewround{name}",{label}}}'
 
+    end_minute = (len(phases) - 1) * PHASE_MINUTES + last_phase_minutes
     all_series = sorted({series for samples, _ in phases for series in samples})
     test = {
         "interval": "1m",
         "input_series": [{"series": x, "values": format_values(x)} for x in all_series],
         "promql_expr_test": [
             {
-                "expr": 'count by (alertname, dataset, setting) (ALERTS{alertstate="firing"})',
-                "eval_time": f"{(index + 1) * PHASE_MINUTES - 1}m",
+                "expr": FIRING_ALERTS,
+                "eval_time": f"{min((index + 1) * PHASE_MINUTES, end_minute) - 1}m",
                 "exp_samples": [{"labels": format_labels(x), "value": 1} for x in alerts],
             }
             for index, (_, alerts) in enumerate(phases)
@@ -279,6 +285,64 @@ def test_a_job_whose_tasks_fail_on_every_holder(cluster):
     set_faults(cluster, is_task_failing=True)
     wait_for_state(cluster, submit_fit(cluster, DATASET), "failed")
     assert_alerts((healthy, []), (scrape_cluster(cluster), [name_alert("JobUnsuccessful")]))
+
+
+@pytest.mark.parametrize("cluster", [{"coordinator_count": 3}], indirect=True)
+def test_a_held_and_then_a_stale_model_through_failovers(cluster, tmp_path):
+    def scrape_models(added_seconds=0):
+        samples = scrape_cluster(cluster).items()
+        return {
+            series: float(value) + added_seconds * ("age" in series)
+            for series, value in samples
+            if series.startswith(("fewround_model", "fewround_leader"))
+        }
+
+    def get_age(samples):
+        (age,) = (value for series, value in samples.items() if "publication_age" in series)
+        return age
+
+    (tmp_path / "fire").mkdir()
+    portfolio, labels = Portfolio(cluster, tmp_path / "fire"), 'dataset="fire",model="fire.a"'
+    portfolio.create_model()
+    never_run = scrape_models(27 * 3600)
+    portfolio.run_delivery("1", create_rows(1))
+    published = scrape_models()
+    held_id = portfolio.run_delivery("2", create_rows(2, rate=3), exit_code=3)["a"]["job_id"]
+    held = scrape_models()
+    cluster.restart(cluster.get_leader())
+    cluster.recover()
+    stale = scrape_models(27 * 3600)
+    assert get_age(published) < get_age(held) < get_age(stale) - 27 * 3600
+    accepted_at = time.time()
+    cluster.client.accept_job(held_id)
+    accepted = scrape_models()
+    assert get_age(accepted) < time.time() - accepted_at
+    alerts = [f"ModelUnpublished {labels}", f"ModelStale {labels}"]
+    assert_alerts(
+        (never_run, alerts[1:]),
+        (published, []),
+        (held, alerts[:1]),
+        (stale, alerts),
+        (accepted, []),
+    )
+    assert_alerts((stale, alerts), ({}, [*alerts, "NoLeader"]), last_phase_minutes=5)
+
+
+def test_a_rejected_worker_and_an_invalid_token_file(tmp_path):
+    write_blocks(TABLE, tmp_path / "data", worker_count=1)
+    with run_cluster_with_tokens(tmp_path, []) as cluster:
+
+        def scrape_coordinator():
+            return parse_samples(send_request(cluster, "/metrics")[1], "coordinator-1")
+
+        healthy = scrape_coordinator()
+        send_request(cluster, f"{CONNECT_PATH}?name=w9", token="wrong")
+        rejected = scrape_coordinator()
+        get_token_path(cluster).write_text("client_tokens = [")
+        wait_until(lambda: b"token_file_valid 0.0" in send_request(cluster, "/metrics")[1])
+        invalid = scrape_coordinator() | {x: rejected[x] for x in rejected if "rejected" in x}
+    alerts = ["WorkerRejected", "TokenFileInvalid"]
+    assert_alerts((healthy, []), (rejected, alerts[:1]), (invalid, alerts))
 
 
 def test_no_leader_and_then_a_day_without_a_commit(cluster):

@@ -29,7 +29,7 @@ from tests.support.deployments import deployment as deployment
 
 def test_deployment_fits_through_a_renewal_of_certificates_and_tokens(deployment):
     files = deployment.files
-    old_client = Client(files / "cluster.json")
+    old_client = Client(shutil.copy(files / "cluster.json", files / "old.json"))
     wait_for_workers(old_client)
     old_client.create_dataset("claims", 2, 2)
     old_client.commit_dataset("claims")

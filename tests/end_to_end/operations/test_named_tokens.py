@@ -93,6 +93,16 @@ def test_renewal_keeps_names_and_roles(root, capsys):
     assert set(list_tokens(root)) == renewed
 
 
+def test_renewal_keeps_the_datasets_and_priority(root, capsys):
+    options = ["--role=commit", "--datasets", "motor", "fire", "--max-priority=-3"]
+    assert main(["init", str(root), "--issue-token=scheduler", *options]) == 0
+    assert "(role commit, datasets motor fire, priority at most -3)" in capsys.readouterr().out
+    assert main(["init", str(root), "--renew-tokens"]) == 0
+    tokens = load_coordinator_configuration(root / "coordinator-1/coordinator.toml").named_tokens
+    limits = [(x.datasets, x.max_priority) for x in tokens if x.name == "scheduler"]
+    assert limits == [(("motor", "fire"), -3)] * 2
+
+
 def test_revocation_removes_both_tokens_of_a_renewal(root):
     assert main(["init", str(root), "--renew-tokens"]) == 0
     assert main(["init", str(root), "--revoke-token=alice"]) == 0
@@ -107,6 +117,9 @@ def test_revocation_removes_both_tokens_of_a_renewal(root):
         (["--issue-token=../bob", "--role=read"], 2),
         (["--issue-token=", "--role=read"], 2),
         (["--renew-tokens", "--role=read"], 2),
+        (["--renew-tokens", "--max-priority=0"], 2),
+        (["--issue-token=bob", "--role=read", "--datasets=motor,fire"], 2),
+        (["--issue-token=bob", "--role=submit", "--max-priority=1001"], 2),
         (["--issue-token=alice", "--role=administer"], 1),
         (["--revoke-token=bob"], 1),
     ],
@@ -121,6 +134,8 @@ def test_invalid_request_changes_no_file(root, options, exit_code):
     ("entry", "expected"),
     [
         ('name = "alice", role = "read", token = "other"', "'alice' has two roles"),
+        ('name = "alice", role = "submit", token = "other", max_priority = 1', "differ in a limit"),
+        ('name = "bob", role = "read", token = "other", datasets = []', "datasets"),
         ('name = "bob", role = "read", token = "TOKEN"', "has another entry"),
         ('name = "bob", role = "root", token = "other"', "role must be one of read, submit"),
         ('name = "bob", role = "TOKEN", token = "other"', "role must be one of"),

@@ -1,4 +1,4 @@
-"""The limits on unfinished jobs, of which a share is reserved for administrators."""
+"""The limits on unfinished jobs, of which a share is reserved for the roles that commit."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -9,7 +9,7 @@ from fewround.coordinator.errors import ApiError
 _MAXIMUM_UNFINISHED_BYTES = 2**30  # of decoded submissions
 _MAXIMUM_SUBMISSION_BYTES = 2**28
 _BYTES_PER_VALUE = 64
-_SUBMITTER_SHARE = 0.5  # of each limit, for one name that may not administer
+_SUBMITTER_SHARE = 0.5  # of each limit, for one name that may not commit
 _SUBMIT_ROLE_SHARE = 0.9  # for all such names together
 
 
@@ -35,9 +35,9 @@ def check_submission_size(content: bytes) -> None:
 def check_quotas(new: JobUsage, unfinished: Sequence[JobUsage], maximum_count: int) -> None:
     jobs = [*unfinished, new]
     quotas = [("the cluster", jobs, 1.0)]
-    if new.submitter.role != "administer":
+    if not new.submitter.has_role("commit"):
         own_jobs = [job for job in jobs if job.submitter == new.submitter]
-        role_jobs = [job for job in jobs if job.submitter.role != "administer"]
+        role_jobs = [job for job in jobs if not job.submitter.has_role("commit")]
         quotas += [
             (f"token {new.submitter.name!r}", own_jobs, _SUBMITTER_SHARE),
             ("the role 'submit'", role_jobs, _SUBMIT_ROLE_SHARE),

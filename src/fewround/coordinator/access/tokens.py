@@ -1,4 +1,4 @@
-"""The submitter that a token identifies, and the role that a request needs."""
+"""The submitter that a token identifies, with its role and its limits."""
 
 import hmac
 from collections.abc import Iterable
@@ -6,12 +6,6 @@ from typing import NamedTuple, TypeVar
 
 from fewround.configuration import ROLES, CoordinatorConfiguration, Role
 from fewround.coordinator.errors import ApiError
-from fewround.protocol.messages import CONNECT_PATH
-
-_ROUTES_WITHOUT_CLIENT_TOKEN = {"/healthz", "/readyz", CONNECT_PATH}
-_SUBMIT_ROUTES = {("POST", "/v1/jobs"), ("POST", "/v1/jobs/{job_id}/cancel")}
-_QUERY_ROUTES = {("POST", "/v1/datasets/{name}/block-states")}  # they read, with a body
-READ_METHODS = ("GET", "HEAD")
 
 _Owner = TypeVar("_Owner")
 
@@ -19,24 +13,37 @@ _Owner = TypeVar("_Owner")
 class Submitter(NamedTuple):
     name: str | None  # None for a token of `client_tokens`
     role: Role
+    datasets: tuple[str, ...] | None = None  # None allows all
+    max_priority: int | None = None
+
+    def has_role(self, required_role: Role) -> bool:
+        return ROLES.index(self.role) >= ROLES.index(required_role)
 
     def check_role(self, required_role: Role, action: str) -> None:
-        if ROLES.index(self.role) < ROLES.index(required_role):
+        if not self.has_role(required_role):
             raise ApiError(
                 "forbidden",
                 f"{action} needs the role {required_role!r}, and token {self.name!r} has the "
                 f"role {self.role!r}.",
             )
 
+    def can_access(self, dataset: str) -> bool:
+        return self.datasets is None or dataset in self.datasets
+
+    def resolve_priority(self, priority: int, *, is_stated: bool) -> int:
+        """Lower a default `priority` to `max_priority`, and refuse a stated one above it."""
+        if self.max_priority is None or priority <= self.max_priority:
+            return priority
+        if is_stated:
+            raise ApiError(
+                "forbidden",
+                f"The priority is {priority}, and token {self.name!r} allows at most "
+                f"{self.max_priority}. Lower it, or omit it.",
+            )
+        return self.max_priority
+
 
 UNNAMED_SUBMITTER = Submitter(None, "administer")
-
-
-def get_required_role(method: str, route: str) -> Role | None:
-    """`route` is a path pattern. A new route that writes needs "administer" by default."""
-    if method in READ_METHODS or (method, route) in _QUERY_ROUTES:
-        return None if route in _ROUTES_WITHOUT_CLIENT_TOKEN else "read"
-    return "submit" if (method, route) in _SUBMIT_ROUTES else "administer"
 
 
 def list_tokens(configuration: CoordinatorConfiguration) -> list[str]:
@@ -46,7 +53,10 @@ def list_tokens(configuration: CoordinatorConfiguration) -> list[str]:
 
 def authenticate_client(authorization: bytes, configuration: CoordinatorConfiguration) -> Submitter:
     submitters = [(token, UNNAMED_SUBMITTER) for token in configuration.client_tokens]
-    submitters += [(x.token, Submitter(x.name, x.role)) for x in configuration.named_tokens]
+    submitters += [
+        (x.token, Submitter(x.name, x.role, x.datasets, x.max_priority))
+        for x in configuration.named_tokens
+    ]
     return _find_owner(authorization, submitters, "client")
 
 

@@ -49,6 +49,7 @@ class WorkerConnection(ABC):
     def __init__(self, credentials: Credentials) -> None:
         self.name = credentials.name
         self.instance_id = credentials.instance_id
+        self.credentials = credentials
         self.last_message_time = time.monotonic()
         self._deltas = InventoryDeltas()
         self._requests = RequestDeltas()

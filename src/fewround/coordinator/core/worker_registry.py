@@ -140,6 +140,12 @@ class WorkerRegistry:
         heard_at = worker.last_message_time if worker else self._last_message_times.get(name, start)
         return self.now - heard_at <= BRIEF_SILENCE_SECONDS
 
+    def get_silent_seconds(self, name: str) -> float | None:
+        """Return None for a worker that has not connected in this leadership."""
+        worker = self._workers.get(name)
+        heard_at = worker.last_message_time if worker else self._last_message_times.get(name)
+        return None if heard_at is None else round(self.now - heard_at, 2)
+
     def list_known_workers(self) -> set[str]:
         """Return the workers that have connected in this leadership."""
         return self._workers.keys() | self._last_message_times.keys()

@@ -16,39 +16,104 @@ from fewround.coordinator.history.expiry import vacuum_dataset
 from fewround.coordinator.history.reverts import create_revert
 from fewround.coordinator.history.settings import alter_dataset, check_deletion
 from fewround.coordinator.history.tags import add_tag, remove_tag
-from fewround.coordinator.http.middleware import create_json_response, get_submitter, require_leader
-from fewround.coordinator.http.routes import (
-    create_description_response,
-    get_dataset_name,
-    read_body,
-)
+from fewround.coordinator.http.middleware import create_json_response, get_submitter
+from fewround.coordinator.http.requests import read_body
+from fewround.coordinator.http.route_table import Route
+from fewround.coordinator.http.routes import create_description_response, get_dataset_name
 from fewround.coordinator.leadership.leader import Leader
 from fewround.coordinator.models.records import format_run_prefix
+from fewround.protocol.commit import CommitOutcome, DatasetDescription
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.history import (
     BlockQuery,
     DatasetAlteration,
+    History,
     RevertRequest,
+    SnapshotDifference,
     TagRequest,
+    VacuumOutcome,
     VacuumRequest,
 )
+from fewround.protocol.responses import BlockStateList, EmptyResponse, SnapshotFiles, SnapshotTag
 from fewround.store.audit_lines import audit_write
 
 
-def create_history_routes() -> list[web.RouteDef]:
+def create_history_routes() -> list[Route]:
     return [
-        web.get("/v1/datasets/{name}/history", require_leader(_get_history)),
-        web.get("/v1/datasets/{name}/files", require_leader(_get_files, query=("snapshot",))),
-        web.get("/v1/datasets/{name}/diff", require_leader(_get_difference, query=("from", "to"))),
-        web.post("/v1/datasets/{name}/tags", require_leader(_add_tag)),
-        web.delete(
-            "/v1/datasets/{name}/tags/{tag}", require_leader(_remove_tag, query=("snapshot",))
+        Route("GET", "/v1/datasets/{name}/history", _get_history, "List the snapshots", History),
+        Route(
+            "GET",
+            "/v1/datasets/{name}/files",
+            _get_files,
+            "List the files of a snapshot",
+            SnapshotFiles,
+            query=("snapshot",),
         ),
-        web.post("/v1/datasets/{name}/reverts", require_leader(_revert_delivery)),
-        web.post("/v1/datasets/{name}/vacuum", require_leader(_vacuum_dataset)),
-        web.post("/v1/datasets/{name}/block-states", require_leader(_classify_blocks)),
-        web.patch("/v1/datasets/{name}", require_leader(_alter_dataset)),
-        web.delete("/v1/datasets/{name}", require_leader(_delete_dataset, query=("parent",))),
+        Route(
+            "GET",
+            "/v1/datasets/{name}/diff",
+            _get_difference,
+            "Compare two snapshots",
+            SnapshotDifference,
+            query=("from", "to"),
+        ),
+        Route(
+            "POST",
+            "/v1/datasets/{name}/tags",
+            _add_tag,
+            "Tag a snapshot",
+            SnapshotTag,
+            body=TagRequest,
+        ),
+        Route(
+            "DELETE",
+            "/v1/datasets/{name}/tags/{tag}",
+            _remove_tag,
+            "Delete a tag",
+            EmptyResponse,
+            query=("snapshot",),
+        ),
+        Route(
+            "POST",
+            "/v1/datasets/{name}/reverts",
+            _revert_delivery,
+            "Undo a delivery",
+            CommitOutcome,
+            body=RevertRequest,
+        ),
+        Route(
+            "POST",
+            "/v1/datasets/{name}/vacuum",
+            _vacuum_dataset,
+            "Expire old snapshots",
+            VacuumOutcome,
+            body=VacuumRequest,
+        ),
+        Route(
+            "POST",
+            "/v1/datasets/{name}/block-states",
+            _classify_blocks,
+            "Ask which blocks a kept snapshot needs",
+            BlockStateList,
+            body=BlockQuery,
+            role="read",
+        ),
+        Route(
+            "PATCH",
+            "/v1/datasets/{name}",
+            _alter_dataset,
+            "Change a dataset's settings",
+            DatasetDescription,
+            body=DatasetAlteration,
+        ),
+        Route(
+            "DELETE",
+            "/v1/datasets/{name}",
+            _delete_dataset,
+            "Delete a dataset",
+            EmptyResponse,
+            query=("parent",),
+        ),
     ]
 
 
@@ -82,14 +147,12 @@ async def _get_difference(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _add_tag(request: web.Request, leader: Leader) -> web.Response:
-    tag: TagRequest = await read_body(request, TagRequest, {})
+    tag: TagRequest = await read_body(request, leader)
     async with _change_dataset(
         request, leader, "tag_added", tag=tag.name, snapshot=tag.snapshot
     ) as name:
         dataset = await leader.repository.update_dataset(name, partial(add_tag, request=tag))
-    return create_json_response(
-        {"dataset": name, "tag": tag.name, "snapshot": dataset.tags[tag.name]}
-    )
+    return create_json_response(SnapshotTag(name, tag.name, dataset.tags[tag.name]))
 
 
 async def _remove_tag(request: web.Request, leader: Leader) -> web.Response:
@@ -101,13 +164,13 @@ async def _remove_tag(request: web.Request, leader: Leader) -> web.Response:
 
 async def _revert_delivery(request: web.Request, leader: Leader) -> web.Response:
     name = get_dataset_name(request, leader)
-    revert: RevertRequest = await read_body(request, RevertRequest, {})
+    revert: RevertRequest = await read_body(request, leader)
     commit = await create_revert(leader.repository, name, revert)
     return create_json_response(await run_commit(leader, name, commit, get_submitter(request).name))
 
 
 async def _vacuum_dataset(request: web.Request, leader: Leader) -> web.Response:
-    vacuum: VacuumRequest = await read_body(request, VacuumRequest, {})
+    vacuum: VacuumRequest = await read_body(request, leader)
     if vacuum.dry_run:
         name = get_dataset_name(request, leader)
         return create_json_response(await vacuum_dataset(leader.repository, name, vacuum))
@@ -118,13 +181,13 @@ async def _vacuum_dataset(request: web.Request, leader: Leader) -> web.Response:
 
 async def _classify_blocks(request: web.Request, leader: Leader) -> web.Response:
     name = get_dataset_name(request, leader)
-    query: BlockQuery = await read_body(request, BlockQuery, {})
+    query: BlockQuery = await read_body(request, leader)
     states = await leader.block_states.classify_blocks(name, query.ids, leader.commit_locks[name])
-    return create_json_response({"states": states})
+    return create_json_response(BlockStateList(states))
 
 
 async def _alter_dataset(request: web.Request, leader: Leader) -> web.Response:
-    alteration: DatasetAlteration = await read_body(request, DatasetAlteration, {})
+    alteration: DatasetAlteration = await read_body(request, leader)
     settings = {key: value for key, value in asdict(alteration).items() if value is not None}
     async with _change_dataset(request, leader, "dataset_altered", **settings) as name:
         await leader.repository.update_dataset(name, partial(alter_dataset, alteration=alteration))

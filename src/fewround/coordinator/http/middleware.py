@@ -1,7 +1,7 @@
 """What every HTTP request passes through: cancellation, authorization, errors and fencing."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -9,16 +9,14 @@ import structlog
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from fewround.coordinator.access.tokens import (
-    READ_METHODS,
-    Submitter,
-    authenticate_client,
-    get_required_role,
-)
+from fewround.coordinator.access.tokens import Submitter, authenticate_client
 from fewround.coordinator.connections.worker_socket import read_authorization
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.http.dataset_limits import DatasetLimit, create_limit_error
+from fewround.coordinator.http.route_table import JOB_PARAMETERS, READ_METHODS, Route
 from fewround.coordinator.leadership.leader import Access, Leader
 from fewround.coordinator.leadership.service import Coordinator
+from fewround.protocol.responses import ErrorDetails, ErrorResponse
 from fewround.store.interface import (
     ConflictError,
     StoreCorruptionError,
@@ -28,6 +26,7 @@ from fewround.store.interface import (
 )
 
 COORDINATOR = web.AppKey("coordinator", Coordinator)
+ROUTES = web.AppKey("routes", dict[tuple[str, str], Route])  # by method and pattern
 _SUBMITTER = web.RequestKey("submitter", Submitter)
 
 _RESPONSE_CHUNK_BYTES = 2**22  # one write is encrypted without a pause for other tasks
@@ -61,11 +60,25 @@ def create_json_response(body: Any, status: int = 200) -> web.Response:
 
 
 def encode_error(error: ApiError) -> bytes:
-    return msgspec.json.encode({"error": {"code": error.code, "message": str(error)}})
+    return msgspec.json.encode(ErrorResponse(ErrorDetails(error.code, str(error))))
 
 
 def get_submitter(request: web.Request) -> Submitter:
     return request[_SUBMITTER]
+
+
+def get_route(request: web.Request) -> Route:
+    resource = request.match_info.route.resource
+    assert resource
+    method = "GET" if request.method == "HEAD" else request.method
+    return request.app[ROUTES][method, resource.canonical]
+
+
+def add_routes(application: web.Application, routes: Sequence[Route]) -> None:
+    application[ROUTES] = {(route.method, route.pattern): route for route in routes}
+    for route in routes:
+        handler = route.handler if route.access is None else require_leader(route, route.access)
+        application.add_routes([web.route(route.method, route.path, handler)])
 
 
 @web.middleware
@@ -83,35 +96,67 @@ async def shield_handler(request: web.Request, handler: Handler) -> web.StreamRe
 @web.middleware
 async def authorize_request(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Check the client's token and role before `handler` reads the body, on every route."""
-    resource = request.match_info.route.resource  # None if `handler` answers 404 or 405
-    pattern = resource.canonical if resource else "(unknown)"
-    role = get_required_role(request.method, pattern)
-    if role and (resource or request.method not in READ_METHODS):
-        coordinator = request.app[COORDINATOR]
-        try:
-            submitter = authenticate_client(read_authorization(request), coordinator.configuration)
-        except ApiError:
-            route = f"{request.method} {pattern}"  # the path could contain a token
-            coordinator.rejections.log_rejection(
-                "client_token_rejected", None, address=request.remote, route=route
-            )
-            raise
-        request[_SUBMITTER] = submitter
-        if resource:
-            submitter.check_role(role, f"{request.method} {request.path}")
+    if request.match_info.route.resource:
+        _check_token(request, get_route(request))
+    elif request.method not in READ_METHODS:  # `handler` answers 404 or 405, which is logged
+        _authenticate_request(request, "(unknown)")
     return await handler(request)
 
 
-def require_leader(
-    handler: LeaderHandler, access: Access = Access.CURRENT, query: tuple[str, ...] = ()
-) -> Handler:
-    """Send a response only if the leadership is still current after `handler` has run.
+def _check_token(request: web.Request, route: Route) -> None:
+    if role := route.required_role:
+        submitter = _authenticate_request(request, route.pattern)
+        submitter.check_role(role, f"{request.method} {request.path}")
+        if submitter.datasets is not None and not route.accepts_limited_tokens:
+            raise create_limit_error(submitter, f"send {request.method} {request.path}")
 
-    Reject any query parameter that is not in `query`.
+
+def _authenticate_request(request: web.Request, pattern: str) -> Submitter:
+    coordinator = request.app[COORDINATOR]
+    try:
+        submitter = authenticate_client(read_authorization(request), coordinator.configuration)
+    except ApiError:
+        route = f"{request.method} {pattern}"  # the path could contain a token
+        coordinator.rejections.log_rejection(
+            "client_token_rejected", None, address=request.remote, route=route
+        )
+        raise
+    request[_SUBMITTER] = submitter
+    return submitter
+
+
+def _check_subjects(request: web.Request, route: Route, leader: Leader) -> None:
+    """Check the path and the query against the token's datasets. `read_body` checks the body."""
+    if not route.required_role or (submitter := get_submitter(request)).datasets is None:
+        return
+    limit = DatasetLimit(leader.repository, submitter)
+    checks = {
+        "dataset": limit.check_dataset,
+        "model": limit.check_model,
+        "job": limit.check_job,
+        "run": limit.check_run,
+    }
+    for parameter, kind in route.subjects.items():
+        checks[kind](request.match_info[parameter])
+    for parameter in JOB_PARAMETERS:
+        for job_id in request.query.getall(parameter, ()):
+            limit.check_job(job_id)
+
+
+def require_leader(route: Route, access: Access) -> Handler:
+    """Send a response only if the leadership is still current after the route's handler has run.
+
+    Reject any query parameter that the route lacks.
     """
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
-        coordinator = request.app[COORDINATOR]
+        coordinator, query = request.app[COORDINATOR], route.query
+        configuration = coordinator.configuration
+
+        def check_reloaded_token() -> None:
+            if coordinator.configuration is not configuration:
+                _check_token(request, route)
+
         if unknown := sorted(request.query.keys() - set(query)):
             hint = f"use {' or '.join(map(repr, query))}" if query else "this route has none"
             raise ApiError("invalid_request", f"Unknown parameter {unknown[0]!r}; {hint}.")
@@ -119,9 +164,14 @@ def require_leader(
             await request.read()
         except ConnectionError:
             raise ApiError("invalid_request", "The connection closed within the body.") from None
+        check_reloaded_token()  # nor a revocation
         leader = coordinator.get_leader(access)
         try:
-            response = await handler(request, leader)
+            _check_subjects(request, route, leader)
+            response = await route.handler(request, leader)
+            if request.method in READ_METHODS:  # it may have waited for an hour
+                check_reloaded_token()
+                _check_subjects(request, route, leader)
         except Exception:  # an error such as "not found" is a statement about the state too
             await _confirm_leadership(leader)
             raise

@@ -4,40 +4,100 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.http.middleware import create_json_response, get_submitter, require_leader
-from fewround.coordinator.http.routes import identify_request, read_body, read_query
+from fewround.coordinator.http.middleware import create_json_response, get_submitter
+from fewround.coordinator.http.requests import identify_request, read_body, read_query
+from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.jobs.preparations import release_stored_sums
 from fewround.coordinator.leadership.leader import Leader
 from fewround.coordinator.models import records
 from fewround.protocol.api import CommitRequest
-from fewround.protocol.models import ModelCreation, ModelUpdate, ResultImport, RunRequest, RunStatus
+from fewround.protocol.models import (
+    ModelCreation,
+    ModelDescription,
+    ModelResult,
+    ModelUpdate,
+    ResultImport,
+    RunRequest,
+    RunStatus,
+)
+from fewround.protocol.responses import EmptyResponse, ModelList, ModelResultList
+from fewround.protocol.results import FitResult
 
 
-def create_model_routes() -> list[web.RouteDef]:
+def create_model_routes() -> list[Route]:
     return [
-        web.post("/v1/models", require_leader(_create_model)),
-        web.get("/v1/models", require_leader(_list_models)),
-        web.get("/v1/models/{name}", require_leader(_get_model)),
-        web.patch("/v1/models/{name}", require_leader(_update_model)),
-        web.delete("/v1/models/{name}", require_leader(_delete_model)),
-        web.get("/v1/models/{name}/results", require_leader(_list_results)),
-        web.post("/v1/models/{name}/results", require_leader(_import_result)),
-        web.get("/v1/models/{name}/results/{delivery:[^/]+}", require_leader(_get_document)),
-        web.post("/v1/jobs/{job_id}/accept", require_leader(_accept_job)),
-        web.post("/v1/runs", require_leader(_submit_run)),
-        web.get("/v1/runs/{run_id}", require_leader(_get_run, query=("wait",))),
+        Route(
+            "POST",
+            "/v1/models",
+            _create_model,
+            "Register a model",
+            ModelDescription,
+            body=ModelCreation,
+        ),
+        Route(
+            "GET", "/v1/models", _list_models, "List the models", ModelList, filters_datasets=True
+        ),
+        Route("GET", "/v1/models/{name}", _get_model, "Get a model", ModelDescription),
+        Route(
+            "PATCH",
+            "/v1/models/{name}",
+            _update_model,
+            "Change a model",
+            ModelDescription,
+            body=ModelUpdate,
+        ),
+        Route("DELETE", "/v1/models/{name}", _delete_model, "Delete a model", EmptyResponse),
+        Route(
+            "GET",
+            "/v1/models/{name}/results",
+            _list_results,
+            "List a model's results, the latest first",
+            ModelResultList,
+        ),
+        Route(
+            "POST",
+            "/v1/models/{name}/results",
+            _import_result,
+            "Import a result",
+            ModelResult,
+            body=ResultImport,
+        ),
+        Route(
+            "GET",
+            "/v1/models/{name}/results/{delivery:[^/]+}",
+            _get_document,
+            "Get a published or held result",
+            FitResult,
+        ),
+        Route(
+            "POST",
+            "/v1/jobs/{job_id}/accept",
+            _accept_job,
+            "Publish a held result",
+            ModelResultList,
+        ),
+        Route(
+            "POST",
+            "/v1/runs",
+            _submit_run,
+            "Commit a delivery, and refit the dataset's models",
+            RunStatus,
+            body=RunRequest,
+            role="commit",
+        ),
+        Route("GET", "/v1/runs/{run_id}", _get_run, "Get a run", RunStatus, query=("wait",)),
     ]
 
 
 async def _create_model(request: web.Request, leader: Leader) -> web.Response:
-    creation: ModelCreation = await read_body(request, ModelCreation, {})
+    creation: ModelCreation = await read_body(request, leader)
     await leader.runs.models.create_model(creation, get_submitter(request))
     return create_json_response(leader.runs.models.describe_model(creation.name))
 
 
-async def _list_models(_: web.Request, leader: Leader) -> web.Response:
-    names = (model.name for model in records.list_models(leader.repository))
-    return create_json_response({"models": list(map(leader.runs.models.describe_model, names))})
+async def _list_models(request: web.Request, leader: Leader) -> web.Response:
+    names = _list_model_names(request, leader)
+    return create_json_response(ModelList(list(map(leader.runs.models.describe_model, names))))
 
 
 async def _get_model(request: web.Request, leader: Leader) -> web.Response:
@@ -46,7 +106,7 @@ async def _get_model(request: web.Request, leader: Leader) -> web.Response:
 
 async def _update_model(request: web.Request, leader: Leader) -> web.Response:
     name = request.match_info["name"]
-    update: ModelUpdate = await read_body(request, ModelUpdate, {})
+    update: ModelUpdate = await read_body(request, leader)
     await leader.runs.models.update_model(name, update, get_submitter(request))
     await leader.runs.expire_results([name])
     return create_json_response(leader.runs.models.describe_model(name))
@@ -62,11 +122,11 @@ async def _delete_model(request: web.Request, leader: Leader) -> web.Response:
 async def _list_results(request: web.Request, leader: Leader) -> web.Response:
     model = records.get_model(leader.repository, request.match_info["name"])
     history = records.list_results(leader.repository, model.name)
-    return create_json_response({"results": history[::-1]})
+    return create_json_response(ModelResultList(history[::-1]))
 
 
 async def _import_result(request: web.Request, leader: Leader) -> web.Response:
-    night: ResultImport = await read_body(request, ResultImport, {})
+    night: ResultImport = await read_body(request, leader)
     name, submitter = request.match_info["name"], get_submitter(request)
     return create_json_response(await leader.runs.models.import_result(name, night, submitter))
 
@@ -94,11 +154,15 @@ async def _get_document(request: web.Request, leader: Leader) -> web.Response:
 
 async def _accept_job(request: web.Request, leader: Leader) -> web.Response:
     job_id, submitter = request.match_info["job_id"], get_submitter(request).name
-    return create_json_response({"results": await leader.runs.models.accept_job(job_id, submitter)})
+    names = _list_model_names(request, leader)
+    results = await leader.runs.models.accept_job(job_id, submitter, names)
+    return create_json_response(ModelResultList(results))
 
 
 async def _submit_run(request: web.Request, leader: Leader) -> web.Response:
-    run: RunRequest = await read_body(request, RunRequest, {})
+    run: RunRequest = await read_body(request, leader)
+    if run.accept_job:
+        get_submitter(request).check_role("administer", "Publishing a held result")
 
     async def submit_run(commit: CommitRequest | None) -> RunStatus:
         return await leader.runs.submit_run(replace(run, commit=commit), get_submitter(request))
@@ -112,3 +176,9 @@ async def _submit_run(request: web.Request, leader: Leader) -> web.Response:
 async def _get_run(request: web.Request, leader: Leader) -> web.Response:
     run_id, timeout = request.match_info["run_id"], read_query(request).wait
     return create_json_response(await leader.runs.wait_for_run(run_id, timeout))
+
+
+def _list_model_names(request: web.Request, leader: Leader) -> list[str]:
+    """Return the models that the request's token may access."""
+    submitter, models = get_submitter(request), records.list_models(leader.repository)
+    return [model.name for model in models if submitter.can_access(model.dataset)]

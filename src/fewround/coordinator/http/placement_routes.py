@@ -9,12 +9,10 @@ from aiohttp import web
 from fewround.coordinator import catalog
 from fewround.coordinator.core.events import DrainingChanged
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.http.middleware import create_json_response, get_submitter, require_leader
-from fewround.coordinator.http.routes import (
-    create_description_response,
-    get_local_dataset_name,
-    read_query,
-)
+from fewround.coordinator.http.middleware import create_json_response, get_submitter
+from fewround.coordinator.http.requests import read_query
+from fewround.coordinator.http.route_table import Route
+from fewround.coordinator.http.routes import create_description_response, get_local_dataset_name
 from fewround.coordinator.leadership.leader import Leader
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.replicas import ReplicaIndex
@@ -22,7 +20,8 @@ from fewround.errors import suggest_match
 from fewround.placement.last_copies import find_last_copies, iterate_earlier_keys
 from fewround.placement.rebalancing import plan_rebalancing
 from fewround.placement.repair import plan_repair
-from fewround.protocol.placement import DrainStatus, LastCopies
+from fewround.protocol.commit import DatasetDescription
+from fewround.protocol.placement import CopyPlan, DrainStatus, LastCopies
 from fewround.store.audit_lines import audit_write
 
 
@@ -39,15 +38,31 @@ class _Placement:
         return await asyncio.to_thread(find_last_copies, *arguments)
 
 
-def create_placement_routes() -> list[web.RouteDef]:
+def create_placement_routes() -> list[Route]:
     return [
-        web.get("/v1/datasets/{name}/plans/repair", require_leader(_plan_repair)),
-        web.get("/v1/datasets/{name}/plans/rebalance", require_leader(_plan_rebalancing)),
-        web.put("/v1/workers/{worker}/drain", require_leader(_drain_worker)),
-        web.delete("/v1/workers/{worker}/drain", require_leader(_undo_drain)),
-        web.delete(
+        Route(
+            "GET",
+            "/v1/datasets/{name}/plans/repair",
+            _plan_repair,
+            "Plan the copies that restore replicas and zones",
+            CopyPlan,
+        ),
+        Route(
+            "GET",
+            "/v1/datasets/{name}/plans/rebalance",
+            _plan_rebalancing,
+            "Plan the copies that even the workers' load",
+            CopyPlan,
+        ),
+        Route("PUT", "/v1/workers/{worker}/drain", _drain_worker, "Drain a worker", DrainStatus),
+        Route("DELETE", "/v1/workers/{worker}/drain", _undo_drain, "Undo a drain", DrainStatus),
+        Route(
+            "DELETE",
             "/v1/datasets/{name}/workers/{worker}",
-            require_leader(_retire_worker, query=("if_silent", "allow_loss")),
+            _retire_worker,
+            "End a worker's membership of a dataset",
+            DatasetDescription,
+            query=("if_silent", "allow_loss"),
         ),
     ]
 

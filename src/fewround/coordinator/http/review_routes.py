@@ -2,6 +2,8 @@
 
 import asyncio
 from collections.abc import Callable
+from dataclasses import replace
+from functools import wraps
 from typing import Any
 
 import msgspec
@@ -9,10 +11,13 @@ from aiohttp import web
 
 from fewround.coordinator import catalog
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.http.middleware import LeaderHandler, create_json_response, require_leader
+from fewround.coordinator.http.middleware import LeaderHandler, create_json_response
+from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.leadership.leader import Leader
 from fewround.errors import RefusalError
+from fewround.protocol.comparison import FitComparison
 from fewround.protocol.job_kinds import JOB_KINDS
+from fewround.protocol.responses import Verification
 from fewround.protocol.results import (
     EvaluationResult,
     FitResult,
@@ -28,34 +33,55 @@ from fewround.results.verification import verify_result
 _MAXIMUM_LISTED_BLOCK_COUNT = 100_000  # decoding a larger manifest would stall the event loop
 # Jobs and store writes need the other threads of the event loop's pool, which has at least five.
 _MAXIMUM_CONCURRENT_COUNT = 2
-_QUERY_PARAMETERS = {
-    "report": ("evaluation",),
-    "tables": ("evaluation", "per_value"),
-    "verification": ("recomputation",),
-}
 
 
-def create_review_routes() -> list[web.RouteDef]:
-    handlers = {
-        "report": _get_report,
-        "tables": _get_tables,
-        "verification": _get_verification,
-        "comparison/{second_job_id}": _get_comparison,
-        "comparison/{second_job_id}/report": _get_comparison_report,
-    }
-    slots = asyncio.Semaphore(_MAXIMUM_CONCURRENT_COUNT)
-    return [
-        web.get(
-            f"/v1/jobs/{{job_id}}/{path}",
-            require_leader(
-                _limit_concurrency(handler, slots), query=_QUERY_PARAMETERS.get(path, ())
-            ),
-        )
-        for path, handler in handlers.items()
+def create_review_routes() -> list[Route]:
+    routes = [
+        Route(
+            "GET",
+            "/v1/jobs/{job_id}/report",
+            _get_report,
+            "Get the page of a fit or a refusal",
+            "text/html",
+            query=("evaluation",),
+        ),
+        Route(
+            "GET",
+            "/v1/jobs/{job_id}/tables",
+            _get_tables,
+            "Get a fit's rating tables",
+            "text/csv",
+            query=("evaluation", "per_value"),
+        ),
+        Route(
+            "GET",
+            "/v1/jobs/{job_id}/verification",
+            _get_verification,
+            "Verify a fit",
+            Verification,
+            query=("recomputation",),
+        ),
+        Route(
+            "GET",
+            "/v1/jobs/{job_id}/comparison/{second_job_id}",
+            _get_comparison,
+            "Compare two fits",
+            FitComparison,
+        ),
+        Route(
+            "GET",
+            "/v1/jobs/{job_id}/comparison/{second_job_id}/report",
+            _get_comparison_report,
+            "Get the page of a comparison",
+            "text/html",
+        ),
     ]
+    slots = asyncio.Semaphore(_MAXIMUM_CONCURRENT_COUNT)
+    return [replace(route, handler=_limit_concurrency(route.handler, slots)) for route in routes]
 
 
 def _limit_concurrency(handler: LeaderHandler, slots: asyncio.Semaphore) -> LeaderHandler:
+    @wraps(handler)
     async def handle_request(request: web.Request, leader: Leader) -> web.StreamResponse:
         async with slots:
             if request.transport is None or request.transport.is_closing():
@@ -94,9 +120,8 @@ async def _get_verification(request: web.Request, leader: Leader) -> web.Respons
     recomputations = await _load_queried_results(
         request, leader, "recomputation", RecomputationResult
     )
-    return create_json_response(
-        {"problems": await _present_result(verify_result, fit, *recomputations[:1])}
-    )
+    problems = await _present_result(verify_result, fit, *recomputations[:1])
+    return create_json_response(Verification(problems))
 
 
 async def _get_comparison(request: web.Request, leader: Leader) -> web.Response:

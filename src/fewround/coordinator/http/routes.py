@@ -1,70 +1,144 @@
 """The routes that clients use for jobs and datasets."""
 
 import itertools
-from collections.abc import Hashable
 from functools import partial
-from typing import Annotated, Any
 
-import msgspec
 from aiohttp import web
-from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from fewround.coordinator import catalog
-from fewround.coordinator.access.audit import audit_logger
 from fewround.coordinator.access.quotas import check_submission_size
 from fewround.coordinator.commits.steps import run_commit
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.http.middleware import create_json_response, get_submitter, require_leader
+from fewround.coordinator.http.middleware import create_json_response, get_submitter
+from fewround.coordinator.http.requests import identify_request, read_body, read_query
+from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.inventories.descriptions import describe_dataset, find_missing_files
 from fewround.coordinator.leadership.leader import Access, Leader
 from fewround.errors import suggest_match
 from fewround.limits import MAXIMUM_REQUEST_BYTES
 from fewround.protocol.api import (
+    DEFAULT_JOB_KIND,
     FINAL_STATES,
     AnySubmission,
     CommitRequest,
     DatasetCreation,
+    JobStatus,
     RefitSubmission,
 )
-from fewround.protocol.results import ManifestForm
+from fewround.protocol.commit import CommitOutcome, DatasetDescription, MissingFiles
+from fewround.protocol.job_kinds import JOB_KINDS
+from fewround.protocol.responses import (
+    DatasetList,
+    EmptyResponse,
+    JobList,
+    LatestSnapshot,
+    UnsuccessfulJob,
+)
 from fewround.store.audit_lines import audit_write
 
-
-class _Query(Struct, forbid_unknown_fields=True):
-    wait: Annotated[float, Meta(ge=0, le=3600)] = 0.0
-    limit: Annotated[int, Meta(ge=0, le=10**9)] | None = None
-    manifest: ManifestForm = "full"
-    if_silent: bool = False
-    allow_loss: bool = False
+_RESULT_TYPES = (*(kind.result_type for kind in JOB_KINDS.values()), UnsuccessfulJob)
 
 
-def create_client_routes() -> list[web.RouteDef]:
+def create_client_routes() -> list[Route]:
     return [
-        web.post("/v1/jobs", require_leader(_submit_job)),
-        web.get("/v1/jobs", require_leader(_list_jobs, query=("limit",))),
-        web.get("/v1/jobs/{job_id}", require_leader(_get_job, query=("wait",))),
-        web.get(
-            "/v1/jobs/{job_id}/result", require_leader(_get_result, query=("wait", "manifest"))
+        Route(
+            "POST",
+            "/v1/jobs",
+            _submit_job,
+            "Submit a job",
+            JobStatus,
+            body=AnySubmission,
+            role="submit",
         ),
-        web.post("/v1/jobs/{job_id}/cancel", require_leader(_cancel_job)),
-        web.delete("/v1/jobs/{job_id}", require_leader(_delete_job)),
-        web.post("/v1/datasets", require_leader(_create_dataset, Access.STATUS)),
-        web.get("/v1/datasets", require_leader(_list_datasets)),
-        web.get("/v1/datasets/{name}", require_leader(_get_dataset)),
-        web.get("/v1/datasets/{name}/snapshots/latest", require_leader(_get_latest_snapshot)),
-        web.post("/v1/datasets/{name}/commits", require_leader(_commit_dataset)),
-        web.put("/v1/uploads/{digest}", require_leader(_save_upload)),
-        web.get("/v1/datasets/{name}/workers/{worker}/missing", require_leader(_get_missing_files)),
-        web.get("/v1/status", require_leader(_get_status, Access.STATUS)),
-        web.post("/v1/store/confirm", require_leader(_confirm_store, Access.STATUS)),
+        Route(
+            "GET",
+            "/v1/jobs",
+            _list_jobs,
+            "List the jobs, newest first",
+            JobList,
+            query=("limit",),
+            filters_datasets=True,
+        ),
+        Route(
+            "GET", "/v1/jobs/{job_id}", _get_job, "Get a job's status", JobStatus, query=("wait",)
+        ),
+        Route(
+            "GET",
+            "/v1/jobs/{job_id}/result",
+            _get_result,
+            "Get a job's result, or with 202 its status",
+            _RESULT_TYPES,
+            query=("wait", "manifest"),
+            other_responses={202: JobStatus},
+        ),
+        Route(
+            "POST",
+            "/v1/jobs/{job_id}/cancel",
+            _cancel_job,
+            "Cancel a job",
+            JobStatus,
+            role="submit",
+        ),
+        Route("DELETE", "/v1/jobs/{job_id}", _delete_job, "Delete a finished job", EmptyResponse),
+        Route(
+            "POST",
+            "/v1/datasets",
+            _create_dataset,
+            "Declare a dataset",
+            DatasetDescription,
+            body=DatasetCreation,
+            access=Access.STATUS,
+        ),
+        Route(
+            "GET",
+            "/v1/datasets",
+            _list_datasets,
+            "List the datasets",
+            DatasetList,
+            filters_datasets=True,
+        ),
+        Route("GET", "/v1/datasets/{name}", _get_dataset, "Scan a dataset", DatasetDescription),
+        Route(
+            "GET",
+            "/v1/datasets/{name}/snapshots/latest",
+            _get_latest_snapshot,
+            "Get the id of the latest snapshot",
+            LatestSnapshot,
+        ),
+        Route(
+            "POST",
+            "/v1/datasets/{name}/commits",
+            _commit_dataset,
+            "Make the next snapshot",
+            CommitOutcome,
+            body=CommitRequest,
+            role="commit",
+        ),
+        Route(
+            "PUT",
+            "/v1/uploads/{digest}",
+            _save_upload,
+            "Upload a segment of a delivery file",
+            EmptyResponse,
+            body="application/octet-stream",
+            role="commit",
+            filters_datasets=True,
+        ),
+        Route(
+            "GET",
+            "/v1/datasets/{name}/workers/{worker}/missing",
+            _get_missing_files,
+            "List the files to restore on a worker",
+            MissingFiles,
+        ),
     ]
 
 
 async def _submit_job(request: web.Request, leader: Leader) -> web.Response:
-    defaults = {"kind": "fit", "client": request.remote or ""}
+    defaults = {"kind": DEFAULT_JOB_KIND, "client": request.remote or ""}
     check_submission_size(await request.read())
-    submission: AnySubmission = await read_body(request, AnySubmission, defaults)
+    submission: AnySubmission = await read_body(request, leader, **defaults)
     if isinstance(submission, RefitSubmission) and submission.commit:
         # The store keeps the submission, so its deliveries count towards the limit on its size.
         async with leader.uploads.expand_request(
@@ -75,8 +149,10 @@ async def _submit_job(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _list_jobs(request: web.Request, leader: Leader) -> web.Response:
-    job_ids = itertools.islice(reversed(list(leader.repository.jobs)), read_query(request).limit)
-    return create_json_response({"jobs": [leader.jobs.get_status(job_id) for job_id in job_ids]})
+    submitter, jobs = get_submitter(request), reversed(list(leader.repository.jobs.values()))
+    accessible = (job for job in jobs if submitter.can_access(job.dataset))
+    selected = itertools.islice(accessible, read_query(request).limit)
+    return create_json_response(JobList([leader.jobs.get_status(job.job_id) for job in selected]))
 
 
 async def _get_job(request: web.Request, leader: Leader) -> web.Response:
@@ -106,7 +182,7 @@ async def _create_dataset(request: web.Request, leader: Leader) -> web.Response:
     # A new installation may create its datasets before any worker runs.
     if any(dataset.latest_snapshot for dataset in leader.repository.datasets.values()):
         leader.check_serving()
-    creation: DatasetCreation = await read_body(request, DatasetCreation, {})
+    creation: DatasetCreation = await read_body(request, leader)
     with audit_write(
         "dataset_created", submitter=get_submitter(request).name, dataset=creation.name
     ):
@@ -114,8 +190,9 @@ async def _create_dataset(request: web.Request, leader: Leader) -> web.Response:
     return await create_description_response(leader, creation.name)
 
 
-async def _list_datasets(_: web.Request, leader: Leader) -> web.Response:
-    return create_json_response({"datasets": sorted(leader.repository.datasets)})
+async def _list_datasets(request: web.Request, leader: Leader) -> web.Response:
+    names = filter(get_submitter(request).can_access, leader.repository.datasets)
+    return create_json_response(DatasetList(sorted(names)))
 
 
 async def _get_dataset(request: web.Request, leader: Leader) -> web.Response:
@@ -124,12 +201,12 @@ async def _get_dataset(request: web.Request, leader: Leader) -> web.Response:
 
 async def _get_latest_snapshot(request: web.Request, leader: Leader) -> web.Response:
     dataset = catalog.get_dataset(leader.repository, request.match_info["name"])
-    return create_json_response({"snapshot": dataset.latest_snapshot})
+    return create_json_response(LatestSnapshot(dataset.latest_snapshot))
 
 
 async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
     name = get_dataset_name(request, leader)
-    commit: CommitRequest = await read_body(request, CommitRequest, {})
+    commit: CommitRequest = await read_body(request, leader)
     handle = partial(run_commit, leader, name, submitter=get_submitter(request).name)
     key = await identify_request(request) if commit.request_id else None
     return create_json_response(await leader.uploads.handle_request(commit, handle, key))
@@ -151,16 +228,6 @@ async def _get_missing_files(request: web.Request, leader: Leader) -> web.Respon
     )
 
 
-async def _get_status(_: web.Request, leader: Leader) -> web.Response:
-    return create_json_response(leader.describe_cluster())
-
-
-async def _confirm_store(request: web.Request, leader: Leader) -> web.Response:
-    leader.confirm_store()
-    audit_logger.info("store_confirmed", submitter=get_submitter(request).name)
-    return create_json_response(leader.describe_cluster())
-
-
 async def create_description_response(leader: Leader, name: str) -> web.Response:
     inventories = await leader.driver.scan_dataset(name)
     for worker, inventory in inventories.items() if leader.is_serving else ():
@@ -178,11 +245,6 @@ async def create_description_response(leader: Leader, name: str) -> web.Response
     return create_json_response(description)
 
 
-async def identify_request(request: web.Request) -> Hashable:
-    """Return a key that a request with a `request_id` shares only with its retransmissions."""
-    return request.path, get_submitter(request), await request.read()
-
-
 def get_dataset_name(request: web.Request, leader: Leader) -> str:
     return catalog.get_dataset(leader.repository, request.match_info["name"]).name
 
@@ -197,19 +259,3 @@ def get_local_dataset_name(request: web.Request, leader: Leader) -> str:
             "the workers by itself. Start or stop workers as you need them.",
         )
     return dataset.name
-
-
-def read_query(request: web.Request) -> _Query:
-    try:
-        return msgspec.convert(dict(request.query), _Query, strict=False)
-    except msgspec.ValidationError as error:
-        raise ApiError("invalid_request", f"Invalid query: {error}") from None
-
-
-async def read_body(request: web.Request, body_type: Any, defaults: dict[str, str]) -> Any:
-    try:
-        # Untyped, a body of nested lists would take 40 times its size before it is rejected.
-        fields = msgspec.json.decode(await request.read() or b"{}", type=dict[str, msgspec.Raw])
-        return msgspec.json.decode(msgspec.json.encode(defaults | fields), type=body_type)
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise ApiError("invalid_request", f"Invalid request body: {error}") from None

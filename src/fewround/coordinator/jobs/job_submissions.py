@@ -88,7 +88,7 @@ class JobSubmissions:
     ) -> JobStatus:
         """Accept a job. A run names its `model`, and any early job that has this submission."""
         if get_commit(submission):
-            submitter.check_role("administer", "A job that commits")
+            submitter.check_role("commit", "A job that commits")
         refused = await self._find_repeated_refusal(submission, submitter)
         check = await self._check_submission(submission, submitter)
         async with self._submission_lock.acquire(get_job_kind(submission).name):
@@ -222,6 +222,7 @@ def create_status(submission: AnySubmission, snapshot_id: str, submitter: Submit
         submitted_at=time.time(),
         submitter=submitter.name,
         submitter_role=submitter.role,
+        is_submitter_limited=submitter.datasets is not None,
         priority=submission.priority,
         idempotency_key=submission.idempotency_key,
         request_id=submission.request_id,
@@ -239,5 +240,6 @@ def get_commit(submission: AnySubmission) -> CommitRequest | None:
 
 
 def _get_scoped_key(job: JobStatus) -> tuple[str | None, str | None]:
-    """Administrators share their idempotency keys, so that one can repeat another's night."""
-    return None if job.submitter_role == "administer" else job.submitter, job.idempotency_key
+    """Runs and the cluster's administrators share their keys, to repeat each other's nights."""
+    is_shared = job.model or (job.submitter_role == "administer" and not job.is_submitter_limited)
+    return None if is_shared else job.submitter, job.idempotency_key

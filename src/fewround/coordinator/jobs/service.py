@@ -175,7 +175,7 @@ class JobService:
     async def cancel_job(self, job_id: str, submitter: Submitter = UNNAMED_SUBMITTER) -> JobStatus:
         """Cancel the job unless it is final, and return its status."""
         status = catalog.get_job(self._repository, job_id)
-        if (status.submitter, status.submitter_role) != submitter:
+        if (status.submitter, status.submitter_role) != (submitter.name, submitter.role):
             submitter.check_role("administer", "Cancelling the job of another submitter")
         if status.status in FINAL_STATES:  # a write could follow a deletion, and undo it
             return status

@@ -270,6 +270,9 @@ class Leader:
                     self.workers.zones.get(name),
                     name in draining,
                     name in core.registry.slow_workers,
+                    self._admitted[name].credentials.address if name in self._admitted else None,
+                    core.registry.get_silent_seconds(name),
+                    core.registry.speeds.get(name),
                 )
                 for name in sorted(self.list_members() | self._admitted.keys())
             ],

@@ -7,10 +7,13 @@ from pathlib import Path
 from typing import NoReturn
 
 import structlog
+from msgspec.structs import replace
 
 from fewround.configuration import CoordinatorConfiguration
-from fewround.coordinator.access.audit import RejectionLog
+from fewround.coordinator.access.audit import RejectionLog, audit_logger
+from fewround.coordinator.access.tokens import Submitter, authenticate_worker, list_tokens
 from fewround.coordinator.connections.connection import WorkerConnection
+from fewround.coordinator.connections.rejected_workers import RejectedWorkers
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leadership.handover import Handover
@@ -19,7 +22,8 @@ from fewround.coordinator.leadership.live_terms import observe_terms
 from fewround.coordinator.leadership.replica_checks import check_replicas
 from fewround.coordinator.leadership.retention import expire_jobs, write_checkpoints
 from fewround.coordinator.leadership.standby import DatasetCaches
-from fewround.node import sleep_before_retry
+from fewround.node import add_redacted_tokens, sleep_before_retry
+from fewround.protocol.api import ClusterStatus
 from fewround.protocol.datasets import StoreRevision
 from fewround.protocol.messages import (
     OwnRanges,
@@ -50,6 +54,7 @@ class Coordinator:
         self.configuration = configuration
         self.leader: Leader | None = None
         self.rejections = RejectionLog()
+        self.rejected_workers = RejectedWorkers()
         self._store = store
         self._revision_file = RevisionFile(Path(configuration.state_directory, REVISION_FILE_NAME))
         self._connections: dict[str, WorkerConnection] = {}
@@ -85,14 +90,42 @@ class Coordinator:
         self.leader.check_serving(access)
         return self.leader
 
+    def describe_cluster(self, leader: Leader, submitter: Submitter) -> ClusterStatus:
+        """Return the status with the rejected workers, and with only the submitter's datasets."""
+        status = replace(
+            leader.describe_cluster(), rejected_workers=self.rejected_workers.list_workers()
+        )
+        counts = {
+            key: {name: x for name, x in getattr(status, key).items() if submitter.can_access(name)}
+            for key in ("under_replicated_counts", "single_zone_counts", "key_versions")
+        }
+        jobs = [job for job in status.jobs if submitter.can_access(job.dataset)]
+        datasets = list(filter(submitter.can_access, status.datasets))
+        return replace(status, jobs=jobs, datasets=datasets, **counts)
+
+    def replace_tokens(self, configuration: CoordinatorConfiguration) -> None:
+        """Accept the tokens of `configuration`, and disconnect the workers that have another."""
+        if configuration == self.configuration:
+            return
+        add_redacted_tokens(list_tokens(configuration))
+        changed = set(self.configuration.named_tokens) ^ set(configuration.named_tokens)
+        self.configuration = configuration
+        names = sorted({named.name for named in changed})
+        audit_logger.info("tokens_reloaded", submitter=None, changed_names=names)
+        for connection in list(self._connections.values()):
+            self._drop_revoked_connection(connection)
+
     def check_worker_name(self, name: str, instance_id: str) -> None:
         """Reject a second live process with a connected worker's name."""
         other = self._connections.get(name)
         if other is None or other.instance_id == instance_id:
             return
         if time.monotonic() - other.last_message_time < SILENT_SECONDS:
-            message = f"Another worker named {name!r} is connected. Give each worker its own name."
-            raise ApiError("conflict", message)
+            raise ApiError(
+                "conflict",
+                f"Another worker named {name!r} is connected from {other.credentials.address}. "
+                "Give each worker its own name.",
+            )
 
     async def serve_worker(self, connection: WorkerConnection) -> None:
         if previous := self._connections.get(connection.name):
@@ -100,6 +133,7 @@ class Coordinator:
         self._connections[connection.name] = connection
         connection.share_files(self._caches.checkpoints.files[connection.name])
         logger.info("worker_connected", worker=connection.name)
+        self._drop_revoked_connection(connection)  # its handshake may precede a reload
         if self.leader:
             connection.send_message(RegistrationRequest())
 
@@ -214,6 +248,12 @@ class Coordinator:
     async def _watch_leadership(self) -> None:
         await self._store.wait_for_leadership_loss()
         raise LeadershipLostError("the leadership has expired")
+
+    def _drop_revoked_connection(self, connection: WorkerConnection) -> None:
+        try:
+            authenticate_worker(connection.credentials.authorization, self.configuration)
+        except ApiError:
+            self._drop_connection(connection)
 
     def _drop_connection(self, connection: WorkerConnection) -> None:
         connection.close()

@@ -10,6 +10,7 @@ from fewround.coordinator.core.events import AcceptedContribution, ResumeProgram
 from fewround.protocol.api import JobStatus
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.exchange import ROUND_NAME, Exchange
+from fewround.protocol.responses import UnsuccessfulJob
 from fewround.protocol.results import (
     FORMAT_VERSION,
     Coverage,
@@ -92,16 +93,18 @@ def abbreviate_status(status: JobStatus) -> JobStatus:
 
 def encode_unsuccessful_job(status: JobStatus, commit: CommitOutcome | None = None) -> bytes:
     """Return the document of a refused, cancelled or failed job."""
-    header = {
-        "format_version": FORMAT_VERSION,
-        "job_id": status.job_id,
-        "kind": status.kind,
-        "status": status.status,
-        "reason": status.reason,
-        "error": status.error,
-        "commit": commit,
-    }
-    return encode_json({key: value for key, value in header.items() if value})
+    assert status.status in ("refused", "cancelled", "failed")
+    return encode_json(
+        UnsuccessfulJob(
+            format_version=FORMAT_VERSION,
+            job_id=status.job_id,
+            kind=status.kind,
+            status=status.status,
+            reason=status.reason,
+            error=status.error or None,
+            commit=commit,
+        )
+    )
 
 
 def _describe_coverage(accepted: AcceptedContribution) -> Coverage:

@@ -57,6 +57,14 @@ def list_results(repository: Repository, model: str) -> list[ModelResult]:
     return sort_results(result for result in results if result.model == model)
 
 
+def index_results(repository: Repository) -> dict[str, list[ModelResult]]:
+    """Return the `list_results` of every model, from one pass over the results."""
+    results: dict[str, list[ModelResult]] = {model.name: [] for model in list_models(repository)}
+    for result in repository.get_records(MODEL_RESULT_PREFIX).values():
+        results[result.model].append(result)
+    return {name: sort_results(history) for name, history in results.items()}
+
+
 def find_result(repository: Repository, model: str, delivery: str) -> ModelResult | None:
     key = format_result_key(model, delivery).removeprefix(MODEL_RESULT_PREFIX)
     return repository.get_records(MODEL_RESULT_PREFIX).get(key)

@@ -50,7 +50,9 @@ class ModelRegistry:
     def describe_model(self, name: str) -> ModelDescription:
         model = records.get_model(self._repository, name)
         history = records.list_results(self._repository, name)
-        fields = {key: value for key, value in asdict(model).items() if key != "id"}
+        fields = {
+            key: value for key, value in asdict(model).items() if key not in ("id", "created_at")
+        }
         fields["design_from"] = model.design_from.job_id if model.design_from else None
         published = decisions.find_previous_result(history)
         return ModelDescription(**fields, published=published, latest=next(reversed(history), None))
@@ -70,6 +72,7 @@ class ModelRegistry:
                 name=creation.name,
                 dataset=creation.dataset,
                 id=secrets.token_hex(8),
+                created_at=time.time(),
                 **await self._resolve_settings(settings, None),
             )
             with audit_write("model_created", submitter=submitter.name, model=model.name):
@@ -99,13 +102,13 @@ class ModelRegistry:
                 await records.delete_model(self._repository, name)
 
     async def accept_job(
-        self, job_id: str, submitter: str | None, models: Sequence[str] = ()
+        self, job_id: str, submitter: str | None, models: Sequence[str]
     ) -> list[ModelResult]:
-        """Publish the held results that are the job's, in `models` or else in any model."""
+        """Publish the held results of `models` that are the job's."""
         async with self.lock:
             results = [
                 result
-                for name in models or [item.name for item in records.list_models(self._repository)]
+                for name in models
                 for result in records.list_results(self._repository, name)
                 if result.job_id == job_id and result.status in ("held", "published")
             ]
@@ -117,7 +120,8 @@ class ModelRegistry:
                 )
             for index, result in enumerate(results):
                 if result.status == "held":
-                    results[index] = decisions.accept_result(result, submitter)
+                    accepted = decisions.accept_result(result, submitter)
+                    results[index] = replace(accepted, recorded_at=time.time())
                     fields = {"model": result.model, "delivery": result.delivery, "job_id": job_id}
                     with audit_write("result_accepted", submitter=submitter, **fields):
                         await records.save_results(self._repository, [results[index]])

@@ -302,6 +302,7 @@ class RunService:
                 request=request,
                 target=target,
                 submitter=submitter.name,
+                submitter_role=submitter.role,
             )
             fields = {"run_id": run_id, "dataset": request.dataset, "delivery": target.delivery}
             with audit_write("run_accepted", submitter=submitter.name, **fields):
@@ -443,7 +444,7 @@ class RunService:
             early_job_id = None
         key = decisions.compute_job_key(plan, record.target)
         submission = replace(submission, idempotency_key=key, request_id=record.run_id)
-        submitter = Submitter(record.submitter, "administer")
+        submitter = Submitter(record.submitter, record.submitter_role)
         job = await self._jobs.submit_job(submission, submitter, plan.model.name, early_job_id)
         if early:  # it has no effect on a job that was accepted
             self._jobs.discard_early_job(early.job_id)
