@@ -13,7 +13,8 @@ _REQUEST_COMMANDS = ("fit", "refit", "dataset")
 _ALLOCATIONS_PER_COLLECTION = 100_000  # more than all their imports allocate
 # They are imported for functions that a successful command does not call.
 _UNUSED_MODULES = (
-    *("array", "base64", "selectors", "textwrap", "unicodedata"),
+    *("array", "base64", "calendar", "ipaddress", "random", "selectors", "ssl"),
+    *("textwrap", "unicodedata"),
     *("msgspec.inspect", "msgspec.msgpack", "msgspec.toml", "msgspec.yaml"),
 )
 

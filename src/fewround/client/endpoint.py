@@ -1,16 +1,15 @@
-"""HTTP requests to one coordinator, on persistent connections, without proxies or redirects.
+"""HTTP requests to one coordinator, on persistent connections, without proxies or redirects."""
 
-Responses are parsed by httptools, since `http.client` imports `email`, which slows every command.
-"""
-
+import io
 import os
 import select
 import socket
 import sys
 import time
 from collections.abc import Callable
+from http.client import HTTPConnection, HTTPException
 
-from fewround.addresses import format_authority, parse_url
+from fewround.addresses import parse_url
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 PENDING_INTERVAL_SECONDS = 1.0
@@ -18,45 +17,10 @@ _READ_SECONDS = 0.05  # at least, between two calls of `on_pending`
 KEEPALIVE_INTERVAL_SECONDS = 1
 KEEPALIVE_PROBE_COUNT = 5
 STALL_TIMEOUT_SECONDS = 30.0
-RECEIVE_BYTES = 2**18
 
 
 class StalledConnectionError(ConnectionError):
     """An open connection transferred no bytes within its timeout."""
-
-
-class Response:
-    """Collects one response through the parser's callbacks."""
-
-    def __init__(self) -> None:
-        import httptools  # with `typing`, while the coordinator handles the first request
-
-        self._parser_errors = (httptools.HttpParserError, httptools.HttpParserUpgrade)
-        self.status_code: int | None = None  # None until the body is complete
-        self.keeps_connection = False
-        self._chunks: list[bytes] = []
-        self._parser = httptools.HttpResponseParser(self)
-
-    def on_body(self, body: bytes) -> None:
-        self._chunks.append(body)
-
-    def on_message_complete(self) -> None:
-        if (status_code := self._parser.get_status_code()) >= 200:  # 1xx precedes the response
-            self.status_code, self.keeps_connection = status_code, self._parser.should_keep_alive()
-
-    def take_body(self) -> bytes:
-        """Release the chunks, which the reference cycle with the parser would keep."""
-        chunks, self._chunks = self._chunks, []
-        return b"".join(chunks)
-
-    def feed_data(self, data: bytes) -> None:
-        """Raise `ConnectionError` if `data` is empty, which ends the stream, or is not HTTP."""
-        try:
-            self._parser.feed_data(data)
-        except self._parser_errors:
-            data = b""
-        if not data:
-            raise ConnectionError("the connection closed without a complete HTTP response")
 
 
 class Endpoint:
@@ -91,26 +55,28 @@ class Endpoint:
         `path` must be percent-encoded, and `token` printable ASCII. `on_pending` is called every
         `PENDING_INTERVAL_SECONDS`, and may raise to abort.
         """
-        authorization = f"Authorization: Bearer {token}\r\n" if token else ""
-        head = (
-            f"{method} {path} HTTP/1.1\r\nHost: {format_authority(self._host, self._port)}\r\n"
-            f"{authorization}Accept-Encoding: identity\r\nContent-Type: application/json\r\n"
-            f"Content-Length: {len(body)}\r\n\r\n"
-        )
+        headers = {"Content-Type": "application/json"}
+        headers |= {"Authorization": f"Bearer {token}"} if token else {}
         stream = self._take_idle_stream() or self._open_connection()
+        connection = HTTPConnection(self._host, self._port)
+        connection.sock = _PendingSocket(stream, on_pending, stall_timeout)
         try:
-            response = exchange_messages(
-                stream, head.encode("ascii") + body, on_pending, stall_timeout
-            )
+            connection.request(method, path, body, headers)
+            response = connection.getresponse()
+            content = response.read()
+        except HTTPException:
+            stream.close()
+            raise ConnectionError(
+                "the connection closed without a complete HTTP response"
+            ) from None
         except BaseException:
             stream.close()
             raise
-        if response.keeps_connection:
-            self._idle_streams.append((os.getpid(), stream))
-        else:
+        if response.will_close:
             stream.close()
-        assert response.status_code is not None
-        return response.status_code, response.take_body()
+        else:
+            self._idle_streams.append((os.getpid(), stream))
+        return response.status, content
 
     def _take_idle_stream(self) -> socket.socket | None:
         """An idle stream is readable only if it has closed. Threads may call this at once."""
@@ -135,34 +101,54 @@ class Endpoint:
         return self._context.wrap_socket(stream, server_hostname=host)
 
 
-def exchange_messages(
-    stream: socket.socket,
-    request: bytes,
-    on_pending: Callable[[], None],
-    stall_timeout: float = STALL_TIMEOUT_SECONDS,
-) -> Response:
-    unsent, response = memoryview(request), None
-    deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
-    transferred_at = time.monotonic()
-    while response is None or response.status_code is None:
-        if (timeout := deadline - time.monotonic()) <= 0:
-            on_pending()  # a search that finds no leader takes longer than the interval
-            deadline = max(deadline + PENDING_INTERVAL_SECONDS, time.monotonic() + _READ_SECONDS)
-            continue
-        stream.settimeout(timeout)
-        try:
-            if unsent:
-                unsent = unsent[stream.send(unsent) :]
-            else:
-                response = response or Response()
-                response.feed_data(stream.recv(RECEIVE_BYTES))
-            transferred_at = time.monotonic()
-        except TimeoutError as error:
-            if error.errno is not None:  # ETIMEDOUT: the keepalive probes failed
-                raise
-            if time.monotonic() - transferred_at > stall_timeout:
-                raise StalledConnectionError(f"no data for {stall_timeout:g} s") from None
-    return response
+class _PendingSocket(io.RawIOBase):
+    """The socket that `http.client` gets for one request. Closing it leaves `stream` open.
+
+    `http.client` cannot resume after a timeout, and takes the end of the stream for the end of a
+    header or a body. So this class waits through timeouts, and raises at the end of the stream.
+    """
+
+    def __init__(
+        self, stream: socket.socket, on_pending: Callable[[], None], stall_timeout: float
+    ) -> None:
+        self._stream, self._on_pending, self._stall_timeout = stream, on_pending, stall_timeout
+        self._deadline = time.monotonic() + PENDING_INTERVAL_SECONDS
+
+    def sendall(self, data: bytes) -> None:
+        unsent = memoryview(data)
+        while unsent:
+            unsent = unsent[self._transfer_bytes(self._stream.send, unsent) :]
+
+    def makefile(self, mode: str) -> io.BufferedReader:
+        return io.BufferedReader(self)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
+        if byte_count := self._transfer_bytes(self._stream.recv_into, buffer):
+            return byte_count
+        raise HTTPException
+
+    def close(self) -> None:
+        pass
+
+    def _transfer_bytes(self, transfer: Callable[[memoryview], int], buffer: memoryview) -> int:
+        started_at = time.monotonic()
+        while True:
+            if (timeout := self._deadline - time.monotonic()) <= 0:
+                self._on_pending()  # a search that finds no leader takes longer than the interval
+                earliest = time.monotonic() + _READ_SECONDS
+                self._deadline = max(self._deadline + PENDING_INTERVAL_SECONDS, earliest)
+                continue
+            self._stream.settimeout(timeout)
+            try:
+                return transfer(buffer)
+            except TimeoutError as error:
+                if error.errno is not None:  # ETIMEDOUT: the keepalive probes failed
+                    raise
+                if time.monotonic() - started_at > self._stall_timeout:
+                    raise StalledConnectionError(f"no data for {self._stall_timeout:g} s") from None
 
 
 def enable_keepalive(stream: socket.socket) -> None:

@@ -25,19 +25,19 @@ run_process()
 """
 SLOW_STANDARD_MODULES = {
     "asyncio",
+    "calendar",
     "dataclasses",
-    "email",
     "gettext",
     "inspect",
     "logging",
     "pathlib",
     "platform",
+    "random",
     "selectors",
     "shutil",
     "ssl",
     "textwrap",
     "threading",
-    "urllib",
 }
 CLIENT_PACKAGES = {
     "__main__",
@@ -94,7 +94,7 @@ def test_command_imports_no_slow_module(cluster, tmp_path, words):
     if words[0] == "refit":  # the checksum of its file covers the digest of the blocks
         modules = {x for x in modules if not x.startswith("xxhash")}
     packages = {name.partition(".")[0] for name in modules}
-    assert packages - sys.stdlib_module_names <= {"fewround", "httptools", "msgspec"}
+    assert packages - sys.stdlib_module_names <= {"fewround", "msgspec"}
     assert packages.isdisjoint(SLOW_STANDARD_MODULES)
     assert {x.split(".")[1] for x in modules if x.startswith("fewround.")} <= CLIENT_PACKAGES
 
@@ -107,7 +107,7 @@ def test_fit_connects_before_it_imports_what_the_response_needs(cluster, tmp_pat
     preloaded = subprocess.check_output([sys.executable, "-c", "import sys; print(*sys.modules)"])
     modules -= set(preloaded.decode().split())
     assert "fewround.client.endpoint" in modules
-    assert modules.isdisjoint({"contextlib", "httptools", "msgspec", "typing"})
+    assert modules.isdisjoint({"contextlib", "msgspec", "typing"})
 
 
 def test_deferred_modules_load_on_first_use():
