@@ -96,14 +96,28 @@ until the next compaction would save about 15 ns for each row of the segments co
 
 ## Restarts and damage
 
-A start reads each file once to verify its checksum, and then maps it. The read turns a disk's error into a miss, where a page fault would end the process. The first fit after a restart takes 1.3 at
-400 million rows. [Columns on disk](columns-on-disk.md) rejected mappings because a file can change after its check. So each task compares the files' sizes and times before and after it reads them, verifies the checksums again
-if it had a major page fault, and otherwise repeats its work from Parquet. A file that another program truncates during a pass still ends the process.
+A kernel reads only private memory that a checksum has verified. A buffer's footer has the checksum of each array, and its record has the checksum of the footer. So
+a part or a sparse chunk is read and verified alone, and a disk's error, a truncation or a changed byte is a miss, after which the task reads Parquet.
 
-An independent tester (a model) found two holes, each of which gave wrong sums. A join gave the rows of a damaged segment a new, valid checksum; it now verifies its inputs after it has copied them.
-And a reclaimed page that another program had read again caused no major fault. So a task first looks up the segment's pages in `/proc/self/pagemap`, and verifies the file if one is missing.
-That takes 9 ms for each GB, which was 6% of a fit, so it is repeated at most once a second.
-Segments beyond the cache are thus verified for every task. A page that is reclaimed, damaged and read by another program within one task, or that second, still goes unnoticed.
+The first design mapped the files, although [columns on disk](columns-on-disk.md) had rejected that, because a file can change after its check. It needed ever more checks:
+
+| Check | What still gave wrong sums, or ended the process |
+|---|---|
+| A checksum at the start, and the file's size and time around each task | A page that was reclaimed, and damaged on the disk |
+| Another checksum after a major page fault | A reclaimed page that another program had read again. A join also gave damaged rows a new checksum. An independent tester (a model) found both |
+| A look-up in `/proc/self/pagemap`, at 9 ms for each GB, at most once a second | The same within one task or that second. A truncation during a pass raised `SIGBUS` |
+
+Locking the pages would need privileges, and would not survive a truncation. All three checks are now deleted. At 400 million policy-months, in one pair of runs:
+
+| Core-seconds | Mapped | Private |
+|---|---|---|
+| The first commit, which reads each new segment back | 52.1 | 52.8 |
+| A new formula | 0.73 and 0.88 | 0.81 and 0.89 |
+| The first fit after a restart, with the rest of the loading | 1.2 | 2.1 |
+| Peak memory, GiB | 2.83 | 2.83 |
+
+A segment beyond the cache is read one part at a time by each task that needs its slots. Its sample and statistics stay in memory, so the other tasks read nothing.
+A paused task cannot drop private pages, so only one task of a core may hold a large part, and that task does not pause.
 
 ## Takeovers
 

@@ -24,7 +24,7 @@ from fewround.worker.engine import EngineSettings
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.idle import IdleQueue
 from fewround.worker.pool import EnginePool
-from fewround.worker.segments import files, groups
+from fewround.worker.segments import groups
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.designs import bind_tables
 
@@ -54,7 +54,6 @@ class SegmentWorker:
             (segment_builds, "MINIMUM_ROW_COUNT", 1),
             (segment_planner, "ERASURE_DELAY_SECONDS", 0.0),
             (segment_planner, "_CHECK_INTERVAL_SECONDS", 0.0),
-            (files, "_LOOKUP_INTERVAL_SECONDS", 0.0),
             (groups, "_MINIMUM_CORE_ROW_COUNT", 1),
             (runner, "_QUIET_SECONDS", 0.0),
         ):

@@ -1,21 +1,24 @@
 """When a worker builds, uses, compacts and removes segments, on real files."""
 
 import asyncio
-import mmap
 import os
 import random
 import signal
+import weakref
 from pathlib import Path
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from fewround.passes.newton.sums import SumsRequest
+from fewround.kernels.fused.execution import Execution
 from fewround.protocol.messages import ReleaseRequest, TaskFailure, count_rows
+from fewround.segments.buffers import BufferReader
 from fewround.segments.builder import SegmentBuilder
+from fewround.segments.format import Part
 from fewround.segments.sparse import SparseTableWriter
-from fewround.worker.segments import groups, usage
+from fewround.worker.segments import groups, task_memory, usage
 from tests.support.segment_workers import FORMULA, ROW_COUNT, SegmentWorker, draw_month, get_path
 from tests.support.stores import run_in_event_loop
 
@@ -181,25 +184,35 @@ async def test_restarted_worker_without_a_disk_cache_packs_its_rows_without_a_jo
     assert await worker.run_job(ranges) == 0
 
 
+async def restart_with_small_cache(worker):
+    """No segment is resident afterwards, so each task reads its parts from the disk."""
+    worker.settings["cache_bytes"] = 2**16
+    await worker.restart_process()
+
+
 @run_in_event_loop
-@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("state", ["resident", "restarted", "beyond_cache"])
 @pytest.mark.parametrize("name", ["main", "sparse"])
 @pytest.mark.parametrize("damage", ["flip", "truncate", "swap"])
-async def test_damaged_or_foreign_file_is_a_miss(create_worker, damage, name, restarts):
+async def test_damaged_or_foreign_file_is_a_miss_when_it_is_read(
+    create_worker, damage, name, state
+):
     worker = create_worker()
     await commit_months(worker, [5], MONTHS[:2])
-    ranges = await commit_months(worker, [0], MONTHS[:2])
+    await worker.run_job(ranges := await commit_months(worker, [0], MONTHS[:2]))
+    if state == "beyond_cache":
+        await restart_with_small_cache(worker)
     foreign, path = (directory / name for directory in worker.list_segment_directories())
     content = bytearray(path.read_bytes())
     content[len(content) // 2] ^= 1
-    os.utime(path, (0, 0)) if restarts else None
     path.write_bytes(
         {"flip": content, "truncate": content[:64], "swap": foreign.read_bytes()}[damage]
     )
-    if restarts:
+    if state == "restarted":
         await worker.restart_process()
-    assert await worker.run_job(ranges) == count_rows(ranges)
-    assert not path.exists()
+    expected_count = 0 if state == "resident" else count_rows(ranges)
+    assert await worker.run_job(ranges) == expected_count
+    assert path.exists() == (state == "resident")
     assert await worker.run_job(ranges) == 0
 
 
@@ -216,20 +229,53 @@ async def test_damaged_records_are_ignored(create_worker):
 
 
 @run_in_event_loop
-async def test_segment_that_changes_during_a_task_does_not_reach_its_reply(
-    create_worker, monkeypatch
+@pytest.mark.parametrize("is_resident", [False, True])
+@pytest.mark.parametrize("damage", ["zero", "truncate"])
+async def test_file_that_changes_during_a_pass_does_not_reach_the_kernel(
+    create_worker, monkeypatch, damage, is_resident
 ):
     worker = create_worker()
-    ranges = await commit_months(worker)
-    path, add_segments = worker.list_segment_directories()[0] / "main", SumsRequest.add_segments
+    await worker.run_job(ranges := await commit_months(worker))
+    if not is_resident:
+        await restart_with_small_cache(worker)
+    path, compute_sums = worker.list_segment_directories()[0] / "main", Execution.compute_sums
 
-    def add_wrong_sums(request, result, *arguments):
-        add_segments(request, result, *arguments)
-        result.queries[0].gradient += 1
-        os.utime(path, (0, 0))
+    def damage_and_sum(*arguments):
+        zero_values_silently(path) if damage == "zero" else os.truncate(path, 0)
+        damaged_paths.append(path)
+        return compute_sums(*arguments)
 
-    monkeypatch.setattr(SumsRequest, "add_segments", add_wrong_sums)
-    assert await worker.run_job(ranges) == count_rows(ranges)
+    damaged_paths = []
+    monkeypatch.setattr(Execution, "compute_sums", damage_and_sum)
+    assert await worker.run_job(ranges) == 0
+    assert damaged_paths == [path]
+
+
+@run_in_event_loop
+async def test_tasks_beyond_the_cache_hold_few_parts_at_once(create_worker, monkeypatch):
+    monkeypatch.setattr(groups, "TARGET_ROW_COUNT", ROW_COUNT)
+    monkeypatch.setattr(task_memory, "_KEPT_BYTES", 2**17)  # more than a sparse chunk
+    worker = create_worker()
+    await worker.run_job(ranges := await commit_months(worker, range(4)))
+    await restart_with_small_cache(worker)
+    parts, counts, read_item = weakref.WeakSet(), [], BufferReader.read_item
+
+    def read_and_count(reader, index):
+        if isinstance(item := read_item(reader, index), Part):
+            parts.add(item)
+            counts.append(len(parts))
+        return item
+
+    monkeypatch.setattr(BufferReader, "read_item", read_and_count)
+    request, tasks, calls = worker.create_request(), [], []
+    for index in range(4):  # each preempts the previous ones
+        tasks.append(replace(worker.create_task(request, ranges), rank=(0, -index)))
+        calls.append(asyncio.create_task(worker.engine.run_task(tasks[-1])))
+        await asyncio.sleep(0.003)
+    replies = await asyncio.gather(*calls)
+    assert (len(counts), max(counts), len(parts)) == (16, 1, 0)
+    for task, reply in zip(tasks, replies, strict=True):
+        await worker.check_reply(task, request, reply)
 
 
 @run_in_event_loop
@@ -492,32 +538,27 @@ async def test_no_value_of_a_removed_file_stays_on_a_worker_that_is_never_idle(
     assert await worker.run_job(ranges[:1] + ranges[2:], waits_for_idle_work=False) == 0
 
 
-def zero_values_silently(worker, path):
-    """Damage 4 KiB of `x` as a disk would: the pages have left the memory, and the times stay."""
-    for file in worker.engine._segments._list_files():
-        file.get_mapping().madvise(mmap.MADV_DONTNEED)
+def zero_values_silently(path):
+    """Damage 4 KiB of `x` as a disk would: the times of the file stay."""
     status, content = path.stat(), path.read_bytes()
-    offsets = (content.find(value.tobytes()) for value in draw_month(0, 0)["x"])
+    offsets = (content.find(value.tobytes()) for value in draw_month(0, 0)["x"][:1000])
     with path.open("r+b") as file:
-        file.seek(next(offset for offset in offsets if offset >= 0))
+        file.seek(min(offset for offset in offsets if offset >= 0))
         file.write(bytes(4096))
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
 @run_in_event_loop
-async def test_damaged_page_that_is_already_in_the_page_cache_is_a_miss(create_worker):
-    worker = create_worker()
-    await worker.run_job(ranges := await commit_months(worker, [0]))
-    zero_values_silently(worker, worker.list_segment_directories()[0] / "main")
-    assert await worker.run_job(ranges) == count_rows(ranges)
-
-
-@run_in_event_loop
 @pytest.mark.parametrize("name", ["main", "sparse"])
-async def test_damage_during_a_copy_reaches_no_new_segment(create_worker, monkeypatch, name):
+@pytest.mark.parametrize("is_resident", [False, True])
+async def test_damage_during_a_copy_reaches_no_new_segment(
+    create_worker, monkeypatch, name, is_resident
+):
     """A join copies from the main file, and late claims copy from the sparse one."""
     worker = create_worker()
     await worker.run_job(ranges := await commit_months(worker, [0]))
+    if not is_resident:
+        await restart_with_small_cache(worker)
     path = worker.list_segment_directories()[0] / name
     owner, method = (
         (SegmentBuilder, "add_segment") if name == "main" else (SparseTableWriter, "finish")
@@ -525,7 +566,7 @@ async def test_damage_during_a_copy_reaches_no_new_segment(create_worker, monkey
     copy_rows = getattr(owner, method)
 
     def damage_and_copy(*arguments):
-        zero_values_silently(worker, path)
+        zero_values_silently(path)
         copy_rows(*arguments)
 
     monkeypatch.setattr(owner, method, damage_and_copy)
@@ -536,8 +577,8 @@ async def test_damage_during_a_copy_reaches_no_new_segment(create_worker, monkey
         await worker.commit_rows(restated := worker.write_months([0], [5], 1))
         ranges = ranges[:5] + restated
     await worker.wait_for_idle_work()
-    assert not worker.records
-    assert await worker.run_job(ranges) == count_rows(ranges)
+    assert bool(worker.records) == is_resident
+    assert await worker.run_job(ranges) == (0 if is_resident else count_rows(ranges))
     assert await worker.run_job(ranges) == 0
 
 

@@ -11,7 +11,7 @@ class PackRequest(Request[HashResult], frozen=True):
     hints: SegmentHints
     names: frozenset[str] | None  # the columns; None packs all that a narrow table's models may use
     hashing: HashRequest | None = None  # of a commit, which shares the decode and gives the reply
-    is_replica: bool = False  # True writes the segments to free disk space, and maps none
+    is_replica: bool = False  # True writes the segments to free disk space, and loads none
     is_concurrent: bool = False  # True shares the core with jobs, instead of waiting for them
 
     def create_result(self) -> HashResult:
@@ -39,7 +39,7 @@ class PackRequest(Request[HashResult], frozen=True):
 
 
 class LoadRequest(Request[HashResult], frozen=True):
-    """Verifies and maps the segments of the task's rows that have the columns `names`."""
+    """Reads and verifies the segments of the task's rows that have the columns `names`."""
 
     names: frozenset[str]
 

@@ -1,14 +1,17 @@
 """The bytes of a segment: a main buffer, and a sparse buffer that late claims replace alone.
 
-A buffer has arrays at multiples of 64 bytes, then a MessagePack footer that refers to them, and
-then the footer's length. The caller verifies a buffer's checksum before it opens it.
+A buffer has arrays at multiples of 64 bytes, a MessagePack footer, the footer's length, and its
+checksum. The footer has the offset and the checksum of each array, so its own checksum identifies
+the whole content. A buffer's *items*, the parts or the sparse chunks, can be read one at a time.
 """
 
-from mmap import mmap
+from collections.abc import Sequence
 from typing import Any, Protocol, TypeVar
+from weakref import WeakValueDictionary
 
 import msgspec
 import numpy as np
+import xxhash
 from msgspec import Raw, Struct
 from numpy.typing import NDArray
 
@@ -16,12 +19,16 @@ from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Column
 from fewround.segments.format import ColumnPlan, Entries, Part, Segment, SparseChunk
 
+CHECKSUM_BYTES = 16
 _ALIGNMENT = 64
 _LENGTH_BYTES = 8
-_WRITE_BYTES = 2**20  # a file that also computes a checksum finds them in the processor's cache
+_WRITE_BYTES = 2**20  # the file finds them in the processor's cache after they are hashed
 
-Buffer = bytes | bytearray | memoryview | mmap
-_Footer = TypeVar("_Footer")
+_Value = TypeVar("_Value")
+
+
+class BufferDamagedError(Exception):
+    """A buffer cannot be read, or has other bytes than those that were written."""
 
 
 class OutputFile(Protocol):
@@ -29,26 +36,49 @@ class OutputFile(Protocol):
         """Append all of `content`, and keep no reference to it."""
 
 
+class InputBuffer(Protocol):
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, byte_range: slice, /) -> memoryview:
+        """Return bytes that never change."""
+
+
+class StoredItem(Struct, frozen=True, array_like=True):
+    byte_count: int  # of its arrays
+    content: Raw
+
+
 class _MainFooter(Struct):
     column_names: tuple[str, ...]
     plan: ColumnPlan
     entries: Entries
-    parts: tuple[Part, ...]
+    merged_row_count: int
+    items: tuple[StoredItem, ...]
 
 
 class _SparseFooter(Struct):
     sources: tuple[RowRange, ...]
-    sparse_chunks: tuple[SparseChunk, ...]
     fill_columns: dict[str, Column]
     type_columns: dict[str, Column]
+    items: tuple[StoredItem, ...]
 
 
 class BufferWriter:
     def __init__(self, file: OutputFile) -> None:
         self._file = file
         self._offset = 0
+        self._items: list[StoredItem] = []
 
-    def write_arrays(self, value: object) -> Raw:
+    def write_item(self, item: Part | SparseChunk) -> None:
+        start, content = self._offset, self._write_arrays(item)
+        self._items.append(StoredItem(self._offset - start, Raw(content)))
+
+    def write_footer(self, **fields: object) -> None:
+        footer = self._write_arrays(fields | {"items": self._items})
+        length = len(footer).to_bytes(_LENGTH_BYTES, "little")
+        self._file.write(footer + length + xxhash.xxh3_128_digest(footer))
+
+    def _write_arrays(self, value: object) -> bytes:
         """Write the arrays in `value`, and return what stands for `value` in the footer."""
         written: dict[int, tuple[object, object]] = {}  # keeps each array, so that its id is unique
 
@@ -56,39 +86,76 @@ class BufferWriter:
             if array.dtype == object:
                 return "O", array.shape, array.tolist()
             if id(array) not in written:
-                written[id(array)] = array, (array.dtype.str, array.shape, self._offset)
-                self._write_aligned(np.ascontiguousarray(array).reshape(-1).view(np.uint8).data)
+                content = np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
+                location = self._offset, len(content), self._write_aligned(content)
+                written[id(array)] = array, (array.dtype.str, array.shape, location)
             return written[id(array)][1]
 
-        return Raw(msgspec.msgpack.encode(value, enc_hook=write_array))
+        return msgspec.msgpack.encode(value, enc_hook=write_array)
 
-    def write_footer(self, **fields: object) -> None:
-        footer = bytes(self.write_arrays(fields))
-        self._file.write(footer + len(footer).to_bytes(_LENGTH_BYTES, "little"))
-
-    def _write_aligned(self, content: memoryview) -> None:
+    def _write_aligned(self, content: memoryview) -> bytes:
+        """Return the checksum of `content`."""
+        checksum = xxhash.xxh3_128()
         for start in range(0, len(content), _WRITE_BYTES):
-            self._file.write(content[start : start + _WRITE_BYTES])
+            checksum.update(piece := content[start : start + _WRITE_BYTES])
+            self._file.write(piece)
         padding = bytes(-len(content) % _ALIGNMENT)
         self._file.write(padding)
         self._offset += len(content) + len(padding)
+        return checksum.digest()
 
 
-def open_segment(buffer: Buffer, sparse_buffer: Buffer) -> Segment:
-    """Return the segment whose arrays are views of the buffers."""
-    main, sparse = _read_footer(buffer, _MainFooter), _read_footer(sparse_buffer, _SparseFooter)
-    return Segment(**msgspec.structs.asdict(main), **msgspec.structs.asdict(sparse))
+class BufferReader:
+    """It verifies all bytes that it returns, and otherwise raises `BufferDamagedError`."""
+
+    def __init__(self, buffer: InputBuffer, is_main: bool, checksum: bytes | None = None) -> None:
+        """`checksum` is the expected one. None accepts any buffer that is intact."""
+        self._buffer, self._item_type = buffer, Part if is_main else SparseChunk
+        # By offset and size. Two threads that read one item share its arrays.
+        self._arrays = WeakValueDictionary[tuple[int, int], NDArray[np.uint8]]()
+        stop = len(buffer) - _LENGTH_BYTES - CHECKSUM_BYTES
+        trailer = bytes(buffer[max(stop, 0) : len(buffer)])
+        length = int.from_bytes(trailer[:_LENGTH_BYTES], "little")
+        if length > stop:
+            raise BufferDamagedError(f"A footer of {length} bytes exceeds its buffer.")
+        footer = self._read_bytes(stop - length, length, checksum or trailer[_LENGTH_BYTES:])
+        footer_type: Any = _MainFooter if is_main else _SparseFooter
+        self.footer: Any = self._decode_value(footer, footer_type)
+        self.items: Sequence[StoredItem] = self.footer.items
+
+    def read_item(self, index: int) -> Any:
+        return self._decode_value(self.items[index].content, self._item_type)
+
+    def _decode_value(self, content: Raw | memoryview, value_type: type[_Value]) -> _Value:
+        def read_array(_: type, reference: Any) -> NDArray[Any]:
+            dtype, shape, location = reference
+            if dtype == "O":
+                return np.array(location, object)
+            if (array := self._arrays.get(key := (location[0], location[1]))) is None:
+                array = np.frombuffer(self._read_bytes(*location), np.uint8)
+                array = self._arrays.setdefault(key, array)
+            return np.ndarray(shape, dtype, array)
+
+        return msgspec.msgpack.decode(content, type=value_type, dec_hook=read_array)
+
+    def _read_bytes(self, offset: int, byte_count: int, checksum: bytes) -> memoryview:
+        content = self._buffer[offset : offset + byte_count].toreadonly()
+        if xxhash.xxh3_128_digest(content) != checksum:
+            raise BufferDamagedError(f"{byte_count} bytes at offset {offset} have changed.")
+        return content
 
 
-def _read_footer(buffer: Buffer, footer_type: type[_Footer]) -> _Footer:
-    content = memoryview(buffer).toreadonly()
+def create_segment(
+    main: BufferReader, sparse: BufferReader, parts: Sequence[Part], chunks: Sequence[SparseChunk]
+) -> Segment:
+    """`parts` and `chunks` are the items of `main` and of `sparse`."""
+    fields = msgspec.structs.asdict(main.footer) | msgspec.structs.asdict(sparse.footer)
+    del fields["items"]
+    return Segment(**fields, parts=parts, sparse_chunks=chunks)
 
-    def read_array(_: type, reference: Any) -> NDArray[Any]:
-        dtype, shape, location = reference
-        if dtype == "O":
-            return np.array(location, object)
-        return np.ndarray(shape, dtype, content, location)
 
-    length = int.from_bytes(content[-_LENGTH_BYTES:], "little")
-    footer = content[-_LENGTH_BYTES - length : -_LENGTH_BYTES]
-    return msgspec.msgpack.decode(footer, type=footer_type, dec_hook=read_array)
+def open_segment(buffer: Any, sparse_buffer: Any) -> Segment:
+    """Return the segment whose arrays are views of the bytes-like buffers."""
+    readers = BufferReader(memoryview(buffer), True), BufferReader(memoryview(sparse_buffer), False)
+    parts, chunks = (tuple(map(item.read_item, range(len(item.items)))) for item in readers)
+    return create_segment(*readers, parts, chunks)

@@ -10,7 +10,7 @@ A source row is divided into three:
   *sparse table* has a second, unmerged copy of each row in which one of them is not.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
@@ -101,7 +101,7 @@ class Histories:
         return sums
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Part:
     """Slots, grouped into *cells* with equal values in the columns of the groups.
 
@@ -152,14 +152,18 @@ class SparseChunk:
 
 @dataclass(frozen=True, eq=False)
 class Segment:
-    """Its arrays are read-only views of two buffers; see `segments.buffers`."""
+    """Its read-only arrays are from two buffers; see `segments.buffers`.
+
+    Each access to a part or a sparse chunk may read it from a file, so keep only one at a time.
+    """
 
     sources: tuple[RowRange, ...]
     column_names: tuple[str, ...]  # of every source's block
     plan: ColumnPlan
     entries: Entries
-    parts: tuple[Part, ...]
-    sparse_chunks: tuple[SparseChunk, ...]
+    merged_row_count: int  # of all parts
+    parts: Sequence[Part]
+    sparse_chunks: Sequence[SparseChunk]
     fill_columns: Mapping[str, Column]  # one row with the zero or the null of each sparse column
     type_columns: Mapping[str, Column]  # one row of each column that is not always null
 
@@ -171,10 +175,6 @@ class Segment:
     @property
     def row_count(self) -> int:
         return sum(stop - start for _, start, stop in self.sources)
-
-    @property
-    def merged_row_count(self) -> int:
-        return sum(part.merged_row_count for part in self.parts)
 
     def select_entries(self, is_selected: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """Return which entries belong to a source that `is_selected`."""

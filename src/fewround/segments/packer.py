@@ -4,7 +4,6 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
-from msgspec import Raw
 from numpy.typing import NDArray
 
 from fewround.columns.row_loops import gather_entries
@@ -74,7 +73,7 @@ class Packer:
             self._write_part,
             settings.check_interrupt,
         )
-        self._parts: list[Raw] = []
+        self._merged_row_count = 0
         self._period: tuple[int, ...] = ()
 
     @property
@@ -140,7 +139,7 @@ class Packer:
             column_names=self._column_names,
             plan=self._plan,
             entries=self._entries.create_entries(),
-            parts=self._parts,
+            merged_row_count=self._merged_row_count,
         )
         self._sparse.finish(self._sources, self._types)
 
@@ -208,4 +207,5 @@ class Packer:
             self._entries,
             self._settings.check_interrupt,
         )
-        self._parts.append(self._writer.write_arrays(part))
+        self._merged_row_count += part.merged_row_count
+        self._writer.write_item(part)

@@ -5,7 +5,6 @@ from dataclasses import replace
 from typing import Any
 
 import numpy as np
-from msgspec import Raw
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
@@ -141,7 +140,6 @@ class SparseBuilder:
         self._roles = {name: role for name, role in roles.items() if role in SPARSE_ROLES}
         self._pending: list[SparseChunk] = []
         self._pending_row_count = 0
-        self._chunks: list[Raw] = []
 
     def add_chunk(self, chunk: SparseChunk | None) -> None:
         if chunk and len(chunk.row_offsets):
@@ -169,7 +167,6 @@ class SparseBuilder:
             )
         self._writer.write_footer(
             sources=sources,
-            sparse_chunks=self._chunks,
             fill_columns=fill_columns,
             type_columns=type_columns,
         )
@@ -195,7 +192,7 @@ class SparseBuilder:
             {name: join_columns([c.columns[name] for c in chunks]) for name in chunks[0].columns},
             sparse_columns,
         )
-        self._chunks.append(self._writer.write_arrays(joined))
+        self._writer.write_item(joined)
 
 
 class SparseTableWriter:

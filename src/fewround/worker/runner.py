@@ -2,12 +2,13 @@
 
 import asyncio
 import os
-import shutil
 import sys
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Hashable, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -28,12 +29,14 @@ from fewround.passes.zone_rules import add_zone_rules
 from fewround.protocol.aggregate import Aggregate, pack_result
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
+from fewround.segments.buffers import BufferDamagedError
 from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID, EngineSettings, describe_error
 from fewround.worker.priority import CoreQueue, QueueEntry, ScanProgress
 from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
 from fewround.worker.segment_packer import SCRATCH_SECONDS, SegmentPacker
 from fewround.worker.segments.cache import SegmentCache
 from fewround.worker.segments.records import SegmentRecord
+from fewround.worker.segments.task_memory import TaskMemory
 from fewround.worker.segments.task_segments import TaskSegments
 from fewround.worker.task_rows import TaskRows
 
@@ -65,6 +68,7 @@ class TaskRunner:
         self._segments = SegmentCache(reader, settings.create_store())
         self._packer = SegmentPacker(self._segments, settings.build_bytes)
         self._queue = CoreQueue()
+        self._memory_lock = threading.Lock()  # of `TaskMemory`
         # Paused tasks keep their threads, so with a limit the first entry could have none.
         self._executor = ThreadPoolExecutor(sys.maxsize)
         # By job id and row ranges.
@@ -215,42 +219,41 @@ class TaskRunner:
         self, request: Request[Any], rows: TaskRows, cache: RowCache, held_keys: set[Hashable]
     ) -> tuple[Aggregate, int]:
         """Return the result and its `Contribution.saved_row_count`."""
-        if not request.waits_for_core:
-            rows = replace(rows, check_interrupt=rows.entry.check_cancellation)
+        entry, wait_for_core = rows.entry, rows.check_interrupt
+        lock = None if request.is_idle_work else self._memory_lock
+        memory = TaskMemory(lock, entry.check_cancellation)
+
+        def check_interrupt() -> None:
+            may_pause = request.waits_for_core and not memory.has_lock
+            wait_for_core() if may_pause else entry.check_cancellation()
+
+        rows = replace(rows, check_interrupt=check_interrupt)
         try:
-            rows.check_interrupt()
-            if isinstance(request, PackRequest):
-                return self._pack_rows(request, rows, cache), 0
-            if isinstance(request, LoadRequest):
-                segments = TaskSegments(self._segments, rows.dataset, request.names, held_keys)
-                replace(rows, segments=segments).split_rows(lambda _: True)
-                return pack_result(request.create_result()), 0
-            aggregate, saved_count = self._run_request(request, rows, cache, held_keys)
-            return add_zone_rules(aggregate, request), saved_count
+            with memory.activate(rows.guard_disk):
+                rows.check_interrupt()
+                if isinstance(request, PackRequest):
+                    return self._pack_rows(request, rows, cache), 0
+                if isinstance(request, LoadRequest):
+                    segments = TaskSegments(self._segments, rows.dataset, request.names, held_keys)
+                    replace(rows, segments=segments).split_rows(lambda _: True)
+                    return pack_result(request.create_result()), 0
+                aggregate, saved_count = self._run_request(request, rows, cache, held_keys)
+                return add_zone_rules(aggregate, request), saved_count
         finally:
-            self._queue.reserve_core(rows.entry)
+            self._queue.reserve_core(entry)
 
     def _run_request(
         self, request: Request[Any], rows: TaskRows, cache: RowCache, held_keys: set[Hashable]
     ) -> tuple[Aggregate, int]:
-        """Repeat the request without any segment that was damaged while it ran."""
-        if (hints := get_segment_hints(request)) is None:
-            return run_request(request, rows, cache, self._get_key), 0
-        self._reader.record_used_names(rows.dataset, hints.list_names())
-        segments = TaskSegments(self._segments, rows.dataset, hints.list_names(), held_keys)
-        with segments:
-            packed = replace(
-                rows,
-                segments=segments,
-                check_interrupt=segments.wrap_interrupt(rows.check_interrupt),
-            )
-            aggregate = run_request(request, packed, cache, self._get_key)
-            if segments.verify_segments(rows.guard_disk):
+        """If the request meets a damaged segment, it is repeated on the files."""
+        if (hints := get_segment_hints(request)) is not None:
+            self._reader.record_used_names(rows.dataset, hints.list_names())
+            segments = TaskSegments(self._segments, rows.dataset, hints.list_names(), held_keys)
+            with suppress(BufferDamagedError):
+                packed = replace(rows, segments=segments)
+                aggregate = run_request(request, packed, cache, self._get_key)
                 return aggregate, segments.count_saved_rows()
-        shutil.rmtree(self._results_directory, ignore_errors=True)  # the task may have saved sums
-        self._shared_cache.clear_values()
-        self._row_caches.clear()
-        return run_request(request, rows, RowCache(), self._get_key), 0
+        return run_request(request, rows, cache, self._get_key), 0
 
     def _pack_rows(self, request: PackRequest, rows: TaskRows, cache: RowCache) -> Aggregate:
         """The plain pass of a commit reports its errors, so that each names its file."""

@@ -88,7 +88,7 @@ class DatasetSegments:
         return missing if count_rows(missing) >= MINIMUM_ROW_COUNT else ()
 
     async def load_segments(self) -> None:
-        """Verify and map the segments of the latest job's rows, and pack those without one."""
+        """Read and verify the segments of the latest job's rows, and pack those without one."""
         ranges = self.list_held_ranges(self.usage.own_ranges)
         request = LoadRequest(self.usage.get_hints().list_names())
         division = self._catalog.divide_ranges(ranges, request.names)._replace(other_ranges=())

@@ -16,6 +16,7 @@ from fewround.passes.row_hashes import HashResult
 from fewround.passes.segment_selection import RemainingRows
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.rows import Batch
+from fewround.segments.buffers import BufferDamagedError
 from fewround.segments.builder import SegmentBuilder
 from fewround.segments.format import ColumnPlan, SegmentMismatchError
 from fewround.segments.scratch import Scratch
@@ -47,6 +48,7 @@ SCRATCH_SECONDS = 1.0
 _BUILD_ALLOWANCE_BYTES = 3 * 2**27  # of a builder, beside the free part of the cache
 _SPARSE_SHARE = 0.02  # well below the builder's limit
 _MAXIMUM_SEGMENT_COUNT = 16  # of one group, whose files may differ in their columns or types
+_BUILD_ERRORS = PackingError, SegmentMismatchError, BufferDamagedError, OSError, MemoryError
 
 logger = structlog.get_logger()
 
@@ -152,7 +154,6 @@ class _GroupWriter:
                 if opened := is_held and cache.borrow_segment(choice.record, rows.guard_disk):
                     with suppress(SegmentMismatchError):
                         self._get_builder().add_segment(opened.segment, choice.is_selected)
-                        cache.verify_copied_files(choice.record.id, opened.files, rows.guard_disk)
                         self._former_records.append(choice.record)
                         self._remaining_count -= count_rows(choice.ranges)
                         remaining.remove_ranges(choice.ranges)
@@ -300,7 +301,7 @@ class _GroupWriter:
         try:
             yield
             return
-        except (PackingError, SegmentMismatchError, OSError, MemoryError) as error:
+        except _BUILD_ERRORS as error:
             logger.info("segment_not_built", dataset=self._rows.dataset, cause=repr(error))
         except Exception:
             logger.exception("segment_not_built", dataset=self._rows.dataset)

@@ -5,10 +5,10 @@ the sparse table are then added with their true values, and subtracted with thos
 """
 
 import functools
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from contextlib import suppress
 from dataclasses import replace
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, ref
 
 import numpy as np
 from msgspec import structs
@@ -39,8 +39,8 @@ from fewround.segments.reader import iterate_sparse_batches
 
 # The most that the sums of the slots may exceed the result by. `MERGING_FACTOR` covers it.
 _MAXIMUM_CANCELLATION = 2.0
-# The runs of each part, for the latest design and selection of a segment. None is `expand_part`.
-_PLANS: WeakKeyDictionary[Segment, tuple[bytes, dict[int, list[Run] | None]]] = WeakKeyDictionary()
+# The runs of each part, for the latest segment, design and selection. None is `expand_part`.
+_PLANS: WeakKeyDictionary[Part, tuple[Hashable, list[Run] | None]] = WeakKeyDictionary()
 
 
 def can_sum_segment(design: Design, segment: Segment, is_precise: bool = False) -> bool:
@@ -103,14 +103,13 @@ class SegmentAccumulator:
     def _add_parts(
         self, segment: Segment, is_selected: NDArray[np.bool_], check_interrupt: Callable[[], None]
     ) -> None:
-        key = self._design_key + is_selected.tobytes()
-        if (item := _PLANS.get(segment)) is None or item[0] != key:
-            item = _PLANS[segment] = key, {}
-        plans = item[1]
-        for index, part in enumerate(segment.parts):
-            if index not in plans and not self._options.is_precise:
-                plans[index] = self._plan_part(segment, part, is_selected)
-            runs = None if self._options.is_precise else plans[index]
+        key = ref(segment), self._design_key, is_selected.tobytes()
+        for part in segment.parts:
+            runs = None
+            if not self._options.is_precise:
+                if (item := _PLANS.get(part)) is None or item[0] != key:
+                    item = _PLANS[part] = key, self._plan_part(segment, part, is_selected)
+                runs = item[1]
             if runs is None or not self._add_runs(part, runs, check_interrupt):
                 batches = expand_part(self._design, segment, part, is_selected)
                 self._slots.add_batches(batches, segment.merged_row_count, check_interrupt)

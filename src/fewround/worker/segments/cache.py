@@ -19,16 +19,23 @@ from fewround.columns.memory import POOL
 from fewround.lru import LruCache
 from fewround.passes.pack_request import PackRequest
 from fewround.protocol.messages import RowRange
-from fewround.segments.buffers import open_segment
+from fewround.segments.buffers import BufferDamagedError, create_segment
 from fewround.segments.format import Segment
-from fewround.worker.segments.files import BufferFile, BufferOutput, DiskGuard, PackingError
+from fewround.worker.segments.files import (
+    BufferFile,
+    BufferOutput,
+    PackingError,
+    open_buffer,
+)
 from fewround.worker.segments.records import (
+    BufferRecord,
     Choice,
     Ranges,
     SegmentRecord,
     SourceDigest,
     choose_segments,
 )
+from fewround.worker.segments.task_memory import DiskGuard
 
 # A segment of a worker's own rows evicts entries that are unused for this long. Those of replicas
 # are given this age, and evict only entries that nothing has needed for days.
@@ -88,7 +95,7 @@ class SegmentCache:
         return list((records | opened).values())
 
     def remove_segments(self, segment_ids: Iterable[str]) -> None:
-        """A task that is reading one keeps its mapping."""
+        """A task that is reading one keeps its files open."""
         for segment_id in segment_ids:
             self.store.remove_segment(segment_id)
             self._close_segment(segment_id)
@@ -104,64 +111,40 @@ class SegmentCache:
 
     def open_segment(self, record: SegmentRecord, guard: DiskGuard) -> OpenSegment | None:
         """Return None, and remove the segment, if it is damaged."""
-        if opened := self.borrow_segment(record, guard, self._admit_files):
+        if opened := self.borrow_segment(record, guard):
             self._open[record.id] = opened
+            self._admit_files(opened.files)
             self.store.mark_used(record.id)
-        return opened
+            with suppress(BufferDamagedError):
+                for file in opened.files:
+                    file.load_items()
+                return opened
+        return None
 
-    def borrow_segment(
-        self,
-        record: SegmentRecord,
-        guard: DiskGuard,
-        on_files: Callable[[Sequence[BufferFile]], None] = lambda _: None,
-    ) -> OpenSegment | None:
-        """Like `open_segment`, but only the caller keeps it. `on_files` precedes their mapping."""
-        opened = self._open.get(record.id)
-        if opened:
-            is_intact = all(file.check_content(guard) for file in opened.files)
-            files = opened.files if is_intact else []
-        else:
-            files = self._verify_files(record, guard)
-        if not files:
-            self.remove_damaged_segment(record.id)
-            return None
-        on_files(files)
-        for file in files:
-            file.map_pages()
-        if opened:
+    def borrow_segment(self, record: SegmentRecord, guard: DiskGuard) -> OpenSegment | None:
+        """Like `open_segment`, but only the caller keeps it, and it reads no item yet."""
+        if opened := self._open.get(record.id):
             return opened
-        segment = open_segment(*(file.get_mapping() for file in files))
-        return OpenSegment(replace(record, core_index=None), files, segment)
-
-    def verify_copied_files(
-        self, segment_id: str, files: Iterable[BufferFile], guard: DiskGuard
-    ) -> None:
-        """Raise `PackingError` if a file from which rows were copied is damaged.
-
-        The copy would otherwise give those rows a valid checksum.
-        """
-        with suppress(OSError):
-            if all(file.verify_content(guard) for file in files):
-                return
-        self.remove_damaged_segment(segment_id)
-        raise PackingError("A segment that it was built from is damaged.")
+        known = {file.record: file for file in self._list_files()}  # may share the main buffer
+        files: list[BufferFile] = []
+        for name, buffer in zip(_BUFFER_NAMES, record.buffers, strict=True):
+            try:
+                if (file := known.get(buffer)) is None:
+                    with guard():
+                        content = open_buffer(self.store.get_segment_path(record.id) / name, buffer)
+                    file = BufferFile(content, buffer, not files, self._remove_damaged_segments)
+            except (OSError, BufferDamagedError):
+                self._remove_damaged_segment(record.id)
+                return None
+            files.append(file)
+        return OpenSegment(replace(record, core_index=None), files, _create_segment(*files))
 
     def has_unchanged_rows(self, dataset: str, ranges: Iterable[RowRange]) -> bool:
         return all(self._reader.has_unchanged_rows(dataset, *rows) for rows in ranges)
 
-    def remove_damaged_segment(self, segment_id: str) -> None:
-        logger.warning("segment_damaged", path=str(self.store.get_segment_path(segment_id)))
-        self.remove_segments([segment_id])
-
     def count_free_bytes(self) -> int:
         """Return the part of the cache's capacity that neither columns nor segments use."""
         return max(self._reader.cache.capacity_bytes - self._reader.cache.used_bytes, 0)
-
-    def release_pages(self) -> None:
-        """Unmap the pages of the segments that exceed the cache's capacity."""
-        for file in self._list_files():
-            if not file.is_resident:
-                file.release_pages()
 
     def create_segment(
         self,
@@ -214,11 +197,14 @@ class SegmentCache:
     ) -> SegmentRecord:
         """Publish a segment whose outputs are complete."""
         main = new.main_file
-        main = main if isinstance(main, BufferFile) else main.finish_file()
-        files = main, new.sparse_file.finish_file()
+        if isinstance(main, BufferOutput):
+            main = BufferFile(*main.finish_buffer(), True, self._remove_damaged_segments)
+        sparse = BufferFile(*new.sparse_file.finish_buffer(), False, self._remove_damaged_segments)
+        files, segment = (main, sparse), _create_segment(main, sparse)
         if not request.is_replica:
             self._admit_files(files, is_forced=new.directory is None)
-        segment = open_segment(*(file.get_mapping() for file in files))
+            for file in files:
+                file.load_items()
         record = SegmentRecord(
             f"{time.time_ns():020d}-{secrets.token_hex(8)}",
             dataset,
@@ -243,23 +229,15 @@ class SegmentCache:
             self._open[record.id] = OpenSegment(record, files, segment)
         return record
 
-    def _verify_files(self, record: SegmentRecord, guard: DiskGuard) -> list[BufferFile]:
-        """Return no file if one is damaged. An open segment may share the main buffer."""
-        known = {file.record: file for file in self._list_files()}
-        files = []
-        with suppress(OSError):
-            for name, buffer in zip(_BUFFER_NAMES, record.buffers, strict=True):
-                if (file := known.get(buffer)) is None:
-                    with guard():
-                        path = self.store.get_segment_path(record.id) / name
-                        file = BufferFile.open_file(path, buffer)
-                    if not file.verify_content(guard):
-                        return []
-                elif not file.check_content(guard):
-                    return []
-                files.append(file)
-            return files
-        return []
+    def _remove_damaged_segment(self, segment_id: str) -> None:
+        logger.warning("segment_damaged", path=str(self.store.get_segment_path(segment_id)))
+        self.remove_segments([segment_id])
+
+    def _remove_damaged_segments(self, buffer: BufferRecord) -> None:
+        opened = {key: item.record for key, item in list(self._open.items())}
+        for segment_id, record in (self._records | opened).items():
+            if buffer in record.buffers:
+                self._remove_damaged_segment(segment_id)
 
     def _admit_files(self, files: Sequence[BufferFile], is_forced: bool = False) -> None:
         """Make `files` resident if they fit beside those in use, so that a scan keeps its share."""
@@ -279,8 +257,7 @@ class SegmentCache:
         byte_count = _count_bytes({*resident, *files})
         for file in sorted(set(resident) - kept, key=lambda file: file.use_time):
             if byte_count > self._count_allowed_bytes():
-                file.is_resident = False
-                file.release_pages()
+                file.release_items()
                 byte_count -= file.record.byte_count
         for file in files:
             file.is_resident = True
@@ -307,6 +284,10 @@ class SegmentCache:
     def _list_files(self, segments: Iterable[OpenSegment] | None = None) -> set[BufferFile]:
         items = list(self._open.values() if segments is None else segments)
         return {file for item in items for file in item.files}
+
+
+def _create_segment(main: BufferFile, sparse: BufferFile) -> Segment:
+    return create_segment(main.reader, sparse.reader, main, sparse)
 
 
 def _get_record_key(segment_id: str) -> str:

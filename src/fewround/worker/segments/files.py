@@ -1,98 +1,111 @@
-"""The buffers of segments as files: written with a checksum, verified by reading, then mapped."""
+"""The buffers of segments as files.
+
+A file on disk is never mapped, since its pages could change after their verification. It is read
+into private memory, which `BufferReader` verifies.
+"""
 
 import mmap
 import os
 import time
 import weakref
-from collections.abc import Callable
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
-import xxhash
 
+from fewround.segments.buffers import CHECKSUM_BYTES, BufferDamagedError, BufferReader, InputBuffer
+from fewround.segments.scratch import allocate_untouched
 from fewround.worker.segments.records import BufferRecord
+from fewround.worker.segments.task_memory import DiskGuard, get_task_memory
 
-_LOOKUP_INTERVAL_SECONDS = 1.0  # a look-up of all pages takes 9 ms for each GB
-_READ_BYTES = 2**20  # they are hashed while they are in the processor's cache
-
-# Returns a context that waits for the core, and applies the timeout of a disk access to its body.
-DiskGuard = Callable[[], AbstractContextManager[None]]
+_READ_BYTES = 2**23  # between two checks for an interrupt
+_MINIMUM_MAPPED_BYTES = 2**16  # smaller arrays are on the heap
 
 
 class PackingError(Exception):
     """Some rows cannot be packed, as when a segment does not fit."""
 
 
-class BufferFile:
-    """An open file, which no process should change. One without a path is in memory."""
+class _DiskBuffer:
+    """The `InputBuffer` of an open file, whose descriptor it closes."""
 
-    def __init__(self, descriptor: int, record: BufferRecord) -> None:
+    def __init__(self, descriptor: int, byte_count: int) -> None:
+        self._descriptor, self._byte_count = descriptor, byte_count
+        weakref.finalize(self, os.close, descriptor)
+
+    def __len__(self) -> int:
+        return self._byte_count
+
+    def __getitem__(self, byte_range: slice) -> memoryview:
+        offset, size = byte_range.start, byte_range.stop - byte_range.start
+        allocate = allocate_untouched if size >= _MINIMUM_MAPPED_BYTES else np.empty
+        content = unread = allocate(size, np.uint8).data
+        while unread:
+            with get_task_memory().guard():
+                try:
+                    count = os.preadv(self._descriptor, [unread[:_READ_BYTES]], offset)
+                except OSError as error:
+                    raise BufferDamagedError(str(error)) from error
+            if not count:
+                raise BufferDamagedError(f"The file ends at offset {offset}.")
+            unread, offset = unread[count:], offset + count
+        return content
+
+
+class BufferFile(Sequence[Any]):
+    """The items of an open buffer. Unless it is resident, each task reads those that it needs."""
+
+    def __init__(
+        self,
+        buffer: InputBuffer,
+        record: BufferRecord,
+        is_main: bool,
+        on_damage: Callable[[BufferRecord], None],
+    ) -> None:
         self.record = record
         self.use_time = time.monotonic()
-        self.is_resident = False  # whether its pages stay mapped between tasks
-        self._descriptor = descriptor
-        self._mapping: mmap.mmap | None = None
-        self._lookup_time = time.monotonic()
-        self._is_fully_mapped = False  # since its last verification
-        weakref.finalize(self, os.close, descriptor)
-        self._signature = self._read_signature()
+        self.is_resident = False  # whether it keeps its items between tasks
+        self.reader = BufferReader(buffer, is_main, record.checksum)
+        self._on_damage = on_damage
+        self._items: dict[int, Any] = {}
 
-    @classmethod
-    def open_file(cls, path: Path, record: BufferRecord) -> "BufferFile":
-        return cls(os.open(path, os.O_RDONLY), record)
+    def __len__(self) -> int:
+        return len(self.reader.items)
 
-    @property
-    def is_unchanged(self) -> bool:
-        return self._read_signature() == self._signature
+    def __iter__(self) -> Iterator[Any]:
+        return map(self.__getitem__, range(len(self)))
 
-    def verify_content(self, guard: DiskGuard) -> bool:
-        """It reads the file, since a disk's error in a mapping would end the process."""
-        checksum, buffer, offset = xxhash.xxh3_128(), memoryview(bytearray(_READ_BYTES)), 0
-        while True:
-            with guard():
-                byte_count = os.preadv(self._descriptor, [buffer], offset)
-            if not byte_count:
-                return BufferRecord(offset, checksum.digest()) == self.record and self.is_unchanged
-            checksum.update(buffer[:byte_count])
-            offset += byte_count
+    def __getitem__(self, index: Any) -> Any:
+        byte_count = self.reader.items[index].byte_count
+        if (item := self._items.get(index)) is not None:
+            return item
+        if not self.is_resident:
+            read_item = partial(self._read_item, index)
+            return get_task_memory().load_item((self.record, index), byte_count, read_item)
+        item = self._read_item(index)
+        return self._items.setdefault(index, item) if self.is_resident else item
 
-    def check_content(self, guard: DiskGuard) -> bool:
-        """Return whether it is intact. Pages that have stayed mapped need no new checksum."""
-        with suppress(OSError):
-            return self.is_unchanged and (self._has_all_pages() or self.verify_content(guard))
-        return False
+    def load_items(self) -> None:
+        """Read all items of a resident file."""
+        if self.is_resident and len(self._items) < len(self):
+            list(self)
 
-    def map_pages(self) -> None:
-        """Map each page of a resident file, which has just passed `check_content`."""
-        if self.is_resident and self._mapping is not None and not self._is_fully_mapped:
-            np.frombuffer(self._mapping, np.uint8)[:: mmap.PAGESIZE].max()
-            self._is_fully_mapped = True
+    def release_items(self) -> None:
+        """A task keeps the item that it is using."""
+        self.is_resident, self._items = False, {}
 
-    def get_mapping(self) -> mmap.mmap:
-        if self._mapping is None:
-            flags = mmap.MAP_SHARED | mmap.MAP_POPULATE * self.is_resident
-            self._mapping = mmap.mmap(self._descriptor, 0, flags, mmap.PROT_READ)
-            self._is_fully_mapped = self.is_resident
-        return self._mapping
+    def _read_item(self, index: int) -> Any:
+        try:
+            return self.reader.read_item(index)
+        except BufferDamagedError:
+            self._on_damage(self.record)
+            raise
 
-    def release_pages(self) -> None:
-        """Leave the pages to the kernel's cache. The mapping stays valid."""
-        if self._mapping is not None:
-            self._is_fully_mapped = False
-            self._mapping.madvise(mmap.MADV_DONTNEED)
 
-    def _has_all_pages(self) -> bool:
-        """Return False if the kernel has reclaimed a page, since the disk may damage it."""
-        is_due = time.monotonic() - self._lookup_time >= _LOOKUP_INTERVAL_SECONDS
-        if is_due and self._is_fully_mapped and self._mapping is not None:
-            self._is_fully_mapped = _are_pages_present(self._mapping)
-            self._lookup_time = time.monotonic()
-        return self._is_fully_mapped
-
-    def _read_signature(self) -> tuple[int, int]:
-        status = os.fstat(self._descriptor)
-        return status.st_size, status.st_mtime_ns
+def open_buffer(path: Path, record: BufferRecord) -> InputBuffer:
+    return _DiskBuffer(os.open(path, os.O_RDONLY), record.byte_count)
 
 
 class BufferOutput:
@@ -102,16 +115,17 @@ class BufferOutput:
         self, path: Path | None, reserve_space: Callable[[int], bool], guard: DiskGuard
     ) -> None:
         self.byte_count = 0
+        self._is_in_memory = path is None
         self._reserve_space = reserve_space
         self._guard = guard
-        self._checksum = xxhash.xxh3_128()
+        self._last_bytes = b""
         flags = os.O_RDWR | os.O_CREAT | os.O_EXCL
         self._descriptor = os.open(path, flags, 0o600) if path else os.memfd_create("segment")
         weakref.finalize(self, os.close, self._descriptor)
 
     def write(self, content: bytes | memoryview) -> None:
         unwritten = memoryview(content)
-        self._checksum.update(unwritten)
+        self._last_bytes = bytes(unwritten[-CHECKSUM_BYTES:])
         self.byte_count += len(unwritten)
         with self._guard():
             if not self._reserve_space(len(unwritten)):
@@ -119,16 +133,10 @@ class BufferOutput:
             while unwritten:
                 unwritten = unwritten[os.write(self._descriptor, unwritten) :]
 
-    def finish_file(self) -> BufferFile:
-        record = BufferRecord(self.byte_count, self._checksum.digest())
-        return BufferFile(os.dup(self._descriptor), record)
-
-
-def _are_pages_present(mapping: mmap.mmap) -> bool:
-    """The page map has a word for each page, whose highest bit is set if it is present."""
-    first_page = np.frombuffer(mapping, np.uint8).ctypes.data // mmap.PAGESIZE
-    byte_count = 8 * -(-len(mapping) // mmap.PAGESIZE)
-    with suppress(OSError), Path("/proc/self/pagemap").open("rb", buffering=0) as file:
-        content = os.pread(file.fileno(), byte_count, 8 * first_page)
-        return len(content) == byte_count and bool(np.frombuffer(content, np.int64).max() < 0)
-    return False
+    def finish_buffer(self) -> tuple[InputBuffer, BufferRecord]:
+        """The last write must have been the footer, which ends with the checksum."""
+        record = BufferRecord(self.byte_count, self._last_bytes)
+        if not self._is_in_memory:
+            return _DiskBuffer(os.dup(self._descriptor), self.byte_count), record
+        flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
+        return memoryview(mmap.mmap(self._descriptor, 0, flags, mmap.PROT_READ)), record

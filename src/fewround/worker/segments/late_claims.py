@@ -17,8 +17,8 @@ from fewround.protocol.rows import Batch, Column
 from fewround.segments.format import SegmentMismatchError
 from fewround.segments.sparse import SparseTableWriter
 from fewround.worker.segments.cache import NewSegment, OpenSegment, SegmentCache
-from fewround.worker.segments.files import DiskGuard
 from fewround.worker.segments.records import SegmentRecord, SourceDigest
+from fewround.worker.segments.task_memory import DiskGuard
 
 ColumnDigests = dict[str, bytes]  # of one batch, by name
 
@@ -134,8 +134,6 @@ class SparseRewriter:
         for rewrite in self._rewrites.values():
             if rewrite.replaced_indices:
                 rewrite.writer.finish()
-                former = rewrite.former
-                self._cache.verify_copied_files(former.record.id, former.files[1:], self._guard)
                 self._cache.add_segment(
                     rewrite.new, self._dataset, self._request, rewrite.get_digests
                 )
