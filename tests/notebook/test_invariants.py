@@ -11,7 +11,7 @@ from msgspec import structs
 
 import fewround
 from fewround import RefusalError
-from fewround.model.formula.combinations import Feature, find_conflict
+from fewround.model.formula.combinations import SANDWICHES, Feature, find_conflict
 from fewround.model.formula.parser import parse_model
 from fewround.protocol.specification import ModelSpecification
 from tests.support.combinations import create_rows
@@ -75,15 +75,17 @@ def test_terms_are_tested_only_if_the_table_supports_it(model):
         with pytest.raises(RefusalError, match=re.escape(conflict.message)):
             fewround.terms(fit, ROWS)
     else:
-        has_test = not find_conflict(model.features | Feature.DEVIANCE_TEST)
-        for additions in ([], ["C(day)"]):
-            tests = fewround.terms(fit, ROWS, additions)["terms"]
-            assert {test["p_value"] is not None for test in tests} == {has_test}
+        has_test = not model.features & SANDWICHES
+        for options in ({}, {"add": "C(day)"}, {"interactions": True}):
+            for test in fewround.terms(fit, ROWS, **options)["terms"]:
+                is_testable = test["degrees_of_freedom"] > 0
+                is_testable &= bool(options) or not test["term"].startswith("fused")
+                assert (test["p_value"] is not None) == (has_test and is_testable), test
 
 
 @pytest.mark.parametrize("term", ["increasing(C(power))", "C(code, credibility=auto)", "s(age)"])
 def test_added_term_with_a_penalty_is_refused(term):
-    with pytest.raises(RefusalError, match="not valid with alpha, credibility, smooth, fused or"):
+    with pytest.raises(RefusalError, match="an added term has no penalty or constraint"):
         fewround.terms(fewround.fit(ROWS, "claims ~ area"), ROWS, [term])
 
 

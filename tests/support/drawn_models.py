@@ -27,6 +27,7 @@ FEATURE_OPTIONS = {
     Feature.CREDIBILITY: {"term": "C(code, credibility=40)"},
     Feature.ESTIMATED_CREDIBILITY: {"term": "C(household % 30, credibility=auto)"},
     Feature.MONOTONIC: {"term": "increasing(C(power))"},
+    Feature.BOUNDED: {"term": "bounded(C(policy % 6), lower=-0.05, upper=0.1)"},
     Feature.FUSED: {"term": "fused(C(policy % 13), strength=3)"},
     Feature.FUSED_GROUPS: {"term": "fused(C(household % 7), groups=3, pairs='all')"},
     Feature.SMOOTH: {"term": "s(discount, k=5, strength=0.05)"},

@@ -55,13 +55,17 @@ def run_describe(arguments: Namespace) -> int:
 
 def add_terms_arguments(parser: ArgumentParser) -> None:
     add_result_arguments(parser)
-    parser.add_argument(
+    group = parser.add_mutually_exclusive_group()
+    group.add_argument(
         "--add",
         action="extend",
         nargs="+",
         default=[],
         metavar="TERM",
         help="test adding this term, instead of dropping each of the model's",
+    )
+    group.add_argument(
+        "--interactions", action="store_true", help="test adding each pair of the model's terms"
     )
     parser.add_argument("--snapshot", metavar="ID|latest", help="the snapshot (default: the fit's)")
     add_output_argument(parser)
@@ -71,5 +75,5 @@ def add_terms_arguments(parser: ArgumentParser) -> None:
 def run_terms(arguments: Namespace) -> int:
     check_output_path(arguments.output)
     fit = load_result(arguments.fit, arguments, FitResult)
-    submission = create_term_tests(fit, arguments.add, arguments.snapshot)
+    submission = create_term_tests(fit, arguments.add, arguments.snapshot, arguments.interactions)
     return print_result(run_job(submission, arguments, choose_manifest_form(arguments)), arguments)

@@ -183,10 +183,16 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods, PlacementMethods):
         return Description(self.run(create_description(dataset, by, snapshot=snapshot, **roles)))
 
     def terms(
-        self, fit: Fit | str, add: str | Iterable[str] = (), *, snapshot: str | None = None
+        self,
+        fit: Fit | str,
+        add: str | Iterable[str] = (),
+        *,
+        interactions: bool = False,
+        snapshot: str | None = None,
     ) -> TermTests:
-        """Test dropping each term of a fit or a job id or, with `add`, adding each of those."""
-        return TermTests(self.run(create_term_tests(self._load_result(fit), add, snapshot)))
+        """Test dropping each term of `fit`, or adding each of `add` or all `interactions`."""
+        request = create_term_tests(self._load_result(fit), add, snapshot, interactions)
+        return TermTests(self.run(request))
 
     def recompute(self, fit: Fit | str) -> Document:
         """Measure the drift of a fit or a job id by a dense pass, for `Fit.verify`."""

@@ -1,12 +1,19 @@
 """The text forms of a description and of term tests."""
 
-from fewround.client.text import escape_text, format_count, format_table, format_value
+from fewround.client.text import (
+    escape_text,
+    format_columns,
+    format_count,
+    format_table,
+    format_value,
+)
 from fewround.protocol.selection_results import (
     Cell,
     DescriptionResult,
     DescriptionTable,
     TermsResult,
 )
+from fewround.results.summary_tables import Column
 
 _CELL_COLUMNS = {
     "row_count": ("Rows", ",d"),
@@ -14,6 +21,7 @@ _CELL_COLUMNS = {
     "response": ("Response", ",.1f"),
     "rate": ("Rate", "#.4g"),
 }
+_CONDITION_NAMES = {"strengths": "strengths", "constraints": "active constraints"}
 
 
 def format_description(description: DescriptionResult) -> str:
@@ -54,22 +62,31 @@ def _format_cells(table: DescriptionTable, keys: list[str]) -> str:
 
 
 def format_terms(result: TermsResult) -> str:
-    is_added = result.test == "score"
-    header = ["Added term", "Estimated decrease"] if is_added else ["Dropped term", "Increase"]
-    rows = [
-        [
-            entry.term,
-            f"{entry.deviance_change:,.2f}",
-            f"{entry.degrees_of_freedom:,}",
-            format_value(entry.p_value, ".3g"),
-        ]
-        for entry in result.terms
-    ]
+    is_added, entries, conditions = result.test == "score", result.terms, result.conditions or []
+    name, change = (
+        ("Added term", "Estimated decrease") if is_added else ("Dropped term", "Increase")
+    )
+    deviance = "penalized deviance" if "strengths" in conditions else "deviance"
+    columns = {
+        "term": Column(name, [x.term for x in entries]),
+        "change": Column(f"{change} of {deviance}", [x.deviance_change for x in entries], ",.2f"),
+        "size": Column("Parameters", [x.degrees_of_freedom for x in entries], ",d"),
+        "effective": Column("Effective", [x.effective_degrees_of_freedom for x in entries], ".2f"),
+        "p_value": Column("p-value", [x.p_value for x in entries], ".3g"),
+        "adjusted": Column("Holm's p-value", [x.adjusted_p_value for x in entries], ".3g"),
+    }
+    for key in ("effective", "adjusted"):
+        if all(value is None for value in columns[key].values):
+            del columns[key]
     lines = [
         f"{'Score' if is_added else 'Deviance'} tests of job {result.fit_job_id} on"
         f" {format_count(result.row_count, 'row')}, at a dispersion of {result.dispersion:.6g}"
     ]
+    if conditions:
+        known = " and ".join(_CONDITION_NAMES[item] for item in conditions)
+        lines.append(f"The tests are at the fit's {known}, which they treat as known")
     if result.untested_terms:
-        lines.append(f"Not dropped, as parts of interactions: {', '.join(result.untested_terms)}")
-    table = format_table([header[0], f"{header[1]} of deviance", "Parameters", "p-value"], rows)
-    return "\n".join([table, "", *map(escape_text, lines)])
+        cause = "dropped, as parts of interactions or bounded away from 0"
+        cause = "tested, for their number of parameters" if is_added else cause
+        lines.append(f"Not {cause}: {', '.join(result.untested_terms)}")
+    return "\n".join([format_columns(columns), "", *map(escape_text, lines)])

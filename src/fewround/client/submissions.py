@@ -170,7 +170,10 @@ def create_description(dataset: str, by: str | Iterable[str] = (), **settings: A
 
 
 def create_term_tests(
-    fit: FitResult, add: str | Iterable[str] = (), snapshot: str | None = None
+    fit: FitResult,
+    add: str | Iterable[str] = (),
+    snapshot: str | None = None,
+    interactions: bool = False,
 ) -> Document:
     return {
         "kind": "terms",
@@ -178,6 +181,7 @@ def create_term_tests(
         "dataset": fit.manifest.dataset,
         "snapshot": snapshot or fit.manifest.snapshot,
         "add": list_strings(add),
+        **omit_null_values({"interactions": interactions or None}),
     }
 
 

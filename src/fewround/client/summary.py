@@ -13,12 +13,17 @@ from fewround.protocol.results import (
     WideSummary,
 )
 from fewround.protocol.specification import ModelSpecification
-from fewround.results.inference_text import describe_inference, get_drift_unit
+from fewround.results.inference_text import (
+    describe_inference,
+    explain_missing_errors,
+    get_drift_unit,
+)
 from fewround.results.summary_tables import (
     MAXIMUM_LISTED_ROW_COUNT,
     SHORTENED_ROW_COUNT,
     describe_graph,
     tabulate_coefficients,
+    tabulate_constraints,
     tabulate_credibility,
     tabulate_fused_levels,
     tabulate_path,
@@ -124,9 +129,11 @@ def format_penalty(fit: FitResult, penalty: PenaltySummary) -> str:
         f" {count:,} of {len(fit.coefficients):,} coefficients are not zero"
     ]
     if fit.covariance is None:
-        lines.append("With alpha, or a monotonic or fused term, no standard error or test is valid")
+        lines.append(explain_missing_errors(fit))
     if penalty.credibility:
         lines += ["", format_columns(tabulate_credibility(penalty.credibility))]
+    if penalty.constraints:
+        lines += ["", format_columns(tabulate_constraints(fit, penalty.constraints))]
     if penalty.fused:
         lines += ["", format_columns(tabulate_fused_levels(penalty.fused))]
     if penalty.smooths:

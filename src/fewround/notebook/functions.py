@@ -119,17 +119,19 @@ def describe(
 
 
 def terms(
-    fit: Fit, frame: Any, add: str | Iterable[str] = (), *, column_types: Declarations = None
+    fit: Fit,
+    frame: Any,
+    add: str | Iterable[str] = (),
+    *,
+    interactions: bool = False,
+    column_types: Declarations = None,
 ) -> TermTests:
-    """Test dropping each term of `fit` or adding each of `add`, on the rows of `frame`.
+    """Test dropping each term of `fit`, or adding each of `add` or all `interactions`, on `frame`.
 
     >>> fewround.terms(model, policies, add=["C(fuel)", "C(region):log(age)"]).terms
     """
-    return TermTests(
-        convert_to_document(
-            _run_job(create_term_tests(fit.result, add), Frame(frame, column_types))
-        )
-    )
+    request = create_term_tests(fit.result, add, interactions=interactions)
+    return TermTests(convert_to_document(_run_job(request, Frame(frame, column_types))))
 
 
 def _run_job(request: object, frame: Frame) -> Result:

@@ -21,6 +21,7 @@ from fewround.programs.inference.coefficients import (
     compute_information_criteria,
     compute_saved_root,
     describe_coefficients,
+    find_solution_face,
     list_covariances,
 )
 from fewround.programs.inference.likelihood import assess_fit
@@ -174,7 +175,10 @@ def describe_fit(
     objective, solution = convergence.objective, convergence.solution
     check_coefficient_precision(objective, solution, options.tolerance)
     figures = yield from assess_fit(objective, solution)
-    covariance = yield from compute_covariance(objective, solution)
+    if face := find_solution_face(solution):
+        covariance = face.compute_covariance(objective.transform)
+    else:
+        covariance = yield from compute_covariance(objective, solution)
     holdout = yield from evaluate_holdout(objective.design, solution.estimate)
     if objective.design.specification.folds and validation is None:
         validation = yield from cross_validate(
@@ -204,7 +208,7 @@ def describe_fit(
         coefficients=describe_coefficients(
             objective.design, coefficients, covariance.matrix.diagonal()
         ),
-        term_tests=compute_term_tests(objective.design, solution.estimate, covariance),
+        term_tests=compute_term_tests(objective.design, solution.estimate, covariance, face),
         covariance=list_covariances(covariance.matrix),
         covariance_root=compute_saved_root(objective, covariance.root),
         operand_ranges=msgspec.to_builtins(list(bound.operand_ranges)),
@@ -226,7 +230,7 @@ def describe_fit(
             diagnostics=_describe_diagnostics(convergence, options.tolerance),
         ),
     )
-    return result if step is None else apply_penalty_to_result(result, objective.design, solution)
+    return apply_penalty_to_result(result, objective.design, solution, face) if step else result
 
 
 def _describe_diagnostics(convergence: Convergence, tolerance: float) -> FitDiagnostics:

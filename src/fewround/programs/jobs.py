@@ -97,7 +97,7 @@ def _select_program(
         case DescriptionSubmission():
             return describe_dataset(submission)
         case TermsSubmission():
-            return compute_term_changes(fits["fit"], submission.add)
+            return compute_term_changes(fits["fit"], submission.add, submission.interactions)
         case _:
             assert_never(submission)
 

@@ -185,6 +185,11 @@ class DescriptionSubmission(Submission, frozen=True, kw_only=True, tag="describe
 class TermsSubmission(Submission, frozen=True, kw_only=True, tag="terms"):
     fit: FitReference
     add: tuple[str, ...] = ()  # without any, each term of the fit is dropped
+    interactions: bool = False  # tests adding the interaction of each two terms instead
+
+    def __post_init__(self) -> None:
+        if self.add and self.interactions:
+            raise ValueError("`interactions` chooses the added terms, so omit `add`")
 
 
 AnySubmission = (

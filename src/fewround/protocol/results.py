@@ -407,6 +407,18 @@ class FusedEntry(Record, kw_only=True):
     groups: list[list[Label]]  # the levels that have one coefficient
 
 
+ConstraintKind = Literal["increasing", "decreasing", "bounded", "groups"]
+
+
+class ConstraintEntry(Record, kw_only=True):
+    term: str
+    kind: ConstraintKind
+    coefficient_count: Count
+    free_count: Count  # the dimensions that its active constraints leave
+    lower: float | None = None  # of each coefficient of a bounded term
+    upper: float | None = None
+
+
 class PenaltySummary(Record, kw_only=True):
     effective_degrees_of_freedom: float
     weight_total: Annotated[float, Meta(gt=0)]  # the penalty of `alpha` is per unit of it
@@ -415,6 +427,16 @@ class PenaltySummary(Record, kw_only=True):
     fused: list[FusedEntry] | None = None
     # True if standard errors are estimates: they treat estimated strengths as known.
     has_approximate_errors: bool | None = None
+    constraints: list[ConstraintEntry] | None = None
+
+    @property
+    def has_active_constraints(self) -> bool:
+        return any(item.free_count < item.coefficient_count for item in self.constraints or ())
+
+    def get_strengths(self) -> dict[str, list[float]]:
+        """Return the strengths of each term with credibility, and of each smooth term."""
+        strengths = {entry.term: [entry.strength] for entry in self.credibility}
+        return strengths | {entry.term: entry.strengths for entry in self.smooths or ()}
 
 
 class WideFactor(Record, kw_only=True):

@@ -65,6 +65,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     operand_ranges: list[dict[str, Any]] = []  # see `FitResult`
     frame_digests: dict[str, str] = {}  # see `_collect_frame_digests`; empty for a snapshot
     wide: SavedWideFactors | None = None  # only with `model.frozen_refits`
+    strengths: dict[str, list[Annotated[float, Meta(gt=0)]]] = {}  # see `PenaltySummary`
 
     @property
     def data_identity(self) -> DataIdentity:
@@ -91,6 +92,7 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         dispersion=fit.dispersion,
         pearson_dispersion=fit.pearson_dispersion,
         operand_ranges=fit.operand_ranges,
+        strengths=fit.penalty.get_strengths() if fit.penalty else {},
         frame_digests=_collect_frame_digests(manifest),
         wide=_extract_wide_factors(fit, fit.wide) if fit.wide and model.frozen_refits else None,
     )

@@ -4,6 +4,8 @@ from typing import Literal
 
 from fewround.protocol.results import Count, Label, Record, Result
 
+TestCondition = Literal["strengths", "constraints"]  # what a test takes as known
+
 
 class ColumnDescription(Record, kw_only=True):
     name: str
@@ -44,6 +46,8 @@ class TermChange(Record, kw_only=True):
     p_value: float | None
     statistic: float | None  # `deviance_change` divided by the dispersion
     deviance_change_error_bound: float | None  # None for a score test, which only estimates it
+    effective_degrees_of_freedom: float | None = None  # of a shrunk term
+    adjusted_p_value: float | None = None  # in a screen of interactions, by Holm's method
 
 
 class TermsResult(Result, kw_only=True, tag="terms"):
@@ -52,4 +56,5 @@ class TermsResult(Result, kw_only=True, tag="terms"):
     row_count: Count
     dispersion: float
     terms: list[TermChange]
-    untested_terms: list[str]  # those that an interaction of the model contains
+    untested_terms: list[str]  # see docs/selection.md
+    conditions: list[TestCondition] | None = None

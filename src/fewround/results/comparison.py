@@ -45,6 +45,8 @@ VariableKey = tuple[float, frozenset[tuple[Expression, int]]]
 # Each orthogonal polynomial as a linear combination of those of the other fit; None is 1.
 Substitutions = dict[Expression, list[tuple[Expression | None, float]]]
 
+_TIE_VARIANCE_SHARE = 1e-14  # of its summands: the rounding error of two tied levels' difference
+
 
 @dataclass(frozen=True)
 class _CommonFactor:
@@ -154,7 +156,10 @@ class _IndexedFit:
             if len(indices) == 1:  # the result has no covariance of a wide factor's coefficient
                 error = abs(weights[indices[0]]) * (self.errors[indices[0]] or 0.0) or None
         elif self.covariance is not None:
-            variance = vector @ self.covariance[np.ix_(indices, indices)] @ vector
+            block = self.covariance[np.ix_(indices, indices)]
+            variance = vector @ block @ vector
+            if variance < _TIE_VARIANCE_SHARE * (vector**2 @ block.diagonal()):
+                variance = 0.0
             error = None if math.isnan(variance) else math.sqrt(max(variance, 0.0))
         return ContrastEstimate(float(vector @ self.coefficients[indices]), error)
 

@@ -16,16 +16,44 @@ def describe_posterior(penalty: PenaltySummary) -> str:
     return note
 
 
+def describe_constraints(penalty: PenaltySummary) -> str:
+    if not penalty.has_active_constraints:
+        return "No constraint is active, so none affects the standard errors."
+    return (
+        "Standard errors and tests are at the active constraints, which they treat as known: tied"
+        " levels share one error, and a coefficient that a constraint fixes has the error 0."
+    )
+
+
+def explain_missing_errors(fit: FitResult) -> str:
+    """Return why a fit has no covariance."""
+    if fit.model.alpha or (fit.penalty and fit.penalty.fused):
+        return "With alpha or a fused lasso, no standard error or test is valid"
+    return "Releases before 0.6.0 gave a monotonic model no standard errors; a refit has them"
+
+
+def _has_active_constraints(fit: FitResult) -> bool:
+    return bool(fit.covariance and fit.penalty and fit.penalty.has_active_constraints)
+
+
+def _has_prior(fit: FitResult) -> bool:
+    return bool(fit.penalty and (fit.penalty.get_strengths() or not fit.penalty.constraints))
+
+
 def get_drift_unit(fit: FitResult) -> str:
+    if _has_active_constraints(fit):
+        return "unconstrained standard errors"
     return "model-based standard errors" if fit.model.covariance == "robust" else "standard errors"
 
 
 def get_interval_name(fit: FitResult) -> str:
     """Return what the fit's 95% intervals are. Those of a penalized fit depend on its prior."""
-    if fit.penalty:
-        return "95% posterior intervals"
+    condition = " at the active constraints" * _has_active_constraints(fit)
+    if _has_prior(fit):
+        return f"95% posterior intervals{condition}"
     kind = "robust" if fit.model.covariance == "robust" else "model-based"
-    return f"{kind if fit.model.cluster is None else 'clustered'} 95% confidence intervals"
+    kind = kind if fit.model.cluster is None else "clustered"
+    return f"{kind} 95% confidence intervals{condition}"
 
 
 def describe_inference(fit: FitResult) -> list[str]:
@@ -40,13 +68,15 @@ def describe_inference(fit: FitResult) -> list[str]:
         sentences += [sketch] if error > 1e-6 else []
     elif model.covariance == "robust":
         sentences.append("Standard errors and tests are robust (HC0).")
-    elif fit.covariance is not None and fit.penalty:
+    elif fit.covariance is not None and fit.penalty and _has_prior(fit):
         sentences.append(describe_posterior(fit.penalty))
     elif fit.covariance is not None:
         sentences.append(
             "Standard errors and tests are model-based: they assume independent rows and the"
             " family's variance."
         )
+    if fit.covariance is not None and fit.penalty and fit.penalty.constraints:
+        sentences.append(describe_constraints(fit.penalty))
     if fit.wide and fit.wide.has_estimated_errors:
         sentences.append(
             "With two wide factors, standard errors are estimates: the fit infers the factors'"

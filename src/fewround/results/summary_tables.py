@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fewround.errors import abbreviate_names
 from fewround.protocol.results import (
     Coefficient,
+    ConstraintEntry,
     CredibilityEntry,
     FitResult,
     FusedEntry,
@@ -20,6 +21,7 @@ from fewround.protocol.results import (
     PathPoint,
     Shift,
     SmoothEntry,
+    exponentiate,
 )
 
 if TYPE_CHECKING:  # `fewround fit` imports this module, and needs no comparison
@@ -82,6 +84,29 @@ def tabulate_credibility(entries: Sequence[CredibilityEntry]) -> Columns:
         "strength": Column("Credibility", [entry.strength for entry in entries], ".5g"),
         "deviation": Column("Std. deviation", [x.standard_deviation for x in entries], ".4g"),
         "counts": Column("Degrees of freedom", counts, "s"),
+    }
+
+
+def tabulate_constraints(fit: FitResult, entries: Sequence[ConstraintEntry]) -> Columns:
+    def describe_interval(lower: float | None, upper: float | None) -> str:
+        if lower is None or upper is None:
+            return f"at most {upper:.5g}" if lower is None else f"at least {lower:.5g}"
+        return f"{lower:.5g} to {upper:.5g}"
+
+    def describe_kind(entry: ConstraintEntry) -> str:
+        if entry.kind != "bounded":
+            return entry.kind
+        text = describe_interval(*(ends := (entry.lower, entry.upper)))
+        if fit.model.link in ("identity", "probit"):
+            return text
+        ratios = (None if end is None else exponentiate(end) for end in ends)
+        return f"{text} (relativity {describe_interval(*ratios)})"
+
+    counts = [f"{entry.free_count:,} of {entry.coefficient_count:,}" for entry in entries]
+    return {
+        "term": Column("Constrained term", [entry.term for entry in entries]),
+        "kind": Column("Constraint", list(map(describe_kind, entries))),
+        "counts": Column("Free parameters", counts, "s"),
     }
 
 

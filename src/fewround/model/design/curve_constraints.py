@@ -10,12 +10,14 @@ from dataclasses import dataclass
 
 import numpy as np
 from numpy.polynomial.polynomial import polyder, polyroots, polytrim, polyval
+from numpy.typing import NDArray
 
 from fewround.expressions.nodes import Expression
 from fewround.expressions.splines import get_pieces
 from fewround.protocol.aggregate import FloatArray
 
 CURVE_ROUNDING = 1e-10
+_NEGLIGIBLE_SLOPE = 1e-5  # in its standard errors
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,21 @@ class CurveConstraints:
     def is_feasible(self, values: FloatArray) -> bool:
         margin = CURVE_ROUNDING * np.abs(values).max(initial=0.0)
         return bool((self.list_critical_rows(values) @ values >= -margin).all())
+
+    def list_active_rows(self, values: FloatArray, root: FloatArray) -> FloatArray:
+        """Return the G with G b = 0 for each b that is flat wherever the curve of `values` is.
+
+        `root @ root.T` is the covariance of `values`, which gives the scale of a negligible slope.
+        """
+
+        def is_negligible(rows: FloatArray) -> NDArray[np.bool_]:
+            deviations = np.linalg.norm(rows @ root, axis=-1)
+            return np.asarray(np.abs(rows @ values) <= _NEGLIGIBLE_SLOPE * deviations)
+
+        flat_pieces = self.polynomials[is_negligible(self.polynomials).all(axis=1)]
+        critical = self.list_critical_rows(values)
+        rows = np.vstack([critical[is_negligible(critical)], *flat_pieces])
+        return np.asarray(rows[rows.any(axis=1)])
 
     def evaluate_local_minima(self, values: FloatArray) -> list[FloatArray]:
         """Return the rows of the derivatives of order 0, 1 and 2 at each minimum within (0, 1)."""

@@ -114,6 +114,19 @@ class Fusion(Struct, frozen=True, kw_only=True):
     groups: tuple[tuple[Label, ...], ...] | None = None  # once a fit has chosen them
 
 
+class CoefficientBounds(Struct, frozen=True):
+    """The options of `bounded()`, which apply to each coefficient of its term."""
+
+    lower: float | None
+    upper: float | None
+
+    def get_interval(self) -> tuple[float, float]:
+        return (
+            -math.inf if self.lower is None else self.lower,
+            math.inf if self.upper is None else self.upper,
+        )
+
+
 class Term(Struct, frozen=True, kw_only=True):
     """Indicators of the cells of zero or more factors, times at most one variable.
 
@@ -133,6 +146,7 @@ class Term(Struct, frozen=True, kw_only=True):
     # previous term that has no parameter. See `restore_cells`.
     replaces_cell: bool = False
     wide: WideTerm | None = None
+    bounds: CoefficientBounds | None = None
 
 
 class SplineOptions(Struct, frozen=True, kw_only=True):

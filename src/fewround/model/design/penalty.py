@@ -1,8 +1,8 @@
-"""A model's elastic net and its credibility, smooth, fused and monotonic terms, as one function.
+"""A model's elastic net and its shrunk, fused, monotonic and bounded terms, as one function.
 
 It is convex, and is added to half the deviance. Its coordinates make every kink and constraint that
-of a single coordinate at zero: a penalized coefficient is a coordinate, a monotonic or fused term
-has the differences of its adjacent coefficients, and the other coordinates are working parameters.
+of a single coordinate: a penalized or bounded coefficient is a coordinate, a monotonic or fused
+term has the differences of adjacent coefficients, and the other coordinates are working parameters.
 The differences of a spline of degree 3 or more, a *curve*, may have the wrong sign if they meet
 `curve_constraints`.
 """
@@ -13,7 +13,6 @@ from functools import cached_property
 
 import numpy as np
 from msgspec import structs
-from numpy.typing import NDArray
 
 from fewround.errors import RefusalError
 from fewround.model.design.aliases import find_aliases
@@ -24,11 +23,11 @@ from fewround.model.design.curve_constraints import (
 )
 from fewround.model.design.design import Design, Term
 from fewround.model.design.fusion import index_fused_levels, list_tied_parameters, needs_groups
+from fewround.model.design.kinks import Kinks
+from fewround.model.design.kinks import Mask as Mask
 from fewround.model.design.predictor_bounds import IndexArray
 from fewround.model.matrices import invert_nearly_diagonal, multiply_nearly_diagonal
 from fewround.protocol.aggregate import FloatArray
-
-Mask = NDArray[np.bool_]
 
 # Of the initial credibility: the ridge that gives a level without claims a finite free estimate.
 _FREE_LEVEL_SHARE = 1e-4
@@ -54,23 +53,22 @@ class PenaltyGroup:
 
 @dataclass(frozen=True)
 class Penalty:
-    """u'Su / 2 + Σ (positive_slopes * max(u, 0) + negative_slopes * max(-u, 0)) in coordinates u.
-
-    S is `matrix`. An infinite slope forbids that sign.
-    """
+    """u'Su / 2 plus `kinks`, in coordinates u. S is `matrix`."""
 
     to_coordinates: FloatArray  # u = to_coordinates @ working parameters
     to_parameters: FloatArray  # its inverse
     differences: FloatArray  # a restricted coordinate is its entry of differences @ coefficients
     accumulation: FloatArray  # its inverse
     directions: FloatArray  # 1 if the coordinate cannot be negative, -1 if not positive, else 0
+    lower_bounds: FloatArray  # of each coefficient of a bounded term, and otherwise -inf
+    upper_bounds: FloatArray
     is_curve: Mask
     curve_constraints: CurveConstraints  # of u[is_curve]
-    is_restricted: Mask  # penalized, or part of a monotonic term
+    is_restricted: Mask  # penalized, or part of a monotonic or bounded term
     net_weights: FloatArray  # of each coefficient in the elastic net: 0 or 1
     fusion_weights: FloatArray  # 1 for a fused difference whose strength is `alpha`, otherwise 0
     fusion_strengths: FloatArray  # of each fused difference that has its own, otherwise 0
-    is_tied: Mask  # a difference within a chosen group, which must be zero
+    is_tied: Mask  # must be zero: a difference within a chosen group, or in a dropped term
     groups: tuple[PenaltyGroup, ...]
     coefficient_aliases: FloatArray  # see `find_aliases`
     aliases: FloatArray  # the same in working parameters
@@ -94,6 +92,10 @@ class Penalty:
     def has_differences(self) -> bool:
         return bool(self.directions.any() or self.is_fused.any())
 
+    @property
+    def has_constraints(self) -> bool:
+        return bool(np.isfinite(self.kinks.lower).any() or np.isfinite(self.kinks.upper).any())
+
     @cached_property
     def matrix(self) -> FloatArray:
         if not self.has_differences:
@@ -108,12 +110,10 @@ class Penalty:
         return counts * (self.weight_total * self.alpha) + self.fusion_strengths
 
     @cached_property
-    def positive_slopes(self) -> FloatArray:
-        return np.where((self.directions < 0) | self.is_tied, np.inf, self.lasso_weights)
-
-    @cached_property
-    def negative_slopes(self) -> FloatArray:
-        return np.where((self.directions > 0) | self.is_tied, np.inf, self.lasso_weights)
+    def kinks(self) -> Kinks:
+        lower = np.where((self.directions > 0) | self.is_tied, 0.0, self.lower_bounds)
+        upper = np.where((self.directions < 0) | self.is_tied, 0.0, self.upper_bounds)
+        return Kinks(self.lasso_weights, lower, upper)
 
     @cached_property
     def curve_slopes(self) -> FloatArray:
@@ -122,17 +122,19 @@ class Penalty:
 
     @cached_property
     def has_kink(self) -> Mask:
-        return self.positive_slopes + self.negative_slopes > 0
+        kinks = self.kinks
+        return np.asarray((kinks.weights > 0) | np.isfinite(kinks.lower) | np.isfinite(kinks.upper))
 
     @cached_property
     def is_shrunk(self) -> Mask:
         """Whether the penalty grows without limit in both directions of each coordinate."""
-        return np.asarray((self.matrix.diagonal() > 0) | (self.lasso_weights != 0) | self.is_tied)
+        is_enclosed = np.isfinite(self.kinks.lower) & np.isfinite(self.kinks.upper)
+        return np.asarray((self.matrix.diagonal() > 0) | (self.lasso_weights != 0) | is_enclosed)
 
     @property
     def has_valid_errors(self) -> bool:
-        """Only credibility and smooth terms are a prior, which gives them a covariance."""
-        return not (self.alpha or self.has_differences)
+        """Credibility and smooth terms are a prior. `alpha` and a fused lasso add unknown bias."""
+        return not (self.alpha or self.fusion_strengths.any())
 
     @property
     def has_estimated_strength(self) -> bool:
@@ -150,6 +152,18 @@ class Penalty:
         matrix, inverse = _relate_coordinates(self.differences, self.is_restricted, transform)
         aliases = _convert_aliases(self.coefficient_aliases, transform)
         return replace(self, to_coordinates=matrix, to_parameters=inverse, aliases=aliases)
+
+    def drop_coefficients(self, indices: Sequence[int], transform: FloatArray) -> "Penalty":
+        """Return the penalty that also fixes `indices`, the coefficients of whole terms, at 0."""
+        is_dropped = np.isin(np.arange(len(transform)), indices)
+        polynomials = self.curve_constraints.polynomials[:, :, ~is_dropped[self.is_curve]]
+        return replace(
+            self,
+            is_restricted=self.is_restricted | is_dropped,
+            is_tied=self.is_tied | is_dropped,
+            is_curve=self.is_curve & ~is_dropped,
+            curve_constraints=CurveConstraints(polynomials[polynomials.any(axis=(1, 2))]),
+        ).replace_transform(transform)
 
     def compute_value(self, estimate: FloatArray) -> float:
         """Return the penalty of working parameters that meet the constraints."""
@@ -176,14 +190,17 @@ class Penalty:
         return bool(self._find_violations(self.to_coordinates @ estimate)[self.is_curve].any())
 
     def project_estimate(self, estimate: FloatArray) -> FloatArray:
-        """Return `estimate` with each difference that violates a constraint set to zero."""
+        """Return `estimate` with each coordinate that violates a constraint set to its bound."""
         point = self.to_coordinates @ estimate
-        return estimate - self.to_parameters @ (point * self._find_violations(point))
+        bounded = np.clip(point, self.lower_bounds, self.upper_bounds)
+        return estimate - self.to_parameters @ (point - bounded * ~self._find_violations(point))
 
     def project_direction(self, direction: FloatArray) -> FloatArray:
         """Return the part of `direction` along which the penalty stays constant at any length."""
         point = self.to_coordinates @ direction
-        return self.to_parameters @ (point * (~self.is_shrunk & ~self._find_violations(point)))
+        is_unbounded = np.isinf(np.where(point > 0, self.upper_bounds, self.lower_bounds))
+        is_kept = is_unbounded & ~self.is_shrunk & ~self._find_violations(point)
+        return self.to_parameters @ (point * is_kept)
 
     def is_constant_along(self, direction: FloatArray) -> bool:
         point = np.abs(self.to_coordinates @ direction)
@@ -220,7 +237,7 @@ def create_penalty(
     differences, directions = np.eye(size), np.zeros(size)
     net_weights, is_restricted = np.zeros(size), np.zeros(size, np.bool_)
     fusion_weights, fusion_strengths = np.zeros((2, size))
-    is_tied = np.zeros(size, np.bool_)
+    is_tied, bounds = np.zeros(size, np.bool_), np.full((2, size), [[-np.inf], [np.inf]])
     groups, curves = [], []
     for name, terms in terms_by_name.items():
         first = terms[0]
@@ -249,6 +266,8 @@ def create_penalty(
             fusion_strengths += np.abs(sides) * (first.fusion.strength or 0.0)
         elif specification.alpha and not _is_intercept(first):
             net_weights[indices] = 1.0
+        if first.bounds:
+            bounds[:, indices] = np.array(first.bounds.get_interval())[:, None]
         if first.direction:
             sequence = _list_monotonic_sequence(design, terms)
             if -1 not in sequence and specification.l1_ratio and net_weights[indices].any():
@@ -271,6 +290,8 @@ def create_penalty(
         is_curve=is_curve,
         curve_constraints=curve_constraints,
         directions=directions,
+        lower_bounds=bounds[0],
+        upper_bounds=bounds[1],
         is_restricted=is_restricted,
         net_weights=net_weights,
         fusion_weights=fusion_weights,
@@ -362,7 +383,8 @@ def _is_restricted(design: Design, term: Term) -> bool:
     if term.smoothing is not None:
         return any(term.smoothing.roughness)
     has_net = bool(design.specification.alpha) and not _is_intercept(term)
-    return has_net or term.credibility is not None or bool(term.direction or term.fusion)
+    is_constrained = bool(term.direction or term.fusion or term.bounds)
+    return has_net or term.credibility is not None or is_constrained
 
 
 def _list_monotonic_sequence(design: Design, terms: Sequence[Term]) -> list[int]:

@@ -34,6 +34,7 @@ class Feature(Flag):
     CREDIBILITY = auto()
     ESTIMATED_CREDIBILITY = auto()
     MONOTONIC = auto()
+    BOUNDED = auto()
     FUSED = auto()  # by a penalty
     FUSED_GROUPS = auto()
     SMOOTH = auto()  # with a given strength
@@ -43,20 +44,14 @@ class Feature(Flag):
     CLUSTER = auto()
     # Commands and figures that not every fit has.
     TERMS_COMMAND = auto()
-    DEVIANCE_TEST = auto()  # the p-values of `compare` and `terms`
+    DEVIANCE_TEST = auto()  # that of `compare`
 
 
-PENALTIES = (
-    Feature.ALPHA
-    | Feature.ALPHA_PATH
-    | Feature.CREDIBILITY
-    | Feature.ESTIMATED_CREDIBILITY
-    | Feature.MONOTONIC
-    | Feature.FUSED
-    | Feature.FUSED_GROUPS
-    | Feature.SMOOTH
-    | Feature.ESTIMATED_SMOOTH
+PRIORS = (
+    Feature.CREDIBILITY | Feature.ESTIMATED_CREDIBILITY | Feature.SMOOTH | Feature.ESTIMATED_SMOOTH
 )
+CONSTRAINTS = Feature.MONOTONIC | Feature.BOUNDED | Feature.FUSED_GROUPS
+PENALTIES = Feature.ALPHA | Feature.ALPHA_PATH | Feature.FUSED | PRIORS | CONSTRAINTS
 SANDWICHES = Feature.ROBUST_COVARIANCE | Feature.CLUSTER
 
 
@@ -88,8 +83,9 @@ CONFLICTS = (
         SANDWICHES,
         PENALTIES,
         ("covariance",),
-        "Robust and clustered standard errors ignore the bias of alpha, credibility, smooth, fused"
-        " and monotonic terms, so they are not valid for this model. Omit covariance and cluster.",
+        "Robust and clustered standard errors ignore the bias of alpha, credibility, smooth, fused,"
+        " bounded and monotonic terms, so they are not valid for this model. Omit covariance and"
+        " cluster.",
     ),
     Conflict(
         Feature.ALPHA_PATH,
@@ -113,18 +109,17 @@ CONFLICTS = (
         " `holdout` instead of `folds`.",
     ),
     Conflict(
-        Feature.TERMS_COMMAND | Feature.DEVIANCE_TEST,
-        PENALTIES,
+        Feature.TERMS_COMMAND,
+        Feature.ALPHA | Feature.ALPHA_PATH | Feature.FUSED,
         ("terms",),
-        "Deviance and score tests are not valid with alpha, credibility, smooth, fused or"
-        " monotonic terms. Test the model without them, or compare fits by their `folds` or"
-        " `holdout`.",
+        "Deviance and score tests are not valid with alpha or a fused lasso. Test the model without"
+        " them, or compare fits by their `folds` or `holdout`.",
     ),
     Conflict(
         Feature.DEVIANCE_TEST,
-        SANDWICHES,
+        SANDWICHES | PENALTIES,
         ("covariance",),
-        "A deviance test assumes the model's variance, which robust errors do not.",
+        "A deviance test of two fits assumes the model's variance, and no penalty or constraint.",
     ),
 )
 
@@ -133,6 +128,7 @@ CONFLICTS = (
 WIDE_CONFLICTS = (
     (Feature.ALPHA | Feature.ALPHA_PATH, "`alpha`", "Shrink factors with credibility=auto."),
     (Feature.MONOTONIC, "a monotonic term", "Use a smooth term or credibility=auto instead."),
+    (Feature.BOUNDED, "a bounded term", "Use credibility=auto instead."),
     (Feature.FUSED | Feature.FUSED_GROUPS, "a fused term", "Use credibility=auto instead."),
     (Feature.FOLDS, "`folds`", "Evaluate the model on a `holdout`."),
     (Feature.CLUSTER, "`cluster`", "Omit it."),

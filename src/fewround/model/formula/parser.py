@@ -25,8 +25,9 @@ from fewround.expressions.syntax import (
     translate_node,
 )
 from fewround.limits import MAXIMUM_FORMULA_LENGTH, MAXIMUM_PARAMETER_COUNT
-from fewround.model.design.design import Fusion, Input, Roles, SplineOptions
+from fewround.model.design.design import CoefficientBounds, Fusion, Input, Roles, SplineOptions
 from fewround.model.families.families import get_family
+from fewround.model.formula.bound_syntax import BOUND_OPTIONS, read_bounds
 from fewround.model.formula.combinations import (
     Feature,
     check_combination,
@@ -82,6 +83,7 @@ class Component:
     period: Expression | None = None  # the call of `period` around `expression`
     smooth: Smooth | None = None
     fusion: Fusion | None = None
+    bounds: CoefficientBounds | None = None
     within: tuple["Component", ...] = ()  # the factors that group its levels
     graph: str | None = None  # the name of the graph of `mrf`
 
@@ -145,7 +147,7 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
         return definitions.get(operand.text) or _parse_operand(operand)
 
     response = parse_operand(left[0][0])
-    if response.kind != "inferred" or response.direction:
+    if response.kind != "inferred" or response.direction or response.bounds:
         raise refuse_text(response.name, "the response must be a number")
     terms, offsets = _parse_terms(right, parse_operand)
     if not terms:
@@ -170,6 +172,8 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     features = collect_features(specification, credibilities, is_monotonic, smooths.values())
     fusions = {item.name: item.fusion for term in terms for item in term.components if item.fusion}
     features |= collect_fusion_features(specification, fusions)
+    if any(item.bounds for term in terms for item in term.components):
+        features |= Feature.BOUNDED
     model = ParsedModel(roles, tuple(terms), tuple(removed_columns), features)
     check_smooth_terms(smooths, has_intercept=not terms[0].components)
     check_graphs(specification, (item.graph for item in model.list_components()))
@@ -259,6 +263,8 @@ def _parse_terms(
             raise refuse_text(name, "a monotonic term cannot be part of an interaction")
         if len(components) > 1 and any(component.fusion for component in components):
             raise refuse_text(name, "a fused term cannot be part of an interaction")
+        if len(components) > 1 and any(component.bounds for component in components):
+            raise refuse_text(name, "a bounded term cannot be part of an interaction")
         if len(components) > 1 and any(component.smooth for component in components):
             problem = "a smooth term cannot be part of an interaction; use ti(), cr() or bs()"
             raise refuse_text(name, problem)
@@ -343,6 +349,8 @@ def _parse_node(name: str, node: ast.expr) -> Component:
             return _parse_monotonic(name, node, DIRECTIONS[function])
         case "fused":
             return _parse_fused(name, node)
+        case "bounded":
+            return _parse_bounded(name, node)
         case "offset":
             argument = bind_arguments(node, ["x"])["x"]
             return Component(name=name, expression=translate_node(argument), kind="offset")
@@ -356,6 +364,7 @@ def _parse_monotonic(name: str, call: ast.Call, direction: Literal[-1, 1]) -> Co
     if (
         component.direction
         or component.fusion
+        or component.bounds
         or component.within
         or component.graph
         or component.kind not in ("inferred", "factor", "spline")
@@ -371,9 +380,20 @@ def _parse_fused(name: str, call: ast.Call) -> Component:
     arguments = bind_arguments(call, ["term"], FUSION_OPTIONS)
     component = _parse_node(name, arguments["term"])
     is_penalized = component.direction or component.fusion or component.credibility
-    if is_penalized or component.kind not in ("inferred", "factor"):
+    if is_penalized or component.bounds or component.kind not in ("inferred", "factor"):
         raise UnsupportedSyntaxError("a fused term is one factor or cut(), without another penalty")
     return replace(component, name=name, kind="factor", fusion=read_fusion(arguments))
+
+
+def _parse_bounded(name: str, call: ast.Call) -> Component:
+    arguments = bind_arguments(call, ["term"], BOUND_OPTIONS)
+    component = _parse_node(name, arguments["term"])
+    is_constrained = component.direction or component.fusion or component.bounds
+    is_wide = component.within or component.graph
+    if is_constrained or is_wide or component.kind not in ("inferred", "factor"):
+        problem = "a bounded term is one factor, number or cut(), without another constraint"
+        raise UnsupportedSyntaxError(problem)
+    return replace(component, name=name, bounds=read_bounds(arguments, component.kind == "factor"))
 
 
 def _parse_categorical(name: str, call: ast.Call) -> Component:

@@ -1,6 +1,7 @@
 """The program that turns a model's text into a `Design` for the pooled rows."""
 
 import dataclasses
+from collections import Counter
 from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -118,7 +119,7 @@ def bind_design(
     )
     if frozen:
         yield from check_saved_zones(operands.design)
-    counts = count_columns(model.terms, operands.design.factors, *_list_basis_columns(operands))
+    counts = count_operand_columns(model.terms, operands)
     row_count = operands.statistics.selected_row_count
     wide = choose_wide_terms(specification, model, operands.design.factors, counts, row_count)
     check_frozen_refits(specification, model.terms, wide, follows_data)
@@ -254,6 +255,11 @@ def code_operands(
     coded_terms, names = code_terms(terms, factors, *_list_basis_columns(operands), wide_names)
     plans = plan_variables(coded_terms, columns, operands.statistics.numbers, allows_overlap)
     return coded_terms, names, plans
+
+
+def count_operand_columns(terms: Sequence[FormulaTerm], operands: BoundOperands) -> Counter[str]:
+    """Return the number of parameters of each of `terms`, by its name."""
+    return count_columns(terms, operands.design.factors, *_list_basis_columns(operands))
 
 
 def _list_basis_columns(operands: BoundOperands) -> tuple[dict[str, list[str]], set[str]]:
@@ -478,6 +484,7 @@ def _add_terms(
             credibility=coded.source.credibility,
             smoothing=_find_smoothing(coded, operands.bases),
             fusion=next((component.fusion for component in coded.source.components), None),
+            bounds=next((component.bounds for component in coded.source.components), None),
             direction=next((component.direction for component in coded.source.components), 0),
         )
         terms.append(term)

@@ -11,6 +11,7 @@ from fewround.model.design.design import Design, has_basis_column
 from fewround.model.design.fusion import list_fitted_groups
 from fewround.model.design.penalty import Mask, PenaltyGroup
 from fewround.model.matrices import EPSILON
+from fewround.programs.inference.active_constraints import Face, describe_constraints, find_face
 from fewround.programs.newton.accuracy import Solution
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.rounding import compute_resolution, compute_user_magnitudes
@@ -120,8 +121,18 @@ def compute_information_criteria(
     )
 
 
-def apply_penalty_to_result(result: FitResult, design: Design, solution: Solution) -> FitResult:
-    """Keep the posterior errors of credibility and smooth terms, and the tests of the others."""
+def find_solution_face(solution: Solution) -> Face | None:
+    """Return None for a model without constraints."""
+    if solution.penalized is None or not (penalty := solution.penalized.penalty).has_constraints:
+        return None
+    information = solution.sums.expected_hessian
+    return find_face(penalty, solution.coefficients, information, solution.dispersion)
+
+
+def apply_penalty_to_result(
+    result: FitResult, design: Design, solution: Solution, face: Face | None
+) -> FitResult:
+    """Keep the errors of shrunk and constrained coefficients, and the tests of the others."""
     step = solution.penalized
     assert step is not None
     penalty, dispersion = step.penalty, solution.credibility_dispersion or result.dispersion
@@ -142,7 +153,8 @@ def apply_penalty_to_result(result: FitResult, design: Design, solution: Solutio
         for term in design.terms
         if term.fusion
     ]
-    summary = structs.replace(summary, fused=fused or None)
+    constraints = describe_constraints(design, face) if face else None
+    summary = structs.replace(summary, fused=fused or None, constraints=constraints)
     coefficients = [
         structs.replace(entry, statistic=None, p_value=None) if lacks_test else entry
         for entry, lacks_test in zip(result.coefficients, penalty.is_restricted, strict=True)

@@ -19,11 +19,14 @@ class Covariance:
     sketch_error: float | None = None
     cluster_count: int | None = None
     is_kept: NDArray[np.bool_] | None = None  # of each coefficient; None keeps all
+    is_fixed: NDArray[np.bool_] | None = None  # of each coefficient: by active constraints
 
     @cached_property
     def matrix(self) -> FloatArray:
         """Of the user's coefficients, with NaN in the row and column of a withheld one."""
         root = multiply_nearly_diagonal(self.transform, self.root)
+        if self.is_fixed is not None:
+            root[self.is_fixed] = 0.0
         with np.errstate(over="ignore", invalid="ignore"):
             matrix = root @ root.T
         if not np.isfinite(matrix).all():

@@ -1,5 +1,6 @@
 """An independent check of a fit: Newton's method on the sums of a dense design matrix."""
 
+from collections.abc import Mapping, Sequence
 from typing import Any, cast
 
 import msgspec
@@ -17,6 +18,7 @@ from fewround.passes.binding.levels import LevelsRequest
 from fewround.passes.inference.dense_derivatives import check_family_is_supported
 from fewround.passes.inference.dense_sums import DenseSums, DenseSumsRequest
 from fewround.programs.binding.column_statistics import summarize_inputs
+from fewround.programs.inference.active_constraints import find_face
 from fewround.programs.inference.cluster_sketch import sketch_covariance
 from fewround.programs.inference.covariance import Covariance
 from fewround.programs.newton.penalized_step import (
@@ -77,8 +79,13 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
         if not REFINED_STEP_RANGE[0] < np.max(np.abs(step) / errors) < REFINED_STEP_RANGE[1]:
             break
     drifts = np.abs(reported - estimate) / errors
-    sandwich = None if penalty else (yield from _recompute_sandwich(fit, request, sums, inverse))
-    chosen = errors if sandwich is None else np.sqrt(np.fmax(sandwich.matrix.diagonal(), 1e-300))
+    covariance = None  # only if its errors are not the unit of drift
+    if penalty is None:
+        covariance = yield from _recompute_sandwich(fit, request, sums, inverse)
+    elif penalty.has_constraints and penalty.has_valid_errors:
+        face = find_face(penalty, reported, expected, dispersion)
+        covariance = face.compute_covariance(transform)
+    chosen = np.sqrt(np.fmax(covariance.matrix.diagonal(), 1e-300)) if covariance else errors
     columns = (design.parameter_names, estimate.tolist(), chosen.tolist(), drifts.tolist())
     # The pass counts its own rows. Those with a zero weight or exposure never reach it.
     zero_row_count = statistics.selected_row_count - statistics.totals.row_count
@@ -89,8 +96,8 @@ def recompute_fit(fit: dict[str, Any]) -> Program:
         - float(working_step @ (2 * sums.score - sums.observed @ working_step)),
         dispersion=dispersion,
         pearson_chi2=sums.pearson,
-        model_standard_errors=None if sandwich is None else errors.tolist(),
-        sketch_error=sandwich.sketch_error if sandwich else None,
+        model_standard_errors=errors.tolist() if covariance else None,
+        sketch_error=covariance.sketch_error if covariance else None,
         coefficients=[
             RecomputedCoefficient(name=name, estimate=value, standard_error=error, drift=drift)
             for name, value, error, drift in zip(*columns, strict=True)
@@ -144,6 +151,11 @@ def _load_penalty(
         counts = (yield from run_exchange("cells", request)).observed
     weight_total, strengths = read_strengths(fit)
     penalty = create_penalty(design, transform, weight_total, shared_counts=counts)
+    return restore_strengths(penalty, strengths)
+
+
+def restore_strengths(penalty: Penalty, strengths: Mapping[str, Sequence[float]]) -> Penalty:
+    """Return `penalty` with the saved `strengths` of each term."""
     names = dict.fromkeys(group.term for group in penalty.groups)
     values = [value for name in names for value in strengths.get(name, ())]
     if names.keys() != strengths.keys() or len(values) != len(penalty.groups):
@@ -157,9 +169,7 @@ def read_strengths(fit: dict[str, Any]) -> tuple[float, dict[str, list[float]]]:
         summary = msgspec.convert(fit.get("penalty"), PenaltySummary)
     except ValueError as error:
         raise refuse_penalty(str(error)) from None
-    strengths = {entry.term: [entry.strength] for entry in summary.credibility}
-    strengths |= {entry.term: entry.strengths for entry in summary.smooths or ()}
-    return summary.weight_total, strengths
+    return summary.weight_total, summary.get_strengths()
 
 
 def refuse_penalty(problem: str) -> RefusalError:

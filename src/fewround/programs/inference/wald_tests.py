@@ -5,28 +5,36 @@ from scipy.special import chdtrc, fdtrc
 
 from fewround.model.design.design import Design
 from fewround.model.matrices import Decomposition, compute_restriction
+from fewround.programs.inference.active_constraints import Face, index_terms
 from fewround.programs.inference.covariance import Covariance
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import TermTest
 
 
 def compute_term_tests(
-    design: Design, estimate: FloatArray, covariance: Covariance
+    design: Design, estimate: FloatArray, covariance: Covariance, face: Face | None = None
 ) -> list[TermTest]:
-    """Return, for each term that is not shrunk, the test that all its coefficients are zero."""
-    indices_by_term: dict[str, list[int]] = {}
-    for term in design.terms:
-        if term.credibility is not None or term.smoothing is not None:
+    """Return, for each term that is not shrunk or fused, the test that its coefficients are zero.
+
+    A monotonic term is tested within its `face`. A bounded one has no test if a bound is active.
+    """
+    terms, tests = {term.name: term for term in design.terms}, []
+    for name, indices in index_terms(design).items():
+        term = terms[name]
+        if term.credibility is not None or term.smoothing or term.fusion or not indices:
             continue
-        indices = indices_by_term.setdefault(term.name, [])
-        indices += [index for index in term.parameter_indices if index >= 0]
-    tests = []
-    for name, indices in indices_by_term.items():
-        if size := len(indices):
+        size = face.count_dimensions(indices) if face else len(indices)
+        statistic = p_value = None
+        if size == len(indices):
             statistic, p_value = _test_coefficients(design, estimate, covariance, indices)
-            tests.append(
-                TermTest(term=name, statistic=statistic, degrees_of_freedom=size, p_value=p_value)
-            )
+        elif face and size and not term.bounds and covariance.root.any():
+            point = (face.penalty.to_coordinates @ estimate)[indices]
+            values = np.linalg.lstsq(face.compute_term_root(indices), point, rcond=0.0)[0]
+            statistic = float(values @ values) / face.dispersion
+            p_value = float(chdtrc(size, statistic))
+        tests.append(
+            TermTest(term=name, statistic=statistic, degrees_of_freedom=size, p_value=p_value)
+        )
     return tests
 
 

@@ -115,7 +115,7 @@ def assess_step(newton: NewtonStep) -> Solution | None:
     dispersion, log_error = 1.0, change / 2
     if objective.has_estimated_dispersion:
         parameter_count = float(penalized.degrees_of_freedom.sum()) if penalized else len(step)
-        dispersion = pearson / max(objective.totals.observation_count - parameter_count, 1e-9)
+        dispersion = objective.estimate_dispersion(pearson, parameter_count)
         if is_quadratic:
             residual_error = deviance_error / math.sqrt(pearson) if pearson else math.inf
         else:

@@ -48,7 +48,8 @@ def minimize_over_curves(
     is_curve, matrix = penalty.is_curve, model.information + penalty.matrix
     balanced = np.zeros(len(point))
     for _ in range(_ITERATION_LIMIT):
-        is_active, ridge = is_curve | ~penalty.has_kink | (point != 0), np.zeros(len(point))
+        is_active = is_curve | penalty.kinks.find_free_coordinates(point)
+        ridge = np.zeros(len(point))
         decomposition = Decomposition(matrix[np.ix_(is_active, is_active)])
         root = decomposition.inverse_root[is_curve[is_active]]
         if not decomposition.is_well_conditioned:
@@ -76,8 +77,10 @@ def minimize_over_curves(
             )
             if trial is None:
                 return point, balanced, 0.0
-            has_same_signs = (np.sign(trial) == np.sign(point))[penalty.has_kink & ~is_curve].all()
-            if length == 1 and has_same_signs:  # the projection was in the exact norm
+            is_same_face = np.equal(
+                penalty.kinks.compute_slopes(trial), penalty.kinks.compute_slopes(point)
+            )
+            if length == 1 and is_same_face[:, ~is_curve].all():  # the projection's norm was exact
                 balanced[is_curve] = projection.score
                 if ridge.any():  # `error` is then the whole distance, which the score overstates
                     balanced = model.compute_score(penalty, trial) - penalty.curve_slopes
@@ -271,8 +274,7 @@ def _follow_curves(
         (model.information + penalty.matrix)[np.ix_(is_other, is_other)],
         model.compute_score(penalty, point)[is_other],
         point[is_other],
-        penalty.positive_slopes[is_other],
-        penalty.negative_slopes[is_other],
+        penalty.kinks.select_coordinates(is_other),
         point[is_other],
     )
     if others is None:

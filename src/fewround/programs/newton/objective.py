@@ -51,10 +51,6 @@ class Objective:
     determinant_gradient: FloatArray | None = None  # see `laplace_term`
 
     @property
-    def residual_degrees_of_freedom(self) -> int:
-        return self.totals.observation_count - len(self.design.parameter_names)
-
-    @property
     def has_estimated_dispersion(self) -> bool:
         return not self.family.has_fixed_dispersion
 
@@ -73,6 +69,12 @@ class Objective:
         """The information per row of the rarer class: about 1 for Poisson claims of unit weight."""
         weight = self.totals.weight_total / self.totals.event_count
         return compute_event_information(self.family, self.totals.mean_response, weight)
+
+    def estimate_dispersion(self, pearson: float, parameter_count: float) -> float:
+        """Return the Pearson dispersion of a fit with so many effective parameters, or 1."""
+        if not self.has_estimated_dispersion:
+            return 1.0
+        return pearson / max(self.totals.observation_count - parameter_count, 1e-9)
 
     def compute_coefficients(self, estimate: FloatArray) -> FloatArray:
         return self.transform @ estimate

@@ -1,4 +1,4 @@
-"""The certificate of a penalized step, which leaves out the zeros that are proven to stay zero."""
+"""The certificate of a penalized step, without the coordinates proven to stay at their kinks."""
 
 import math
 from dataclasses import replace
@@ -18,7 +18,7 @@ from fewround.programs.newton.penalized_step import PenalizedStep, SubspaceDecom
 from fewround.programs.newton.round_sums import RoundSums
 from fewround.protocol.aggregate import FloatArray
 
-# In standard deviations of its score: a zero with less slack is presumed able to leave zero.
+# In standard deviations of its score: with less slack, a coordinate may leave its kink.
 _INITIAL_SLACK = 1e-7
 _SLACK_ATTEMPT_LIMIT = 3
 _CONE_SHARES = (0.1, 1e-3, 1e-5)  # see `_decompose_on_cone`
@@ -29,12 +29,12 @@ def certify_penalized_step(
 ) -> tuple[Certificate | None, SubspaceDecomposition]:
     """Bound the distance to the pooled penalized fit, in the norm of the returned decomposition.
 
-    The certificate is that of the problem in which a zero cannot take a sign with enough slack. It
-    holds for the whole problem because no score can change by that slack within its distance.
+    The certificate is that of the problem in which a coordinate cannot leave its kink to a side
+    with enough slack. It holds for the whole problem, because no score can change by that slack
+    within its distance.
     """
     penalty, model, score = step.penalty, step.model, step.smooth_score
-    upper = np.where(step.point < 0, -penalty.negative_slopes, penalty.positive_slopes)
-    lower = np.where(step.point > 0, penalty.positive_slopes, -penalty.negative_slopes)
+    lower, upper = penalty.kinks.compute_slopes(step.point)
     residual = score - np.clip(score, lower, upper)  # the solver's rounding error
     slack, opposite_slack = np.sort([upper - score, score - lower], axis=0)
     # The constraints of a curve are not those of single coordinates, so none of them is fixed.

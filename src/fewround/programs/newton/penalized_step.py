@@ -95,7 +95,7 @@ class PenalizedStep:
 
     @cached_property
     def is_active(self) -> Mask:
-        return np.asarray(~self.penalty.has_kink | (self.point != 0))
+        return self.penalty.kinks.find_free_coordinates(self.point)
 
     @cached_property
     def decomposition(self) -> SubspaceDecomposition:
@@ -143,8 +143,7 @@ def solve_penalized_step(
         model.information + penalty.matrix,
         model.score - penalty.matrix @ model.origin,
         model.origin,
-        penalty.positive_slopes,
-        penalty.negative_slopes,
+        penalty.kinks,
         start,
     )
     if minimum is None:
@@ -156,4 +155,5 @@ def solve_penalized_step(
         point, curve_score, curve_error = minimize_over_curves(penalty, model, point)
     scores = np.abs(point) * (model.information.diagonal() + penalty.matrix.diagonal())
     point[scores < _NEGLIGIBLE_SHARE * penalty.lasso_weights] = 0.0
+    point = np.clip(point, penalty.lower_bounds, penalty.upper_bounds)
     return PenalizedStep(penalty, model, point, curve_score, curve_error)
