@@ -26,6 +26,7 @@ KEYWORDS = {
     "C": ["credibility", "credibility", "levels", "fallback", "missing"],
 }
 WRAPPERS = ["{}", "{}", "increasing({})", "decreasing({})", "fuel:{}", "0 + {}", "age * {}"]
+WRAPPERS += ["bounded({}, -0.1, 0.1)"]
 FRAGMENTS = [*"~+-*:()[]{},.`'\"=#\n\0é", "", "t", "t + ", "increasing(", "offset(", " if "]
 
 

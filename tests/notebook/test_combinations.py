@@ -116,20 +116,22 @@ def test_combination_is_right_or_refused(case):
     check_figures(fit, response)
 
     tables = fit.get_rating_tables(per_value=True)
-    is_biased = option in ("lasso", "path") or term == "monotonic"
+    is_biased = option in ("lasso", "path")
     assert fit.bse.isna().all() == tables.filter(like="lower").isna().all(axis=None) == is_biased
     assert ("relativity" in tables) == (family != "probit")
 
     smaller = fewround.fit(ROWS, smaller_formula, **options, start=fit, design_from=fit)
     has_test = option in ("model", "folds") and not fit.result.penalty
     assert bool(smaller.compare(fit)["deviance_test"]) == (has_test and family != "shape")
-    if fit.result.penalty:
+    if is_biased:
         with pytest.raises(RefusalError, match="not valid with alpha"):
             fewround.terms(fit, ROWS)
     else:
         change = fewround.terms(fit, ROWS)["terms"][-1]
-        assert (change["p_value"] is not None) == has_test
-        if family != "shape":  # the smaller model has another shape
+        is_testable = option in ("model", "folds") and change["degrees_of_freedom"] > 0
+        assert (change["p_value"] is not None) == is_testable
+        # The smaller model has another shape, and the change includes that of the penalty.
+        if family != "shape" and term != "credibility":
             expected = smaller.deviance - fit.deviance
             assert change["deviance_change"] == pytest.approx(expected, abs=0.03)
 

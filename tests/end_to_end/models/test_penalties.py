@@ -19,6 +19,7 @@ MODELS = {
     "lasso": {"formula": "claims ~ area * fuel + log(density)", "alpha": 0.002, "l1_ratio": 1},
     "credibility": {"formula": "claims ~ C(area, credibility=auto) * fuel + log(density)"},
     "monotonic": {"formula": "claims ~ decreasing(bs(age, df=8)) + increasing(C(power)) + area"},
+    "bounded": {"formula": "claims ~ bounded(C(area), lower=log(0.9), upper=log(1.1)) + age"},
 }
 
 
@@ -42,7 +43,7 @@ def deployment(tmp_path_factory):
             options = ["--model", model_path, "--exposure", "exposure", "--output", paths[name]]
             text = cluster.run_command("fit", "policies", *options).stdout
             assert "effective degrees of freedom" in text
-            assert ("Std. error" in text) == (name == "credibility")
+            assert ("Std. error" in text) == (name != "lasso")
         write_block(root, "south", "c.parquet", create_policies(3000, seed=3).assign(policy=-1))
         cluster.client.commit_dataset("policies")
         yield cluster, paths
@@ -59,7 +60,7 @@ def test_flags_set_the_elastic_net(deployment):
 @pytest.mark.parametrize("name", MODELS)
 def test_commands_read_a_penalized_fit(deployment, name, tmp_path):
     cluster, paths = deployment
-    has_errors = name == "credibility"
+    has_errors = name != "lasso"
     text = cluster.run_command("verify", paths[name], "--recompute").stdout
     assert "measured a drift" in text and ("Standard errors are" in text) == has_errors
     rows = list(csv.DictReader(io.StringIO(cluster.run_command("tables", paths[name]).stdout)))
@@ -67,11 +68,26 @@ def test_commands_read_a_penalized_fit(deployment, name, tmp_path):
     cluster.run_command("report", paths[name], "--output", tmp_path / "report.html")
     page = (tmp_path / "report.html").read_text()
     assert "Complete and verified" in page and "Effective degrees of freedom" in page
-    assert ("posterior intervals" in page) == has_errors
+    assert ("posterior intervals" in page) == (name == "credibility")
     comparison = cluster.run_json("compare", paths[name], paths["lasso"])
     assert comparison["deviance_test"] is None
     assert any(entry["shift"] is not None for entry in comparison["coefficients"]) == has_errors
     assert "Intercept" in cluster.run_command("compare", paths[name], paths["credibility"]).stdout
+
+
+def test_terms_are_tested_at_the_strengths_and_the_constraints(deployment):
+    cluster, paths = deployment
+    text = cluster.run_command("terms", paths["monotonic"]).stdout
+    assert "Increase of deviance" in text and "at the fit's active constraints" in text
+    text = cluster.run_command("terms", paths["credibility"]).stdout
+    assert "Increase of penalized deviance" in text and "at the fit's strengths" in text
+    assert "Holm" in cluster.run_command("terms", paths["bounded"], "--interactions").stdout
+    fit = fewround.Fit.load(paths["credibility"])
+    request = {"kind": "terms", "dataset": "policies", "snapshot": fit.result.manifest.snapshot}
+    by_id = cluster.client.run(request | {"fit": fit.result.job_id, "interactions": True})
+    expected = fewround.terms(fit, create_policies(), interactions=True).terms.statistic
+    assert [entry["statistic"] for entry in by_id["terms"]] == pytest.approx(list(expected), 1e-4)
+    assert list(cluster.client.terms(fit, interactions=True).terms.index) == list(expected.index)
 
 
 @pytest.mark.parametrize("name", MODELS)
@@ -80,7 +96,7 @@ def test_python_attributes_and_predictions(deployment, name):
     assert 1 < fit.edf < len(fit.params) and fit.df_resid == pytest.approx(len(policies) - fit.edf)
     assert fit.aic == pytest.approx(2 * fit.edf - 2 * fit.llf)
     for values in (fit.bse, fit.conf_int(), fit.cov_params()):
-        assert set(np.isnan(values.to_numpy()).ravel()) == {name != "credibility"}
+        assert set(np.isnan(values.to_numpy()).ravel()) == {name == "lasso"}
     assert fit.predict(policies).sum() == pytest.approx(policies.claims.sum(), rel=1e-4)
     local = fewround.fit(policies, **MODELS[name], exposure="exposure")
     assert local.params.to_numpy() == pytest.approx(fit.params.to_numpy(), abs=2e-3)

@@ -145,7 +145,7 @@ def find_run_result(history, kind):
 
 def shift_documents(history):
     for call, text in history.list_responses("get_model_result"):
-        if call["request"]["name"] == "model-0":  # a monotonic fit has no standard errors
+        if call["request"]["name"] == "model-0":
             shift_estimate(document := json.loads(text))
             call["response"] = json.dumps(document)
 
