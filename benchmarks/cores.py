@@ -54,13 +54,13 @@ def start_workers(files, directory, worker_count, cache_bytes):
     with tempfile.TemporaryDirectory(dir=directory) as root, contextlib.ExitStack() as stack:
         Path(root, "local", "idle").mkdir(parents=True)
         cluster = stack.enter_context(start_cluster(Path(root, "local")))
-        layout, workers = load_cluster(cluster.config.parent).layout, []
+        topology, workers = load_cluster(cluster.config.parent).topology, []
         directories = divide_files(files, Path(root), worker_count)
         for index, data_directory in enumerate(directories):
             settings = {
                 "name": data_directory.name,
-                "coordinators": layout.coordinator_urls,
-                "token": layout.worker_token,
+                "coordinators": topology.coordinator_urls,
+                "token": topology.worker_token,
                 "data_directory": str(data_directory),
                 "state_directory": f"state-{index}",
                 "cache_bytes": cache_bytes // worker_count,

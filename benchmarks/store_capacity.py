@@ -26,7 +26,7 @@ from fewround.coordinator.catalog import render_result
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.manifests.assignments import LogHead
 from fewround.coordinator.manifests.block_lists import BlockLists
-from fewround.coordinator.manifests.compact import create_stored_result
+from fewround.coordinator.manifests.compact import create_saved_result
 from fewround.protocol.api import DatasetCreation
 from fewround.protocol.commit import Change, CommitOutcome
 from fewround.protocol.results import Manifest, Result, create_manifest
@@ -155,7 +155,7 @@ async def run_nights(repository, night_count, timings):
         is_new_leader = night % 30 == 0
         with timings.measure("save result" + ", new leader" * is_new_leader):
             head = LogHead() if is_new_leader else head
-            stored = await asyncio.to_thread(create_stored_result, result, records, snapshot, head)
+            stored = await asyncio.to_thread(create_saved_result, result, records, snapshot, head)
             log_id, head = status.job_id if 0 in stored.entries else log_id, stored.head
             status = replace(
                 status,

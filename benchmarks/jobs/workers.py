@@ -1,6 +1,7 @@
 """Workers with settings of their own, which `cluster up` does not offer, and what they use."""
 
 import contextlib
+import json
 import os
 import sys
 import tempfile
@@ -31,13 +32,14 @@ class Workers:
         self._core_count = core_count
         self.cluster, self.processes, self._directory = cluster, [], directory
         self._names = sorted(path.parent.name for path in data_root.glob(f"*/{DATASET}"))
-        layout = load_cluster(cluster.config.parent).layout
+        # The file is the same in each release that a benchmark compares, and its class is not.
+        topology = json.loads(cluster.config.with_name("layout.json").read_bytes())
         for name in self._names:
             Path(directory, "data", name).mkdir(parents=True)
             settings = {
                 "name": name,
-                "coordinators": layout.coordinator_urls,
-                "token": layout.worker_token,
+                "coordinators": json.loads(cluster.config.read_bytes())["coordinators"],
+                "token": topology["worker_token"],
                 "data_directory": str(directory / "data" / name),
                 "state_directory": str(directory / "state" / name),
                 **options,

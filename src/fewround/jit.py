@@ -37,7 +37,7 @@ _COMPILER_IMPORT = re.compile(rb"^(from|import) (fewround\.jit|numba|llvmlite)\b
 _INLINED_SOURCES = (
     "kernels/fused/lanes.py",
     "kernels/fused/shape.py",
-    "kernels/layout.py",
+    "kernels/pass_plan.py",
     "model/families/binomial_links.py",
     "model/families/families.py",
     "model/families/row_math.py",

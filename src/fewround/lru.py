@@ -31,7 +31,7 @@ class LruCache(Generic[Key, Value]):
             return value
 
     def put_value(self, key: Key, value: Value) -> None:
-        """Replace the value of `key`. A value larger than `capacity` is not stored."""
+        """Replace the value of `key`. A value larger than `capacity` is not cached."""
         size = self._get_size(value)
         with self._lock:
             if key in self._values:

@@ -47,11 +47,11 @@ def get_worker_states(cluster):
 
 def send_request(cluster, path, body=None, *, method=None, token=None, node="coordinator-1"):
     """Return the status code and the content, without a retry."""
-    layout = cluster.local.layout
+    topology = cluster.local.topology
     request = urllib.request.Request(
-        f"http://127.0.0.1:{layout.coordinator_ports[node]}{path}",
+        f"http://127.0.0.1:{topology.coordinator_ports[node]}{path}",
         json.dumps(body).encode() if isinstance(body, dict) else body,
-        {"Authorization": f"Bearer {layout.client_token if token is None else token}"},
+        {"Authorization": f"Bearer {topology.client_token if token is None else token}"},
         method=method,
     )
     try:

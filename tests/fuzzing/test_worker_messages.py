@@ -74,12 +74,12 @@ async def serve_reports(socket, reports):
 
 
 async def run_with_replica(cluster, reports, run_requests):
-    layout = cluster.local.layout
+    topology = cluster.local.topology
     async with aiohttp.ClientSession() as session:
         socket = await session.ws_connect(
-            f"http://127.0.0.1:{layout.coordinator_ports['coordinator-1']}{messages.CONNECT_PATH}",
+            f"http://127.0.0.1:{topology.coordinator_ports['coordinator-1']}{messages.CONNECT_PATH}",
             params={"protocol": PROTOCOL_VERSION, "name": "replica", "instance": "0"},
-            headers={"Authorization": f"Bearer {layout.worker_token}"},
+            headers={"Authorization": f"Bearer {topology.worker_token}"},
         )
         serving = asyncio.create_task(serve_reports(socket, reports))
         await asyncio.to_thread(

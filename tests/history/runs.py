@@ -27,7 +27,7 @@ MINIMUM_FIT_COUNT = 20
 LOG_EVENTS = (
     *("ranges_released", "relay_ended", "relay_unresponsive", "subtotal_lost"),
     *("child_ended", "child_unresponsive", "Traceback"),
-    *("layout_built", "layout_rejected", "sums_not_stored"),
+    *("segments_built", "segment_not_built", "sums_not_stored"),
     *("leader_slow", "worker_slow", "worker_recovered", "exchange_log_diverged"),
 )
 

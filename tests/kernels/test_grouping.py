@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fewround.kernels.grouping import Group, choose_lane_tables, choose_pair_tables
-from fewround.kernels.layout import TABLE_COUNT, get_layout
+from fewround.kernels.pass_plan import TABLE_COUNT, get_pass_plan
 from tests.support.batches import create_design
 
 
@@ -30,6 +30,6 @@ def test_each_group_and_pair_is_in_one_table_of_its_lanes(lanes_and_sizes, limit
 
 
 def test_the_main_model_needs_three_vector_and_four_scalar_updates_per_row():
-    plan = get_layout(create_design([12, 6, 7, 5, 5, 10, 8, 4, 4, 3, 2], 4), None).plan
+    plan = get_pass_plan(create_design([12, 6, 7, 5, 5, 10, 8, 4, 4, 3, 2], 4), None).kernel
     assert plan.lane_run_count == 1
     assert plan.runs[:, TABLE_COUNT].tolist() == [3, 4]

@@ -96,7 +96,7 @@ def test_order_that_no_file_stores_is_not_guessed(term):
     def bind_with_schema():
         program = bind_design(ModelSpecification(formula=f"y ~ {term}"))
         schema = {"x": ColumnDefinition(ColumnType("text"), has_unstored_order=True)}
-        reply = pack_result(next(program).request.create_stored_result(schema))
+        reply = pack_result(next(program).request.create_result_from_schema(schema))
         while True:
             reply = yield program.send(reply)
 

@@ -114,15 +114,15 @@ class ResumingWorld(World):
             require(instruction.token.exchange_index >= first_index, "a saved exchange ran again")
         super()._execute(leader, instruction)
 
-    def _deliver_to_worker(self, leader, worker, incarnation, message):
+    def _dispatch_to_worker(self, leader, worker, incarnation, message):
         is_awake = incarnation == worker.incarnation and self.now >= worker.paused_until
         reply = isinstance(message, Task) and self._replies.get(_identify_task(worker, message))
         if is_awake and reply and reply.token.epoch < message.token.epoch:
             self.statistics["adopted"] += 1
             reply = replace(reply, token=message.token, index=message.index)
-            self._transmit(self._deliver_to_leader, leader, worker, reply)
+            self._transmit(self._dispatch_to_leader, leader, worker, reply)
         else:
-            super()._deliver_to_worker(leader, worker, incarnation, message)
+            super()._dispatch_to_worker(leader, worker, incarnation, message)
 
     def _finish_task(self, leader, worker, running):
         self._replies[_identify_task(worker, running.task)] = worker.answer_task(running)

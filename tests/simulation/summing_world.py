@@ -131,7 +131,9 @@ class SummingWorld(World):
         self._request_exchange(leader, result.job_id, result.token.exchange_index + 1)
         for (name, *_), reply in self._contributions.items():
             if reply.token == result.token:  # the same request, and perhaps the same task index
-                self.schedule(0, self._deliver_to_leader, leader, self.workers_by_name[name], reply)
+                self.schedule(
+                    0, self._dispatch_to_leader, leader, self.workers_by_name[name], reply
+                )
 
 
 def run_summing_schedule(seed):

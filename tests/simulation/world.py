@@ -213,7 +213,9 @@ class World:
                 if isinstance(message, Task):
                     self._check_new_blocks(message)
                 worker = self.workers_by_name[name]
-                self._transmit(self._deliver_to_worker, leader, worker, worker.incarnation, message)
+                self._transmit(
+                    self._dispatch_to_worker, leader, worker, worker.incarnation, message
+                )
             case events.ReportInventories(job_id, inventories):
                 self._accept_job(leader, self.jobs[job_id], inventories)
             case events.StartProgram(job_id):
@@ -280,13 +282,13 @@ class World:
             is_delayed = is_faulty and self.random.random() < self.delay_rate
             self.schedule(self.random.uniform(0, 1.5 if is_delayed else 0.01), deliver, *arguments)
 
-    def _deliver_to_worker(self, leader, worker, incarnation, message):
+    def _dispatch_to_worker(self, leader, worker, incarnation, message):
         if incarnation != worker.incarnation:
             return
         resumes_at = max(worker.paused_until, worker.scan_blocked_until * isinstance(message, Scan))
         if self.now < resumes_at:
             delay = resumes_at - self.now + 1e-6
-            self.schedule(delay, self._deliver_to_worker, leader, worker, incarnation, message)
+            self.schedule(delay, self._dispatch_to_worker, leader, worker, incarnation, message)
         elif isinstance(message, Scan):
             self._send_to_leader(leader, worker, worker.answer_scan(message))
         elif isinstance(message, HeartbeatRequest):
@@ -314,7 +316,7 @@ class World:
         """Deliver a reply to another leader's task just when it is most like the expected one."""
         key = (worker.name, task.token.job_id, task.token.exchange_index, task.index)
         if key in self._contributions and self._contributions[key].token != task.token:
-            self.schedule(0, self._deliver_to_leader, leader, worker, self._contributions[key])
+            self.schedule(0, self._dispatch_to_leader, leader, worker, self._contributions[key])
 
     def _continue_task(self, leader, worker, running, elapsed_seconds):
         key = (running.task.token, running.task.index)
@@ -335,7 +337,7 @@ class World:
         self._send_to_leader(leader, worker, worker.answer_task(running))
 
     def _send_to_leader(self, leader, worker, message):
-        self._transmit(self._deliver_to_leader, leader, worker, message)
+        self._transmit(self._dispatch_to_leader, leader, worker, message)
         if isinstance(message, Contribution):
             token = message.token
             self._contributions[worker.name, token.job_id, token.exchange_index, message.index] = (
@@ -343,12 +345,12 @@ class World:
             )
         if isinstance(message, Contribution) and leader is not self.leaders[-1]:
             delay = self.random.uniform(0, 0.2)
-            self.schedule(delay, self._deliver_to_leader, self.leaders[-1], worker, message)
+            self.schedule(delay, self._dispatch_to_leader, self.leaders[-1], worker, message)
 
-    def _deliver_to_leader(self, leader, worker, message):
+    def _dispatch_to_leader(self, leader, worker, message):
         if self.now < leader.paused_until:
             delay = leader.paused_until - self.now + 1e-6
-            self.schedule(delay, self._deliver_to_leader, leader, worker, message)
+            self.schedule(delay, self._dispatch_to_leader, leader, worker, message)
         elif worker.name in leader.connected:
             self.handle_event(leader, events.MessageReceived(worker.name, message))
 

@@ -251,15 +251,15 @@ def test_old_image_is_not_confirmed_by_a_running_worker_that_missed_a_write(clus
 
 def set_coordinator_port(cluster, port):
     """Only the nodes that start afterwards use `port`, so a running worker is cut off."""
-    cluster.local.layout.coordinator_ports["coordinator-1"] = port
-    cluster.local.save_layout()
+    cluster.local.topology.coordinator_ports["coordinator-1"] = port
+    cluster.local.save_topology()
     cluster.local.save_client_configuration()
     cluster.client = Client(cluster.configuration_path)
 
 
 def test_old_image_is_not_confirmed_by_a_worker_that_was_cut_off(cluster, tmp_path):
     cluster.run_command(*FIT[:-1])
-    original_port = cluster.local.layout.coordinator_ports["coordinator-1"]
+    original_port = cluster.local.topology.coordinator_ports["coordinator-1"]
     with socket.create_server(("127.0.0.1", 0)) as server:
         cluster.kill("coordinator-1")
         directory = cluster.get_node("coordinator-1").state_directory

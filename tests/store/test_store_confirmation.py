@@ -24,7 +24,7 @@ def test_briefly_paused_worker_does_not_confirm_an_old_store(tmp_path):
         (tmp_path / "image").rename(state_directory)
         cluster.restart(COORDINATOR)
         cluster.resume("w0")
-        wait_until(lambda: is_listening(cluster.local.layout.coordinator_urls[0]))
+        wait_until(lambda: is_listening(cluster.local.topology.coordinator_urls[0]))
         assert not processes.wait_until(
             lambda: cluster.client.get_status()["is_store_confirmed"], 5
         )

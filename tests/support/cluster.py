@@ -52,9 +52,9 @@ class RunningCluster:
     def __init__(self, state_directory):
         self.state_directory = Path(state_directory).resolve()
         self.local = load_cluster(self.state_directory)
-        self.data_root = Path(self.local.layout.data_root)
+        self.data_root = Path(self.local.topology.data_root)
         self.configuration_path = self.local.configuration_path
-        self.worker_names = self.local.layout.worker_names
+        self.worker_names = self.local.topology.worker_names
         self.client = Client(self.configuration_path)
 
     def run_command(self, *words, **options):
@@ -76,8 +76,8 @@ class RunningCluster:
         """Return the configuration with which another process replaces the worker `name`."""
         return {
             "name": name,
-            "coordinators": self.local.layout.coordinator_urls,
-            "token": self.local.layout.worker_token,
+            "coordinators": self.local.topology.coordinator_urls,
+            "token": self.local.topology.worker_token,
             "data_directory": str(self.data_root / name),
             "state_directory": str(self.get_node(name).state_directory),
         } | options

@@ -20,7 +20,7 @@ def run_cluster_with_tokens(root, tokens):
             command = [*COMMAND, "coordinator", "--config", get_token_path(cluster)]
             coordinator = subprocess.Popen(command, stderr=log_file)
         try:
-            wait_until(lambda: is_listening(cluster.local.layout.coordinator_urls[0]))
+            wait_until(lambda: is_listening(cluster.local.topology.coordinator_urls[0]))
             cluster.client.list_jobs()  # waits until the coordinator serves
             yield cluster
         finally:

@@ -1,4 +1,4 @@
-"""What a worker remembers of a file between scans: its identity, checksums and layout."""
+"""What a worker remembers of a file between scans: its identity, checksums and row groups."""
 
 import os
 import sys

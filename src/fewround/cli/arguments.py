@@ -32,7 +32,7 @@ class StoreOnceAction(argparse.Action):
         option_string: str | None = None,
     ) -> None:
         assert isinstance(parser, CommandParser)
-        first_value = parser.stored_values.setdefault(self.dest, values)
+        first_value = parser.parsed_values.setdefault(self.dest, values)
         if option_string and first_value is not values and first_value != values:
             parser.error(f"{option_string} is given twice with different values. Pass one.")
         setattr(namespace, self.dest, values)
@@ -49,7 +49,7 @@ class CommandParser(argparse.ArgumentParser):
             allow_abbrev=False,
             formatter_class=lambda prog: argparse.HelpFormatter(prog, 2, 30, 100),
         )
-        self.stored_values: dict[str, object] = {}
+        self.parsed_values: dict[str, object] = {}
         self.register("action", None, StoreOnceAction)
 
     def parse_command(self, words: list[str]) -> argparse.Namespace:
@@ -61,7 +61,7 @@ class CommandParser(argparse.ArgumentParser):
 
                 suggestion = suggest_match(option, self._option_string_actions)
                 self.error(f"unknown option {option}.{suggestion}")
-        self.stored_values.clear()
+        self.parsed_values.clear()
         return self.parse_args(words)
 
     def print_help(self, file: object = None) -> None:

@@ -21,7 +21,7 @@ from fewround.client.refit_text import find_broken_limits
 def print_result(
     content: bytes, arguments: Namespace, format_content: Callable[[bytes], str] | None = None
 ) -> int:
-    """Write the stored bytes to `arguments.output`, print the result, and return the exit code.
+    """Write the saved bytes to `arguments.output`, print the result, and return the exit code.
 
     A command that knows the result's type passes `format_content`, and imports no other type.
     """

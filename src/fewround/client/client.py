@@ -242,7 +242,7 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods, PlacementMethods):
         *,
         manifest: ManifestForm = "full",
     ) -> bytes:
-        """Return the stored bytes of a job's result, whichever final state the job reaches.
+        """Return the saved bytes of a job's result, whichever final state the job reaches.
 
         A "compact" `manifest` lists only the blocks that a refit read.
         """

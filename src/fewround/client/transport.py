@@ -1,4 +1,4 @@
-"""Delivery of requests to the leader, through restarts, pauses and changes of leader."""
+"""Sends requests to the leader, through restarts, pauses and changes of leader."""
 
 import json
 import time

@@ -45,7 +45,7 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
     compile_kernels(partial(print, flush=True))
     gc.freeze()
     gc.enable()
-    worker_count = len(cluster.layout.worker_names)
+    worker_count = len(cluster.topology.worker_names)
     cache_share = compute_default_capacity() // worker_count
     cores = sorted(os.sched_getaffinity(0))
     thread_count = math.ceil(count_usable_cores() / worker_count)  # before the mask is narrowed
@@ -53,17 +53,17 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
     for node in nodes:
         configuration = WorkerConfiguration(
             name=node.name,
-            coordinators=cluster.layout.coordinator_urls,
-            token=cluster.layout.worker_token,
-            data_directory=str(Path(cluster.layout.data_root) / node.name),
+            coordinators=cluster.topology.coordinator_urls,
+            token=cluster.topology.worker_token,
+            data_directory=str(Path(cluster.topology.data_root) / node.name),
             state_directory=str(node.state_directory),
             sketch_key_file=str(key_path),
             cache_bytes=max(cache_share - PROCESS_BYTES, cache_share // 4),
             thread_count=thread_count,
-            zone=cluster.layout.worker_zones.get(node.name),
-            allowed_locations=cluster.layout.allowed_locations,
+            zone=cluster.topology.worker_zones.get(node.name),
+            allowed_locations=cluster.topology.allowed_locations,
         )
-        index = cluster.layout.worker_names.index(node.name)
+        index = cluster.topology.worker_names.index(node.name)
         os.sched_setaffinity(0, select_worker_cores(cores, worker_count, index))  # inherited
         fork_node(node, partial(run_worker, configuration))
 

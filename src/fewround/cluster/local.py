@@ -23,8 +23,8 @@ from fewround.cluster.readiness import start_stopped_nodes
 from fewround.cluster.state import (
     HOST,
     ClusterError,
-    Layout,
     LocalCluster,
+    Topology,
     load_cluster,
     lock_directory,
 )
@@ -65,24 +65,26 @@ def start_cluster(
     root.mkdir(mode=0o700, parents=True, exist_ok=True)
     with lock_directory(root), reserve_ports(9) as ports:
         existing = load_cluster(root)
-        layout = existing.layout if existing else create_layout(coordinator_count or 1, ports)
-        zones = assign_zones(layout, worker_names, zone_count)
+        topology = existing.topology if existing else create_topology(coordinator_count or 1, ports)
+        zones = assign_zones(topology, worker_names, zone_count)
         if existing is not None:
             check_compatibility(existing, data_root, coordinator_count)
-            kept = {x for x in worker_names if zones.get(x) == layout.worker_zones.get(x)}
-            kept = kept if allowed_locations in (None, layout.allowed_locations) else set()
+            kept = {x for x in worker_names if zones.get(x) == topology.worker_zones.get(x)}
+            kept = kept if allowed_locations in (None, topology.allowed_locations) else set()
             stop_nodes([node for node in existing.list_nodes("worker") if node.name not in kept])
-        layout = replace(layout, zone_count=zone_count or layout.zone_count, worker_zones=zones)
+        topology = replace(
+            topology, zone_count=zone_count or topology.zone_count, worker_zones=zones
+        )
         if allowed_locations is not None:
-            layout = replace(layout, allowed_locations=allowed_locations)
-        if layout.etcd_ports and shutil.which("etcd") is None:
+            topology = replace(topology, allowed_locations=allowed_locations)
+        if topology.etcd_ports and shutil.which("etcd") is None:
             raise ClusterError("3 coordinators require the program `etcd` (3.4 or later) on PATH")
         cluster = LocalCluster(
-            root, replace(layout, data_root=str(data_root), worker_names=worker_names)
+            root, replace(topology, data_root=str(data_root), worker_names=worker_names)
         )
         if existing is None and cluster.etcd_tls_files is not None:
             write_etcd_certificate(cluster.etcd_tls_files)
-        cluster.save_layout()
+        cluster.save_topology()
         started = start_stopped_nodes(cluster, on_notice)
         confirm_store(cluster)
         commits = commit_new_datasets(cluster, replica_count, worker_local_paths, on_notice)
@@ -90,11 +92,13 @@ def start_cluster(
     return StartReport(cluster.configuration_path, [node.name for node in started], paused, commits)
 
 
-def assign_zones(layout: Layout, worker_names: list[str], zone_count: int | None) -> dict[str, str]:
+def assign_zones(
+    topology: Topology, worker_names: list[str], zone_count: int | None
+) -> dict[str, str]:
     """Return each worker's zone. With the same count, only new workers get one: the smallest."""
-    is_kept = zone_count in (None, layout.zone_count)
-    zones = {x: zone for x, zone in layout.worker_zones.items() if is_kept and x in worker_names}
-    count = min(zone_count or layout.zone_count or 0, len(worker_names))
+    is_kept = zone_count in (None, topology.zone_count)
+    zones = {x: zone for x, zone in topology.worker_zones.items() if is_kept and x in worker_names}
+    count = min(zone_count or topology.zone_count or 0, len(worker_names))
     sizes = Counter({f"zone-{number + 1}": 0 for number in range(count)})
     sizes.update(zones.values())
     for name in worker_names if sizes else ():
@@ -150,9 +154,9 @@ def list_worker_names(data_root: Path, root: Path) -> list[str]:
     return [path.name for path in directories]
 
 
-def create_layout(coordinator_count: int, ports: list[int]) -> Layout:
+def create_topology(coordinator_count: int, ports: list[int]) -> Topology:
     numbers = range(1, coordinator_count + 1)
-    return Layout(
+    return Topology(
         data_root="",
         client_token=secrets.token_hex(32),
         worker_token=secrets.token_hex(32),
@@ -185,22 +189,22 @@ def write_etcd_certificate(files: TlsFiles) -> None:
 def check_compatibility(
     cluster: LocalCluster, data_root: Path, coordinator_count: int | None
 ) -> None:
-    existing_count = len(cluster.layout.coordinator_ports)
+    existing_count = len(cluster.topology.coordinator_ports)
     if coordinator_count not in (None, existing_count):
         raise ClusterError(
             f"{cluster.root} was created with --coordinators {existing_count}, which selects its "
             f"store. Use another state directory for --coordinators {coordinator_count}."
         )
-    if cluster.layout.etcd_ports and cluster.etcd_tls_files is None:
+    if cluster.topology.etcd_ports and cluster.etcd_tls_files is None:
         raise ClusterError(
             f"{cluster.root} was created by release 0.1.0, so any user could read and write its "
             "etcd. Run `cluster up` and `store backup` with release 0.4.0. Then start this release "
             "in a new state directory, stop its coordinators, and run `store restore --overwrite`."
         )
     is_running = any(node.is_running() for node in cluster.list_nodes("worker"))
-    if is_running and cluster.layout.data_root != str(data_root):
+    if is_running and cluster.topology.data_root != str(data_root):
         raise ClusterError(
-            f"the workers of {cluster.root} are serving {cluster.layout.data_root}. Run "
+            f"the workers of {cluster.root} are serving {cluster.topology.data_root}. Run "
             f"`fewround cluster down` first, or use another state directory for {data_root}."
         )
 
@@ -208,8 +212,8 @@ def check_compatibility(
 def count_dataset_workers(cluster: LocalCluster, on_notice: Callable[[str], None]) -> Counter[str]:
     """Return, for each dataset, the number of workers that have or may have files of it."""
     counts, unknown_count = Counter[str](), 0
-    for name in cluster.layout.worker_names:
-        root = Path(cluster.layout.data_root) / name
+    for name in cluster.topology.worker_names:
+        root = Path(cluster.topology.data_root) / name
         for directory in list_subdirectories(root) if root.exists() else [root]:
             if not directory.exists():
                 on_notice(f"{directory} is a broken link, so its files are unknown")
@@ -232,7 +236,7 @@ def commit_new_datasets(
     client = Client(cluster.configuration_path, on_notice=on_notice)
     existing = client.list_datasets()
     outcomes = {}
-    created = dict(cluster.layout.dataset_settings)
+    created = dict(cluster.topology.dataset_settings)
     for name, worker_count in sorted(count_dataset_workers(cluster, on_notice).items()):
         if name in existing:
             description = client.get_dataset(name)
@@ -246,8 +250,8 @@ def commit_new_datasets(
             msgspec.convert(name, DatasetName)
             # With too few holders, the commit is refused and names them.
             created[name] = max(worker_count, replica_count), replica_count, worker_local_paths
-            layout = replace(cluster.layout, dataset_settings=created)
-            LocalCluster(cluster.root, layout).save_layout()
+            topology = replace(cluster.topology, dataset_settings=created)
+            LocalCluster(cluster.root, topology).save_topology()
             client.create_dataset(name, *created[name])
             outcomes[name] = client.commit_dataset(name)
         except msgspec.ValidationError:
@@ -259,6 +263,8 @@ def commit_new_datasets(
         except ClientError as error:
             error.add_note(f"The cluster is running, but the dataset {name!r} is not committed.")
             raise
-    if not (existing or outcomes or cluster.layout.allowed_locations):
-        on_notice(f"Found no dataset: expected files in {cluster.layout.data_root}/WORKER/DATASET/")
+    if not (existing or outcomes or cluster.topology.allowed_locations):
+        on_notice(
+            f"Found no dataset: expected files in {cluster.topology.data_root}/WORKER/DATASET/"
+        )
     return outcomes

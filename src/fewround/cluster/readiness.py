@@ -100,7 +100,9 @@ def is_healthy(cluster: LocalCluster, server: LocalNode) -> bool:
     if server.role == "etcd":
         return is_member_healthy(cluster.get_etcd_member(server.name))
     try:
-        endpoint = Endpoint(f"http://{HOST}:{cluster.layout.coordinator_ports[server.name]}", None)
+        endpoint = Endpoint(
+            f"http://{HOST}:{cluster.topology.coordinator_ports[server.name]}", None
+        )
         return endpoint.send_request("GET", "/healthz", "", b"", raise_timeout)[0] == 200
     except OSError:
         return False

@@ -1,4 +1,4 @@
-"""The state directory of a local cluster: its layout, and which of its nodes are running."""
+"""The state directory of a local cluster: its topology, and which of its nodes are running."""
 
 import fcntl
 import os
@@ -24,7 +24,7 @@ class ClusterError(OSError):
     """A local cluster cannot be started or stopped."""
 
 
-class Layout(Struct, frozen=True, kw_only=True):
+class Topology(Struct, frozen=True, kw_only=True):
     """The content of layout.json: what stays the same when nodes are started again."""
 
     data_root: str
@@ -90,7 +90,7 @@ class LocalNode:
 @dataclass(frozen=True)
 class LocalCluster:
     root: Path
-    layout: Layout
+    topology: Topology
 
     @property
     def configuration_path(self) -> Path:
@@ -99,7 +99,7 @@ class LocalCluster:
     @property
     def etcd_tls_files(self) -> TlsFiles | None:
         """One certificate serves all members and their clients, and excludes other users."""
-        if self.layout.etcd_scheme == "http":
+        if self.topology.etcd_scheme == "http":
             return None
         names = ("ca.pem", "certificate.pem", "key.pem")
         return TlsFiles(*(str(self.root / f"etcd-{name}") for name in names))
@@ -107,9 +107,9 @@ class LocalCluster:
     def list_nodes(self, *roles: Role) -> list[LocalNode]:
         """Return the nodes that have one of `roles`, by default all, in the order of starting."""
         names: dict[Role, list[str]] = {
-            "etcd": list(self.layout.etcd_ports),
-            "coordinator": list(self.layout.coordinator_ports),
-            "worker": self.layout.worker_names,
+            "etcd": list(self.topology.etcd_ports),
+            "coordinator": list(self.topology.coordinator_ports),
+            "worker": self.topology.worker_names,
         }
         return [LocalNode(self.root, role, name) for role in roles or names for name in names[role]]
 
@@ -117,12 +117,12 @@ class LocalCluster:
         return [
             EtcdMember(
                 name,
-                f"{self.layout.etcd_scheme}://{HOST}:{client_port}",
-                f"{self.layout.etcd_scheme}://{HOST}:{peer_port}",
+                f"{self.topology.etcd_scheme}://{HOST}:{client_port}",
+                f"{self.topology.etcd_scheme}://{HOST}:{peer_port}",
                 str(LocalNode(self.root, "etcd", name).state_directory),
                 self.etcd_tls_files,
             )
-            for name, (client_port, peer_port) in self.layout.etcd_ports.items()
+            for name, (client_port, peer_port) in self.topology.etcd_ports.items()
         ]
 
     def get_etcd_member(self, name: str) -> EtcdMember:
@@ -133,20 +133,20 @@ class LocalCluster:
         return CoordinatorConfiguration(
             name=node.name,
             host=HOST,
-            port=self.layout.coordinator_ports[node.name],
+            port=self.topology.coordinator_ports[node.name],
             state_directory=str(node.state_directory),
-            client_tokens=[self.layout.client_token],
-            worker_tokens=[self.layout.worker_token],
-            coordinators=self.layout.coordinator_urls,
+            client_tokens=[self.topology.client_token],
+            worker_tokens=[self.topology.worker_token],
+            coordinators=self.topology.coordinator_urls,
             etcd_endpoints=[member.client_url for member in self.list_etcd_members()],
             ca_file=tls_files.ca_file if tls_files else None,
             etcd_certificate_file=tls_files.certificate_file if tls_files else None,
             etcd_key_file=tls_files.key_file if tls_files else None,
         )
 
-    def save_layout(self) -> None:
+    def save_topology(self) -> None:
         """Also write coordinator.toml, which `store backup` and `store restore` read."""
-        write_private_file(self.root / "layout.json", format_json(self.layout))
+        write_private_file(self.root / "layout.json", format_json(self.topology))
         configuration = self.create_coordinator_configuration(self.list_nodes("coordinator")[0])
         settings = {  # with relative paths, the file in a copy of `root` names the copy's store
             key: os.path.relpath(value, self.root)
@@ -158,8 +158,8 @@ class LocalCluster:
 
     def save_client_configuration(self) -> None:
         configuration = ClientConfiguration(
-            coordinators=self.layout.coordinator_urls,
-            token=self.layout.client_token,
+            coordinators=self.topology.coordinator_urls,
+            token=self.topology.client_token,
             nodes=[
                 Node(node.name, node.role, pid)
                 for node in self.list_nodes()
@@ -172,11 +172,11 @@ class LocalCluster:
 def load_cluster(root: Path) -> LocalCluster | None:
     path = root / "layout.json"
     try:
-        return LocalCluster(root, msgspec.json.decode(path.read_bytes(), type=Layout))
+        return LocalCluster(root, msgspec.json.decode(path.read_bytes(), type=Topology))
     except FileNotFoundError:
         return None
     except msgspec.DecodeError as error:
-        raise ClusterError(f"{path} is not a valid layout: {error}") from error
+        raise ClusterError(f"{path} is invalid: {error}") from error
 
 
 @contextmanager

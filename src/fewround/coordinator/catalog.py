@@ -94,17 +94,17 @@ async def load_fit(repository: Repository, job_id: str) -> SavedFit:
     if (JOB_KINDS[job.kind].result_type, job.status) != (FitResult, "complete"):
         message = f"Job {job_id} is a {job.status} {job.kind} job; a complete fit is required."
         raise ApiError("conflict", message)
-    content = await load_stored_result(repository, job_id)
+    content = await load_saved_result(repository, job_id)
     return extract_saved_fit(msgspec.json.decode(content, type=FitResult))
 
 
 async def render_result(
-    repository: Repository, job: JobStatus, stored: bytes, manifest: ManifestForm, lists: BlockLists
+    repository: Repository, job: JobStatus, saved: bytes, manifest: ManifestForm, lists: BlockLists
 ) -> bytes:
-    """Return a complete job's document in a form other than the one in which it is `stored`."""
+    """Return a complete job's document in a form other than the one in which it is `saved`."""
     snapshot = await repository.load_snapshot(job.dataset, job.snapshot)
     if not job.assignment_log:
-        content = await asyncio.to_thread(insert_blocks, stored, snapshot, lists)
+        content = await asyncio.to_thread(insert_blocks, saved, snapshot, lists)
         return (
             content if manifest == "full" else await asyncio.to_thread(convert_to_compact, content)
         )
@@ -124,13 +124,13 @@ async def render_result(
             for index, (log, first) in logs.items()
         }
         return expand_result(
-            stored, snapshot, [assignments[x] for x in job.assignment_indices], lists
+            saved, snapshot, [assignments[x] for x in job.assignment_indices], lists
         )
 
     return await asyncio.to_thread(expand_document)
 
 
-async def load_stored_result(repository: Repository, job_id: str) -> bytes:
+async def load_saved_result(repository: Repository, job_id: str) -> bytes:
     try:
         return await repository.load_result(job_id)
     except KeyError:

@@ -60,7 +60,7 @@ class SharedStorage(Protocol):
 
 
 class Driver:
-    """`send_message` delivers a message to a worker and returns its size in bytes."""
+    """`send_message` sends a message to a worker and returns its size in bytes."""
 
     def __init__(
         self,

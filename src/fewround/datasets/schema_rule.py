@@ -36,11 +36,11 @@ _FileDefinitions = dict[str, dict[ColumnDefinition, list[bytes]]]
 
 def compare_column_types(previous: Schema, schema: Schema) -> dict[str, str]:
     """Return the types of the columns of `schema` that are new or have another type or order."""
-    stored = {name: (x.type, x.categories) for name, x in previous.items()}
+    saved = {name: (x.type, x.categories) for name, x in previous.items()}
     return {
         name: format_definition(definition)
         for name, definition in schema.items()
-        if (definition.type, definition.categories) != stored.get(name)
+        if (definition.type, definition.categories) != saved.get(name)
     }
 
 
@@ -63,7 +63,7 @@ class SchemaChange:
         self._declared = {
             name: parse_definition(text) for name, text in difference.request.column_types.items()
         }
-        self._stored = difference.dataset.get_schema(difference.dataset.latest_snapshot)
+        self._saved = difference.dataset.get_schema(difference.dataset.latest_snapshot)
         self._delivered = self._list_definitions(
             difference.replicas.blocks.select_items(difference.added)
         )
@@ -93,7 +93,7 @@ class SchemaChange:
 
     @property
     def is_changed(self) -> bool:
-        return self.schema != (self._stored or {})
+        return self.schema != (self._saved or {})
 
     @property
     def has_stated_change(self) -> bool:
@@ -101,7 +101,7 @@ class SchemaChange:
         return bool(self._table_names or self.list_changed_types().keys() & self._declared.keys())
 
     def list_changed_types(self) -> dict[str, str]:
-        return compare_column_types(self._stored or {}, self.schema)
+        return compare_column_types(self._saved or {}, self.schema)
 
     def find_obstacles(self) -> Iterator[Obstacle]:
         """Yield what the files' types show. Only the row hashes show whether values convert."""
@@ -150,40 +150,40 @@ class SchemaChange:
         return self._list_definitions(held.select_items(keys if self._has_schemas else ()))
 
     def _find_kept_definitions(self) -> Schema:
-        difference, stored = self._difference, self._stored
-        if stored is None:
+        difference, saved = self._difference, self._saved
+        if saved is None:
             return {name: infer_definition(items) for name, items in self._earlier.items()}
         changes = difference.blocks.entries.compare_entries(difference.latest.entries)
         dropped = (
             old for _, old, new in (changes if difference.dropped else ()) if old and not new
         )
         if difference.latest.row_count > sum(block.row_count for block in dropped):
-            return self._complete_schema(stored)
+            return self._complete_schema(saved)
         # A conversion to Delta changes every block id, and months 10 to 12 may replace 01 to 03.
         return {
             name: replace(item, is_complete=True)
-            for name, item in stored.items()
+            for name, item in saved.items()
             if item.is_partition and item.type.kind == "text"
             if self._table_schemas or item.has_padded_integer
         } | {
             name: ColumnDefinition(
                 item.type, () if item.is_unordered else item.categories, is_complete=True
             )
-            for name, item in stored.items()
+            for name, item in saved.items()
             if item.type.is_declared
         }
 
-    def _complete_schema(self, stored: Schema) -> Schema:
+    def _complete_schema(self, saved: Schema) -> Schema:
         """Add what a schema of format 4 lacks, once all of its files are held."""
         difference, held = self._difference, self._difference.replicas.blocks
-        is_needed = self._delivered and not all(item.is_complete for item in stored.values())
+        is_needed = self._delivered and not all(item.is_complete for item in saved.values())
         if not (
             is_needed and all(key in held or key in difference.dropped for key in difference.latest)
         ):
-            return stored
+            return saved
         return {
             name: item if item.is_complete else complete_definition(item, self._earlier[name])
-            for name, item in stored.items()
+            for name, item in saved.items()
         }
 
     def _apply_table_types(self) -> Iterator[str]:

@@ -95,8 +95,8 @@ class HashRun:
     @classmethod
     def from_arrays(cls, maximum_hash: int, arrays: Iterable[NDArray[Any]], name: str = "") -> Self:
         """`arrays` are as in `list_arrays`."""
-        *stored, words = arrays
-        storage = MappedArrays(stored)
+        *mapped, words = arrays
+        storage = MappedArrays(mapped)
         *fields, blocks, id_order = storage.arrays
         return cls(
             maximum_hash,

@@ -1,10 +1,10 @@
-"""Adding a tile's weighted cross products of features to the tables of a layout."""
+"""Adding a tile's weighted cross products of features to the tables of a pass plan."""
 
 import math
 
 from fewround.jit import define_inline
 from fewround.kernels.intrinsics import Pointer, advance_pointer
-from fewround.kernels.layout import FIRST_LANE, FIRST_TABLE, SECOND_LANE, KernelPlan
+from fewround.kernels.pass_plan import FIRST_LANE, FIRST_TABLE, SECOND_LANE, KernelPlan
 from fewround.kernels.predictor import count_predictor_steps, get_run, locate_run
 from fewround.kernels.prefetching import Queue
 from fewround.kernels.products import (

@@ -5,27 +5,27 @@ from numpy.typing import NDArray
 
 from fewround.jit import define_inline, define_kernel
 from fewround.kernels.intrinsics import Pointer, advance_pointer, get_pointer
-from fewround.kernels.layout import (
+from fewround.kernels.pass_plan import (
     FIRST_FEATURE,
     GROUP_LANE,
     MARGIN_START,
     Expansion,
     KernelPlan,
-    Layout,
+    PassPlan,
 )
 from fewround.kernels.tile import SCORE_LANE
 from fewround.protocol.aggregate import FloatArray
 
 
-def expand_tables(layout: Layout, tables: FloatArray) -> tuple[FloatArray, FloatArray]:
+def expand_tables(pass_plan: PassPlan, tables: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Return the gradient and the Hessian."""
-    size, product_count = layout.parameter_count, layout.plan.lane_count**2
+    size, product_count = pass_plan.parameter_count, pass_plan.kernel.lane_count**2
     gradient, half = np.zeros(size), np.zeros((size, size))
-    margins = np.zeros(layout.margin_size)
+    margins = np.zeros(pass_plan.margin_size)
     margins[:product_count] = tables[:product_count]
-    _reduce_tables(layout.expansion.reductions, tables, margins)
-    buffer = np.empty(len(layout.expansion.parameter_starts))
-    _expand_margins(layout.plan, layout.expansion, margins, buffer, gradient, half)
+    _reduce_tables(pass_plan.expansion.reductions, tables, margins)
+    buffer = np.empty(len(pass_plan.expansion.parameter_starts))
+    _expand_margins(pass_plan.kernel, pass_plan.expansion, margins, buffer, gradient, half)
     del margins  # as large as the Hessian
     return gradient, half + half.T
 

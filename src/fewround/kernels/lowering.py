@@ -104,7 +104,7 @@ class BatchLowerer:
                 factors.append(levels)
                 powers += local_powers
         lowered = {index for argument in arguments for index in argument.variable_indices}
-        variables = list(columns.stored[: len(design.variables)])
+        variables = list(columns.materialized[: len(design.variables)])
         computed: dict[Expression, Column] = {}
         for index, spline in columns.splines.items():
             if index < len(variables) and index not in lowered:
@@ -113,8 +113,8 @@ class BatchLowerer:
         for index, product in columns.products.items():
             for argument_index, spline in product:
                 if spline not in factor_values:
-                    stored = columns.stored[argument_index]
-                    column = computed.get(spline) or self._compute_column(spline, stored)
+                    materialized = columns.materialized[argument_index]
+                    column = computed.get(spline) or self._compute_column(spline, materialized)
                     factor_values[spline] = get_values(column)
             values, *others = (factor_values[spline] for _, spline in product)
             for other in others:
@@ -130,7 +130,7 @@ class BatchLowerer:
     def _locate_rows(
         self, argument: _Argument, columns: DeferredColumns
     ) -> tuple[Column, list[Column]]:
-        values = get_values(columns.stored[argument.variable_indices[0]])
+        values = get_values(columns.materialized[argument.variable_indices[0]])
         powers = self._get_buffer(argument, max(argument.degree, 1))
         powers[0, : len(values)] = values
         levels = _compute_local_powers(np.array(argument.origins), powers, len(values))
@@ -154,7 +154,7 @@ class BatchLowerer:
 
 def _find_value_levels(argument: _Argument, columns: DeferredColumns) -> Column | None:
     """Return each row's index in `argument.origins`, or None if a row may have another value."""
-    column, origins = columns.stored[argument.variable_indices[0]], argument.origins
+    column, origins = columns.materialized[argument.variable_indices[0]], argument.origins
     if column.dictionary is None and column.values.dtype.kind == "f":
         return None
     column = index_column(column)

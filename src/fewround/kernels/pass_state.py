@@ -10,7 +10,6 @@ from fewround.kernels.accumulation import count_steps
 from fewround.kernels.columns import VALUES, compile_reader, get_descriptor
 from fewround.kernels.compensation import CompensatedSums, allocate_sums
 from fewround.kernels.intrinsics import Pointer, advance_pointer, call_address, get_pointer
-from fewround.kernels.layout import Layout
 from fewround.kernels.losses import (
     ALL_TERMS,
     CONSTANT_PREDICTOR,
@@ -19,6 +18,7 @@ from fewround.kernels.losses import (
     TOTAL_COUNT,
     compile_loss,
 )
+from fewround.kernels.pass_plan import PassPlan
 from fewround.kernels.predictor import compute_effects
 from fewround.kernels.prefetching import allocate_queue
 from fewround.kernels.tile import (
@@ -54,7 +54,7 @@ class PassState(NamedTuple):
 
 
 def start_pass(
-    layout: Layout,
+    pass_plan: PassPlan,
     family: Family,
     estimate: FloatArray,
     copy_count: int,
@@ -62,18 +62,18 @@ def start_pass(
     addend_limit: int,
     subtracts_zeros: bool,
 ) -> PassState:
-    step_count = count_steps(layout.plan, copy_count)
-    shape = (copy_count, layout.table_size) if copy_count else (1, layout.effect_count)
+    step_count = count_steps(pass_plan.kernel, copy_count)
+    shape = (copy_count, pass_plan.table_size) if copy_count else (1, pass_plan.effect_count)
     sums, (tables, totals) = allocate_sums([shape, (2, TOTAL_COUNT)], addend_limit)
     return PassState(
         compile_reader().address,
         compile_loss(family.name, family.link).address,
         float(family.parameter),
         np.array([] if null_intercept is None else [null_intercept], np.float64),
-        compute_effects(layout, estimate),
-        create_tile(layout.column_count),
+        compute_effects(pass_plan, estimate),
+        create_tile(pass_plan.column_count),
         step_count,
-        allocate_queue(len(layout.plan.inputs) + ROLE_COUNT, step_count),
+        allocate_queue(len(pass_plan.kernel.inputs) + ROLE_COUNT, step_count),
         copy_count,
         tables,
         totals,
@@ -82,10 +82,12 @@ def start_pass(
     )
 
 
-def expand_effects(layout: Layout, sums: FloatArray) -> FloatArray:
+def expand_effects(pass_plan: PassPlan, sums: FloatArray) -> FloatArray:
     """Given a sum for each effect, return that of each parameter."""
-    values = sums.take(layout.effect_indices)
-    return np.asarray(np.bincount(layout.effect_parameters, values, layout.parameter_count), float)
+    values = sums.take(pass_plan.effect_indices)
+    return np.asarray(
+        np.bincount(pass_plan.effect_parameters, values, pass_plan.parameter_count), float
+    )
 
 
 @define_inline

@@ -15,7 +15,8 @@ from fewround.kernels.columns import (
     resolve_descriptors,
 )
 from fewround.kernels.intrinsics import Pointer, advance_pointer, call_address, get_pointer
-from fewround.kernels.layout import (
+from fewround.kernels.lowering import BatchLowerer
+from fewround.kernels.pass_plan import (
     CELL_COUNT,
     CENTER,
     FIRST_LANE,
@@ -24,10 +25,9 @@ from fewround.kernels.layout import (
     MULTIPLIER,
     TABLE_COUNT,
     KernelPlan,
-    Layout,
-    get_layout,
+    PassPlan,
+    get_pass_plan,
 )
-from fewround.kernels.lowering import BatchLowerer
 from fewround.kernels.prefetching import Queue, advance_queue, allocate_queue, fill_queue
 from fewround.kernels.runs import Run, locate_cells, sum_effects
 from fewround.kernels.tile import (
@@ -75,38 +75,40 @@ def compute_predictor(design: Design, estimate: FloatArray, batch: EncodedBatch)
 
 
 def _compute_part(design: Design, estimate: FloatArray, batch: EncodedBatch) -> FloatArray:
-    layout = get_layout(design, batch.row_count)
+    pass_plan = get_pass_plan(design, batch.row_count)
     predictor = np.zeros(batch.row_count)
     if batch.exposure is not None:
         with np.errstate(divide="ignore"):
             np.log(get_values(batch.exposure), out=predictor, dtype=np.float64)
     if batch.offset is not None:
         predictor += get_values(batch.offset)
-    descriptors, _arrays = describe_batch(layout, batch, ())
-    effects, tile = compute_effects(layout, estimate), create_tile(layout.column_count)
-    queue = allocate_queue(len(descriptors), count_predictor_steps(layout.plan))
+    descriptors, _arrays = describe_batch(pass_plan, batch, ())
+    effects, tile = compute_effects(pass_plan, estimate), create_tile(pass_plan.column_count)
+    queue = allocate_queue(len(descriptors), count_predictor_steps(pass_plan.kernel))
     address = compile_reader().address
-    if not _predict_batch(layout.plan, address, descriptors, effects, tile, queue, predictor):
+    if not _predict_batch(pass_plan.kernel, address, descriptors, effects, tile, queue, predictor):
         raise ValueError(INVALID_LEVEL_MESSAGE)
     return predictor
 
 
 def describe_batch(
-    layout: Layout, batch: EncodedBatch, roles: Sequence[Column | None]
+    pass_plan: PassPlan, batch: EncodedBatch, roles: Sequence[Column | None]
 ) -> tuple[NDArray[np.int64], list[NDArray[Any]]]:
-    """Describe the columns of `layout.plan.inputs`, then `roles`."""
-    factors = [batch.factors[index] for index in layout.factor_indices]
-    variables = [batch.variables[index] for index in layout.variable_indices]
+    """Describe the columns of `pass_plan.kernel.inputs`, then `roles`."""
+    factors = [batch.factors[index] for index in pass_plan.factor_indices]
+    variables = [batch.variables[index] for index in pass_plan.variable_indices]
     return describe_columns(factors, [*variables, *roles], batch.row_count)
 
 
-def compute_effects(layout: Layout, estimate: FloatArray) -> FloatArray:
+def compute_effects(pass_plan: PassPlan, estimate: FloatArray) -> FloatArray:
     """Return the coefficient of each lane, and of each cell in the tables of lanes."""
-    values, size = np.asarray(estimate, np.float64), layout.parameter_count
+    values, size = np.asarray(estimate, np.float64), pass_plan.parameter_count
     if values.shape != (size,):
         raise ValueError(f"The estimate has shape {values.shape} for {size} parameters.")
-    weights = values.take(layout.effect_parameters)
-    return np.asarray(np.bincount(layout.effect_indices, weights, layout.effect_count), np.float64)
+    weights = values.take(pass_plan.effect_parameters)
+    return np.asarray(
+        np.bincount(pass_plan.effect_indices, weights, pass_plan.effect_count), np.float64
+    )
 
 
 @define_kernel

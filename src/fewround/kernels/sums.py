@@ -21,8 +21,8 @@ from fewround.kernels.columns import (
 from fewround.kernels.compensation import flush_partials, needs_flush
 from fewround.kernels.expansion import expand_tables
 from fewround.kernels.intrinsics import Pointer, advance_pointer, get_pointer
-from fewround.kernels.layout import KernelPlan, get_layout
 from fewround.kernels.lowering import BatchLowerer, Lowering
+from fewround.kernels.pass_plan import KernelPlan, get_pass_plan
 from fewround.kernels.pass_state import (
     PassState,
     evaluate_loss,
@@ -113,7 +113,7 @@ def add_sums(left: Sums, right: Sums, sign: float = 1.0) -> Sums:
 
 
 class SumsAccumulator:
-    """Adds batches, of about `row_count` rows in all, to the tables of one layout.
+    """Adds batches, of about `row_count` rows in all, to the tables of one pass plan.
 
     `with_expected` requests `Sums.expected_hessian`, and `null_intercept` requests `Sums.null`.
     Without `with_hessian` it takes about half the time, and only `compute_gradient` is valid.
@@ -135,17 +135,18 @@ class SumsAccumulator:
         subtracts_zeros: bool = False,
     ) -> None:
         # Precise sums are flushed after each short tile, so they use the smallest tables.
-        layout = get_layout(design, 0 if is_precise else row_count)
-        if (addend_limit := get_addend_limit(is_precise)) < layout.plan.tile_row_count:
-            layout = replace(layout, plan=layout.plan._replace(tile_row_count=addend_limit))
-        self._layout = layout
+        pass_plan = get_pass_plan(design, 0 if is_precise else row_count)
+        if (addend_limit := get_addend_limit(is_precise)) < pass_plan.kernel.tile_row_count:
+            kernel = pass_plan.kernel._replace(tile_row_count=addend_limit)
+            pass_plan = replace(pass_plan, kernel=kernel)
+        self._pass_plan = pass_plan
         self._with_expected = with_expected
         self._row_count = 0
         copy_count = SumsOptions(with_hessian, with_expected).count_copies(family)
         if subtracts_zeros:  # only the observed information of some links depends on the response
             copy_count = with_hessian and not family.is_canonical
         options = int(copy_count), null_intercept, addend_limit, subtracts_zeros
-        self._state = start_pass(layout, family, estimate, *options)
+        self._state = start_pass(pass_plan, family, estimate, *options)
         self._lowerer = BatchLowerer(design)
         self._lowered: dict[Lowering, SumsAccumulator] = {}
         self._create_lowered: Callable[[Lowering], SumsAccumulator] = lambda item: SumsAccumulator(
@@ -169,8 +170,10 @@ class SumsAccumulator:
 
     def _add_part(self, batch: EncodedBatch) -> None:
         roles = (batch.response, batch.exposure, batch.offset, batch.weights)
-        descriptors, _arrays = describe_batch(self._layout, batch, roles)
-        if not _accumulate_batch(self._layout.plan, self._state, descriptors, int(batch.row_count)):
+        descriptors, _arrays = describe_batch(self._pass_plan, batch, roles)
+        if not _accumulate_batch(
+            self._pass_plan.kernel, self._state, descriptors, int(batch.row_count)
+        ):
             raise ValueError(INVALID_LEVEL_MESSAGE)
 
     def _collect_totals(self) -> None:
@@ -180,7 +183,7 @@ class SumsAccumulator:
     def compute_sums(self) -> Sums:
         self._collect_totals()
         totals = sum((part._state.totals for part in self._lowered.values()), self._state.totals)
-        zeros = np.broadcast_to(0.0, (self._layout.parameter_count,) * 2)
+        zeros = np.broadcast_to(0.0, (self._pass_plan.parameter_count,) * 2)
         expansions = list(map(self._expand_copy, range(self._state.copy_count)))
         gradient, hessian = expansions[0] if expansions else (self.compute_gradient(), zeros)
         expected = None
@@ -191,7 +194,7 @@ class SumsAccumulator:
         return Sums(self._row_count, gradient, hessian, expected, deviance, pearson, null)
 
     def _expand_copy(self, copy: int) -> tuple[FloatArray, FloatArray]:
-        gradient, hessian = expand_tables(self._layout, self._state.tables[copy])
+        gradient, hessian = expand_tables(self._pass_plan, self._state.tables[copy])
         for lowering, part in self._lowered.items():
             lowered_gradient, lowered_hessian = part._expand_copy(copy)
             gradient += lowered_gradient @ lowering.transform
@@ -201,7 +204,7 @@ class SumsAccumulator:
 
     def compute_gradient(self) -> FloatArray:
         self._collect_totals()
-        gradient = expand_effects(self._layout, self._state.tables[0])
+        gradient = expand_effects(self._pass_plan, self._state.tables[0])
         parts = (part.compute_gradient() @ key.transform for key, part in self._lowered.items())
         return np.asarray(sum(parts, gradient), np.float64)
 

@@ -16,7 +16,7 @@ COLUMN_STRIDE = TILE_ROW_COUNT + LANE_COUNT
 LOOP_WIDTH = 4 * LANE_COUNT  # the rows of one iteration of a short loop
 COLUMN = types.CPointer(types.float64)
 
-# The indices of the columns that every design has. `Layout` numbers the others.
+# The indices of the columns that every design has. `PassPlan` numbers the others.
 ROLE_COUNT = 4
 RESPONSE, EXPOSURE, OFFSET, WEIGHTS = range(ROLE_COUNT)
 PREDICTOR, OBSERVED, EXPECTED, SCORE, ONES = range(ROLE_COUNT, 9)

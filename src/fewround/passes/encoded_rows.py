@@ -76,7 +76,7 @@ def compute_cross_products(
 ) -> Sums:
     """Return X'WX as `hessian` and X'Wy as `gradient`, for the given weights and response.
 
-    `row_count` selects the kernel's layout. Reusing that of another pass saves planning one.
+    `row_count` selects the pass plan. Reusing that of another pass saves planning one.
     """
     rows = replace(
         batch,

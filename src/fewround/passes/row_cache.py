@@ -9,7 +9,7 @@ from itertools import chain, pairwise
 from typing import ClassVar, cast
 
 from fewround.errors import RefusalError
-from fewround.model.design.deferred_columns import list_stored_columns
+from fewround.model.design.deferred_columns import list_materialized_columns
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder, compute_row_limit, has_large_slices, slice_batch
 from fewround.model.design.selection import restrict_column_types
@@ -212,5 +212,5 @@ def _count_bytes(batch: EncodedBatch) -> int:
         column.values.nbytes
         + (0 if column.dictionary is None else column.dictionary.nbytes)
         + _COLUMN_OVERHEAD_BYTES
-        for column in (*batch.factors, *list_stored_columns(batch.variables), *roles)
+        for column in (*batch.factors, *list_materialized_columns(batch.variables), *roles)
     )

@@ -36,7 +36,9 @@ def resume_program(
             and step.request.uses_schema
             and snapshot.schema is not None
         ):
-            step = program.send(pack_result(step.request.create_stored_result(snapshot.schema)))
+            step = program.send(
+                pack_result(step.request.create_result_from_schema(snapshot.schema))
+            )
         return step
     except StopIteration as stop:
         result: Result = stop.value

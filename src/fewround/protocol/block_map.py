@@ -251,8 +251,8 @@ class BlockMap(Mapping[str, _Block]):
             for key, old, new in changes
         )
 
-    def compare_stored(self, previous: "BlockMap[Any]") -> Iterator[tuple[str, Any, Any]]:
-        """Return `compare_entries`, but with blocks of the type that they were stored with."""
+    def compare_original_entries(self, previous: "BlockMap[Any]") -> Iterator[tuple[str, Any, Any]]:
+        """Return `compare_entries`, but with blocks of the type that they were added with."""
         return self.create_view(self._version.block_type).compare_entries(previous)
 
     def compare_keys(
@@ -288,7 +288,7 @@ class BlockMap(Mapping[str, _Block]):
         return self._replace_version(shared)
 
     def create_view(self, block_type: type[_Other]) -> "BlockMap[_Other]":
-        """Return the same entries as `Block`, or else as the type that they were stored with."""
+        """Return the same entries as `Block`, or else as the type that they were added with."""
         view = BlockMap(block_type)
         view._version = self._version
         return view

@@ -46,7 +46,7 @@ TRANSIENT_CODES: frozenset[str] = frozenset(
 class Obstacle(Struct, frozen=True):
     """A cause of a refused commit. `message` is complete: it has examples and a hint."""
 
-    code: str  # an `ObstacleCode`, or one of an earlier release in a stored refusal or result
+    code: str  # an `ObstacleCode`, or one of an earlier release in a saved refusal or result
     message: str
     paths: tuple[str, ...] = ()
     workers: tuple[str, ...] = ()

@@ -318,7 +318,7 @@ class SparsePeriod(Record):
     variance: Annotated[float, Meta(ge=0)]  # of its linear predictor
 
 
-class Delivery(Record, kw_only=True):
+class DeliveryStatistics(Record, kw_only=True):
     """The `NewBlocks` of one night."""
 
     row_count: Count
@@ -372,7 +372,8 @@ class RefitChanges(Record, kw_only=True):
     max_rate_change: float | None
     exceeds_max_rate_change: bool  # whether any limit is broken
     limits: list[Limit] = []  # read them with `protocol.limits.list_limits`
-    recent_deliveries: list[Delivery] = []  # of the chain of previous fits; this one is the last
+    # Those of the chain of previous fits. This one is the last.
+    recent_deliveries: list[DeliveryStatistics] = []
     previous_job_id: str | None = None  # of a fit with `previous`; a refit has `manifest.refit`
     removed_blocks: RemovedBlocks | None = None
 

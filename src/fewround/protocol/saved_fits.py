@@ -6,7 +6,7 @@ from msgspec import Meta, Struct, field, structs
 
 from fewround.protocol.results import (
     CredibilityEntry,
-    Delivery,
+    DeliveryStatistics,
     ExpectedJump,
     FitManifest,
     FitResult,
@@ -58,7 +58,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     basis: SavedBasis | None = None
     next_basis: SavedBasis | None = None
     expected_jump: ExpectedJump | None = None
-    recent_deliveries: list[Delivery] = []  # see `RefitChanges`
+    recent_deliveries: list[DeliveryStatistics] = []  # see `RefitChanges`
     sparse_periods: list[SparsePeriod] = []
     dispersion: float = 1.0
     pearson_dispersion: float | None = None

@@ -11,7 +11,7 @@ from fewround.protocol.job_kinds import get_job_kind, list_fit_references
 from fewround.protocol.saved_fits import SavedFit
 
 # Stores of format version 1 have digests that include these fields even at their defaults. Any
-# other field is omitted at its default, so that a new option changes no stored digest.
+# other field is omitted at its default, so that a new option changes no saved digest.
 _FORMAT_1_FIELDS = frozenset(
     {"snapshot", "priority", "idempotency_key", "delay_timeout", "options", "start", "design_from"}
     | {"family", "link", "power", "shape", "exposure", "offset", "weights", "where", "dispersion"}

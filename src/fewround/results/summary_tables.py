@@ -1,6 +1,6 @@
 """The tables that both the terminal and the report show. It must not import NumPy.
 
-`client.text.format_columns` renders one as text, and `layout.create_table` for the page.
+`client.text.format_columns` renders one as text, and `elements.create_table` for the page.
 """
 
 import math

@@ -272,13 +272,13 @@ def _check_recomputation(fit: FitResult, recomputation: RecomputationResult) -> 
     if snapshot != fit.manifest.snapshot or names[0] != names[1]:
         yield f"Job {recomputation.job_id} recomputed another model or snapshot."
         return
-    listed, stored = (
+    listed, recomputed = (
         {(block.path, block.id, block.row_count) for block in side.manifest.blocks}
         for side in (fit, recomputation)
     )
-    differing = set() if recomputation.manifest.is_compact else listed - stored
+    differing = set() if recomputation.manifest.is_compact else listed - recomputed
     if not (fit.manifest.is_compact or recomputation.manifest.is_compact):
-        differing |= stored - listed
+        differing |= recomputed - listed
     if paths := sorted({path for path, *_ in differing}):
         yield f"The blocks differ from those of the snapshot: {abbreviate_names(paths)}."
     elif compute_row_digest(fit.manifest) != compute_row_digest(recomputation.manifest):
@@ -320,11 +320,11 @@ def check_stored_sums(result: FitResult) -> Iterator[str]:
     design = load_refitted_model(result)[0]
     loaded = manifest.refit.basis and load_basis(design, manifest.refit.basis)
     if not loaded:
-        yield "The last round used stored sums, but the manifest has no basis for its design."
+        yield "The last round used recomputed sums, but the manifest has no basis for its design."
         return
     estimate = convert_to_working(design, np.array(last.estimate))
     if not np.abs(loaded[1].compute_displacement(loaded[0], estimate)).max() <= _ESTIMATE_TOLERANCE:
-        yield "The last round's estimate is not that of its stored sums."
+        yield "The last round's estimate is not that of its recomputed sums."
 
 
 def _check_reads(manifest: FitManifest, entry: ExchangeEntry) -> Iterator[str]:
@@ -332,7 +332,7 @@ def _check_reads(manifest: FitManifest, entry: ExchangeEntry) -> Iterator[str]:
     if indices is None and row_count is None:
         return
     if manifest.refit is None:
-        yield "it used stored sums, which only a refit may."
+        yield "it used recomputed sums, which only a refit may."
     if manifest.is_compact and (indices, row_count) == (None, manifest.snapshot_row_count):
         return
     if indices is None or row_count is None:

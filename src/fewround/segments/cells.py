@@ -15,7 +15,7 @@ from fewround.segments.format import (
     MAXIMUM_HEIGHT,
     OUTER_CODE_COUNT,
 )
-from fewround.segments.records import RecordLayout, Words
+from fewround.segments.records import RecordFormat, Words
 from fewround.segments.staging import Staging
 
 INNER_GROUP_COUNT = 2
@@ -71,16 +71,16 @@ def list_group_codes(group: Group) -> dict[str, NDArray[np.intp]]:
     return dict(zip(group, indices, strict=True))
 
 
-def _create_key_tables(layout: RecordLayout, groups: list[Group]) -> dict[int, Words]:
+def _create_key_tables(record_format: RecordFormat, groups: list[Group]) -> dict[int, Words]:
     """Return the tables of `_add_cell_keys`, by word.
 
     A key has 16 bits of the outer code and 8 of each inner code. It is linear in the bits of a
     record, so it is the sum of one table entry for each byte.
     """
-    bit_values = np.zeros((layout.word_count, 32), np.uint32)
+    bit_values = np.zeros((record_format.word_count, 32), np.uint32)
     for group, multiplier in zip(groups, (_CELL_COUNT, INNER_CODE_COUNT, 1), strict=True):
         for name, count in reversed(group.items()):
-            for word, word_shift, code_shift, bit_count in layout.fields[name, 0]:
+            for word, word_shift, code_shift, bit_count in record_format.fields[name, 0]:
                 shifts = code_shift + np.arange(bit_count)
                 bit_values[word, word_shift : word_shift + bit_count] = multiplier << shifts
             multiplier *= count
@@ -122,13 +122,13 @@ def _sort_runs(
 
 def order_slots(
     staging: Staging,
-    layout: RecordLayout,
+    record_format: RecordFormat,
     groups: list[Group],
     kept_words: Collection[int],
     check_interrupt: Callable[[], None],
 ) -> Slices:
     """Return the slices of the records. It reorders the `kept_words`, and releases the others."""
-    cell_plane, tables = staging.allocate_plane(), _create_key_tables(layout, groups)
+    cell_plane, tables = staging.allocate_plane(), _create_key_tables(record_format, groups)
     cells, partition_count = cell_plane.view(np.uint16), math.prod(groups[0].values())
     starts = _sort_runs(staging, tables, kept_words, partition_count, cells, check_interrupt)
     for word in staging.planes.keys() - kept_words:

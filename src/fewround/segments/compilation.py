@@ -29,7 +29,7 @@ def compile_merging() -> None:
 
 
 def compile_packing() -> None:
-    layout, tile, words = records.RecordLayout(), _create_tile(), np.zeros(1, np.uint32)
+    record_format, tile, words = records.RecordFormat(), _create_tile(), np.zeros(1, np.uint32)
     for dtype in (*_INDEX_DTYPES, np.uint64):
         indices = np.zeros(1, dtype)
         codes = [Codes(indices, None, 1)]
@@ -38,16 +38,18 @@ def compile_packing() -> None:
             entries.count_codes(indices, 2)
             packing.has_other_value(words, indices, indices)
         sparse.list_other_rows(indices, 0, words.copy())
-        layout.allocate_bits({"": codes})
-        records.TileEncoder(layout, {"": codes}).encode_rows(0, 1, tile)
-        layout.extract_codes(dict(enumerate(tile)), "", 0, indices)
+        record_format.allocate_bits({"": codes})
+        records.TileEncoder(record_format, {"": codes}).encode_rows(0, 1, tile)
+        record_format.extract_codes(dict(enumerate(tile)), "", 0, indices)
     planes = staging.Staging(Scratch())
     planes.add_records(tile, 1, staging.compact_nodes(tile, 1), 4)
     trie, no_entries = histories.Trie(), entries.EntryTable([], ())
     coder = DictionaryCoder()
-    layout = records.RecordLayout()
-    layout.allocate_bits({"": coder.encode_column(Column("integer", np.arange(2)))})
+    record_format = records.RecordFormat()
+    record_format.allocate_bits({"": coder.encode_column(Column("integer", np.arange(2)))})
     planes.planes[records.HISTORY_WORD_COUNT][0] = 0
-    part = packing.pack_records(planes, trie, layout, {"": coder}, [""], no_entries, lambda: None)
+    part = packing.pack_records(
+        planes, trie, record_format, {"": coder}, [""], no_entries, lambda: None
+    )
     part.histories.sum_by_node(np.zeros(1))
     list(reader.split_slots(part.histories, 0, np.ones(1), np.zeros(1, np.int64)))

@@ -19,7 +19,7 @@ from fewround.segments.record_flow import RecordFlow
 from fewround.segments.records import (
     HISTORY_WORD_COUNT,
     TILE_ROW_COUNT,
-    RecordLayout,
+    RecordFormat,
     TileEncoder,
 )
 from fewround.segments.roles import SAMPLE_ROW_COUNT
@@ -63,9 +63,9 @@ class Packer:
             for name in plan.list_names("key")
         }
         self._entries = EntryTable(plan.list_names("entry"), plan.measure_names)
-        self._layout = RecordLayout()
+        self._format = RecordFormat()
         self._flow = RecordFlow(
-            self._layout,
+            self._format,
             self._entries,
             settings.memory_bytes,
             settings.expected_row_count,
@@ -189,9 +189,9 @@ class Packer:
 
     def _create_encoder(self, columns: Mapping[str, Column]) -> TileEncoder:
         codes = {name: coder.encode_column(columns[name]) for name, coder in self._coders.items()}
-        self._layout.allocate_bits(codes)
-        self._flow.update_layout()
-        return TileEncoder(self._layout, codes)
+        self._format.allocate_bits(codes)
+        self._flow.update_format()
+        return TileEncoder(self._format, codes)
 
     def _limit_trie(self) -> None:
         if self._flow.trie.node_count > _MAXIMUM_NODE_COUNT:
@@ -201,7 +201,7 @@ class Packer:
         part = pack_records(
             staging,
             trie,
-            self._layout,
+            self._format,
             self._coders,
             self._plan.factor_names,
             self._entries,

@@ -27,7 +27,7 @@ from fewround.segments.histories import IRREGULAR_BIT, Trie
 from fewround.segments.records import (
     HISTORY_WORD_COUNT,
     Field,
-    RecordLayout,
+    RecordFormat,
     Words,
 )
 from fewround.segments.roles import MAXIMUM_CLASS_COUNT
@@ -39,7 +39,7 @@ _CHUNK_SLOT_COUNT = 2**18
 def pack_records(
     staging: Staging,
     trie: Trie,
-    layout: RecordLayout,
+    record_format: RecordFormat,
     coders: Mapping[str, Coder],
     factor_names: Sequence[str],
     entries: EntryTable,
@@ -58,12 +58,12 @@ def pack_records(
     slot_names = [name for name in coders if not any(name in group for group in groups)]
     words = {
         field.word
-        for (name, _), fields in layout.fields.items()
+        for (name, _), fields in record_format.fields.items()
         if name in slot_names
         for field in fields
     }
     words = words.union(range(HISTORY_WORD_COUNT)) & staging.planes.keys()
-    slices = order_slots(staging, layout, groups, words, check_interrupt)
+    slices = order_slots(staging, record_format, groups, words, check_interrupt)
     slot_records = slices.slot_records[: slices.step_starts[-1] * LANE_COUNT]
     histories = _pack_histories(staging, trie, slot_records, check_interrupt)
     for word, plane in staging.planes.items():
@@ -76,7 +76,7 @@ def pack_records(
     for name in slot_names:
         check_interrupt()
         arrays = [
-            _extract_codes(staging, layout, (name, index), len(slot_records), dtype)
+            _extract_codes(staging, record_format, (name, index), len(slot_records), dtype)
             for index, dtype in enumerate(coders[name].list_dtypes())
         ]
         columns[name] = coders[name].decode_column(arrays, may_expand=True)
@@ -127,14 +127,18 @@ def _pack_histories(
 
 
 def _extract_codes(
-    staging: Staging, layout: RecordLayout, key: tuple[str, int], count: int, dtype: np.dtype[Any]
+    staging: Staging,
+    record_format: RecordFormat,
+    key: tuple[str, int],
+    count: int,
+    dtype: np.dtype[Any],
 ) -> NDArray[Any]:
-    match layout.fields[key]:
+    match record_format.fields[key]:
         case [Field(word, 0, 0, 32)] if word in staging.planes and dtype == np.uint32:
             return staging.planes[word][:count]
     plane = staging.allocate_plane().view(dtype)
     codes = plane[:count] if len(plane) >= count else np.empty(count, dtype)
-    layout.extract_codes(staging.planes, *key, codes)
+    record_format.extract_codes(staging.planes, *key, codes)
     return codes
 
 

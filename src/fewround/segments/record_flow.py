@@ -15,7 +15,7 @@ from fewround.segments.merging import MAXIMUM_RECORD_COUNT, MergeTable
 from fewround.segments.records import (
     HISTORY_WORD_COUNT,
     TILE_ROW_COUNT,
-    RecordLayout,
+    RecordFormat,
     Words,
     create_tile,
     gather_records,
@@ -31,7 +31,7 @@ _INITIAL_TABLE_SIZE = 2**21
 class RecordFlow:
     def __init__(
         self,
-        layout: RecordLayout,
+        record_format: RecordFormat,
         entries: EntryTable,
         memory_bytes: int,
         expected_row_count: int,
@@ -40,11 +40,11 @@ class RecordFlow:
         check_interrupt: Callable[[], None],
     ) -> None:
         self.row_count = 0
-        self.tile = create_tile(layout.word_count)  # the input of `add_rows` and `add_slots`
-        self._layout, self._entries = layout, entries
+        self.tile = create_tile(record_format.word_count)  # the input of `add_rows` and `add_slots`
+        self._format, self._entries = record_format, entries
         self._memory_bytes, self._expected_row_count = memory_bytes, expected_row_count
         self._write_part, self._check_interrupt = write_part, check_interrupt
-        self._table = MergeTable(self._compute_capacity(), layout.word_count, scratch)
+        self._table = MergeTable(self._compute_capacity(), record_format.word_count, scratch)
         self._table_limit = _INITIAL_TABLE_SIZE  # from which finished records are looked for
         self._peak_table_size = 0
         self._staging = Staging(scratch)
@@ -61,9 +61,9 @@ class RecordFlow:
         """Keep the records of the period that ends here until the next one has ended."""
         self._previous_period_start, self._period_start = self._period_start, self.row_count
 
-    def update_layout(self) -> None:
-        if self._layout.word_count > len(self.tile):
-            self.tile = create_tile(self._layout.word_count)
+    def update_format(self) -> None:
+        if self._format.word_count > len(self.tile):
+            self.tile = create_tile(self._format.word_count)
             capacity = max(self._compute_capacity(), self._table.record_count)
             self._table.widen_records(capacity, len(self.tile))
 
@@ -99,13 +99,13 @@ class RecordFlow:
         self._table.trie = Trie()
 
     def _compute_capacity(self) -> int:
-        record_bytes = 4 * self._layout.word_count + _LOOKUP_BYTES
+        record_bytes = 4 * self._format.word_count + _LOOKUP_BYTES
         capacity = int(_MAXIMUM_TABLE_SHARE * self._memory_bytes / record_bytes)
         return min(max(capacity, 8 * TILE_ROW_COUNT), MAXIMUM_RECORD_COUNT)
 
     def _compute_part_size(self) -> int:
         """Return the size at which parts fit in the memory that is left, and are about equal."""
-        table_bytes = self._peak_table_size * (4 * self._layout.word_count + _LOOKUP_BYTES)
+        table_bytes = self._peak_table_size * (4 * self._format.word_count + _LOOKUP_BYTES)
         plane_count = max(len(self._staging.planes), len(self.tile) - HISTORY_WORD_COUNT) + 2
         size = max(self._memory_bytes - table_bytes, self._recalled_bytes) // (4 * plane_count)
         size = min(max(size, TILE_ROW_COUNT), MAXIMUM_PART_SIZE - TILE_ROW_COUNT)
@@ -159,7 +159,7 @@ class RecordFlow:
     def _stage_records(self, tile: Words, count: int, node_count: int) -> None:
         if self._staging.record_count >= self._compute_part_size():
             self._write_staging()
-        self._staging.add_records(tile, count, node_count, self._layout.used_word_count)
+        self._staging.add_records(tile, count, node_count, self._format.used_word_count)
 
     def _write_staging(self) -> None:
         if self._staging.record_count:

@@ -53,7 +53,7 @@ class Field(NamedTuple):
     bit_count: int
 
 
-class RecordLayout:
+class RecordFormat:
     """A code gets more bits when it needs them. They are zero in all earlier records."""
 
     def __init__(self) -> None:
@@ -99,14 +99,14 @@ class RecordLayout:
 class TileEncoder:
     """Writes the keys of one batch's rows."""
 
-    def __init__(self, layout: RecordLayout, columns: Mapping[str, Sequence[Codes]]) -> None:
+    def __init__(self, record_format: RecordFormat, columns: Mapping[str, Sequence[Codes]]) -> None:
         self._copies: dict[int, NDArray[Any]] = {}  # by word
         self._plain: list[tuple[Field, NDArray[Any]]] = []
         lookups = defaultdict[tuple[int, int], list[_Lookup]](list)
         for name, column in columns.items():
             for index, codes in enumerate(column):
                 indices = view_bits(codes.indices)
-                for field in layout.fields[name, index]:
+                for field in record_format.fields[name, index]:
                     if codes.table is not None:
                         bits = codes.table >> field.code_shift & 2**field.bit_count - 1
                         if bits.any():

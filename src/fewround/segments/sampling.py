@@ -134,7 +134,7 @@ def _create_rows(
 
 
 def _create_generator(segment: Segment, *values: object) -> np.random.Generator:
-    """Segments with equal layouts must not draw the same rows."""
+    """Segments with equal formats must not draw the same rows."""
     text = repr((segment.sources[0], values))
     return np.random.default_rng(xxhash.xxh3_64_intdigest(text.encode()))
 

@@ -14,7 +14,7 @@ from fewround.store.interface import StoreCorruptionError, StoreFormatError
 from fewround.store.records import HEAD_KEY, STORE_FORMAT_VERSION, Head
 
 CHUNK_BYTES = 256 * 2**10
-MAXIMUM_INLINE_BYTES = 128 * 2**10  # a larger record is stored in an overflow blob
+MAXIMUM_INLINE_BYTES = 128 * 2**10  # a larger record is saved in an overflow blob
 _OVERFLOW_SEPARATOR = "#"  # follows the record's key, so that one range has it and its blob
 _MARKER = b"\xc1"  # begins no MessagePack value, and thus no record of formats 1 to 3
 _CHECKSUM_BYTES = 8

@@ -53,7 +53,7 @@ class _Fence(Struct, frozen=True):
 class _Leadership:
     def __init__(self, fence: _Fence, read_fence: Callable[[], Awaitable[_Fence | None]]) -> None:
         self.fence = fence
-        self.stored_fence = SharedRead(read_fence)
+        self.saved_fence = SharedRead(read_fence)
         self.offer: Offer | None = None  # written with the next `fence`
         self.ended = asyncio.Event()
         self.write_lock = asyncio.Lock()
@@ -114,12 +114,8 @@ class EtcdStore:
     async def confirm_leadership(self) -> None:
         leadership = self._get_leadership(self.leadership_number)
         expected = leadership.fence
-        stored = await leadership.stored_fence.read_value()
-        if (
-            not stored
-            or stored.lease != expected.lease
-            or stored.write_count < expected.write_count
-        ):
+        saved = await leadership.saved_fence.read_value()
+        if not saved or saved.lease != expected.lease or saved.write_count < expected.write_count:
             leadership.raise_loss("its lease has expired.")
         if leadership.ended.is_set():
             leadership.raise_loss("its leadership ended during the confirmation.")
@@ -230,10 +226,10 @@ class EtcdStore:
         fence = _Fence(name, self._lease)
         while not await self._apply_transaction(previous, fence, []):
             # Each write of the leader changes its fence, although its offer may stand.
-            stored = await self._read_fence() if previous else None
-            if not (previous and stored and _is_same_offer(stored, previous)):
+            saved = await self._read_fence() if previous else None
+            if not (previous and saved and _is_same_offer(saved, previous)):
                 return None
-            previous = stored
+            previous = saved
         # The previous leader is fenced; revoking its lease makes its next renewal fail.
         if previous:
             await self._revoke_lease(previous.lease)

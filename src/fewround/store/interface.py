@@ -51,7 +51,7 @@ class StoreCorruptionError(StoreFormatError):
 
 
 class ConflictError(StoreError):
-    """A write contradicts what is stored, or the store's limits. Nothing was written."""
+    """A write contradicts what is saved, or the store's limits. Nothing was written."""
 
 
 class Store(Protocol):

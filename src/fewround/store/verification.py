@@ -89,7 +89,7 @@ def attach_snapshots(
             (owner.snapshots if is_own else owner.deleted_snapshots)[snapshot.summary.id] = snapshot
     for name, dataset in datasets.items():
         if dataset.latest_snapshot != next(reversed(dataset.snapshots), None):
-            cause = f"its snapshot {dataset.latest_snapshot} is not the last one stored"
+            cause = f"its snapshot {dataset.latest_snapshot} is not the last one saved"
             raise StoreCorruptionError(DATASET_PREFIX + name, cause)
 
 

@@ -21,9 +21,9 @@ TIME = (
     r"(?:(?:t|,? +|:)(?P<hour>\d\d?):(?P<minute>[0-5]\d)(?::(?P<second>[0-5]\d(?:\.\d+)?))?"
     r"[ \x{202f}]?(?P<period>[ap]m)?)?"
 )
-ISO_LAYOUT = rf"(?P<year>\d{{4}})[-/.]{MONTH}[-/.]{DAY}"
-LAYOUTS = (  # patterns for lowercase cells
-    ISO_LAYOUT,
+ISO_PATTERN = rf"(?P<year>\d{{4}})[-/.]{MONTH}[-/.]{DAY}"
+DATE_PATTERNS = (  # for lowercase cells
+    ISO_PATTERN,
     rf"{DAY}\.?[-/ ]?{MONTH_NAME}[-/ ]?{YEAR}",
     rf"{MONTH_NAME}[-/ ]{DAY},?[-/ ]{YEAR}",
     rf"{DAY}\. ?{MONTH}\. ?(?P<year>\d{{4}})",
@@ -32,7 +32,7 @@ LAYOUTS = (  # patterns for lowercase cells
     rf"{MONTH}[-/]{DAY}[-/]{YEAR}",
     r"(?P<year>\d\d)[-/](?P<month>\d\d)[-/](?P<day>\d\d)",
 )
-SAMPLE_VALUE_COUNT = 1000  # a layout that none of the first distinct cells has is not tried
+SAMPLE_VALUE_COUNT = 1000  # a pattern that none of the first distinct cells has is not tried
 # Excel reads these two-digit years as 1930 to 1968, and POSIX as 2030 to 2068.
 AMBIGUOUS_YEARS = range(30, 69)
 
@@ -52,14 +52,15 @@ def convert_dates(cells: Cells, csv_format: CsvFormat) -> pa.Array | None:
     if (stated := select_reading(cells, readings, " or ".join(formats))) is not None:
         return create_formatted_array(cells.values, readings[stated], formats[stated])
     sample = pc.utf8_lower(sample)
-    if not (layouts := [item for item in LAYOUTS if match_values(sample, item + TIME).true_count]):
+    patterns = [item for item in DATE_PATTERNS if match_values(sample, item + TIME).true_count]
+    if not patterns:
         return None
     for date_format in csv_format.date_formats:  # cells that contradict it are not reordered
         swapped = re.sub("%[dm]", lambda field: "%m" if field[0] == "%d" else "%d", date_format)
         if has_format(sample, swapped):
             check_all_dates(cells, parse_formatted_times(cells.values, date_format), date_format)
     lowercase = pc.utf8_lower(cells.values)
-    parsed = [parse_times(lowercase, layout) for layout in layouts]
+    parsed = [parse_times(lowercase, pattern) for pattern in patterns]
     index = select_reading(cells, [times for times, _ in parsed], "that of the other cells")
     if index is None:
         return None
@@ -121,7 +122,7 @@ def parse_formatted_times(values: pa.Array, date_format: str) -> Times:
         parts = pc.extract_regex(values, f"(?is)^(?P<date>.*?)(?P<time>{TIME})$")
         values, clock = pc.struct_field(parts, "date"), pc.utf8_lower(parts.field("time"))
         on_epoch = pc.binary_join_element_wise("1970-01-01", clock, "")
-        time_of_day = parse_times(on_epoch, ISO_LAYOUT)[0] - np.datetime64(0, "us")
+        time_of_day = parse_times(on_epoch, ISO_PATTERN)[0] - np.datetime64(0, "us")
     # strptime accepts one digit for a field, so %Y%m%d would match 202411.
     adjacent_fields = re.findall("(?:%[YymdjHIMS]){2,}", date_format)
 
@@ -139,9 +140,9 @@ def parse_formatted_times(values: pa.Array, date_format: str) -> Times:
     return times
 
 
-def parse_times(values: pa.Array, date_pattern: str) -> tuple[Times, NDArray[np.bool_]]:
+def parse_times(values: pa.Array, pattern: str) -> tuple[Times, NDArray[np.bool_]]:
     """Return the time of each value, and whether its century is ambiguous."""
-    fields = pc.extract_regex(values, f"^{date_pattern}{TIME}$")
+    fields = pc.extract_regex(values, f"^{pattern}{TIME}$")
     times, has_ambiguous_year = np.full(len(values), "NaT", "M8[us]"), np.zeros(len(values), bool)
     rows = np.flatnonzero(~get_null_mask(fields))
     fields = fields.take(rows)

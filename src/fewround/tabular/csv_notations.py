@@ -9,11 +9,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fewround.tabular.csv_dates import LAYOUTS, MONTH, MONTH_NAME, YEAR, parse_times
+from fewround.tabular.csv_dates import DATE_PATTERNS, MONTH, MONTH_NAME, YEAR, parse_times
 
 _NUMBER = re.compile(r"[-+]?[0-9]+([.,][0-9]+)?")
 _FULL_YEAR = r"(?P<year>\d{4})"
-_MONTH_LAYOUTS = (
+_MONTH_PATTERNS = (
     rf"{_FULL_YEAR}[-/]{MONTH}(?P<day>)",
     rf"{MONTH}[-/]{_FULL_YEAR}(?P<day>)",
     rf"{MONTH_NAME}[-/ ]?{YEAR}(?P<day>)",
@@ -62,8 +62,8 @@ def _parse_values(texts: Sequence[str]) -> list[dict[str, Hashable]]:
         for text in texts
     ]
     lowercase = pc.utf8_lower(pa.array(texts, pa.string()))
-    for layout in (*LAYOUTS, *_MONTH_LAYOUTS) if texts else ():
-        times, _ = parse_times(lowercase, layout)
+    for date_pattern in (*DATE_PATTERNS, *_MONTH_PATTERNS) if texts else ():
+        times, _ = parse_times(lowercase, date_pattern)
         for index in np.flatnonzero(~np.isnat(times)):
-            values[index][layout] = str(times[index])
+            values[index][date_pattern] = str(times[index])
     return values

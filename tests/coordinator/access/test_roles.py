@@ -116,9 +116,13 @@ def cluster(tmp_path_factory):
 @pytest.mark.parametrize(("method", "route"), ROUTES)
 def test_each_role_on_each_route(cluster, method, route):
     required = EXPECTED_ROLES[f"{method.replace('HEAD', 'GET')} {route}"]
-    layout, path = cluster.local.layout, re.sub("{.*?}", "unknown", route)
+    topology, path = cluster.local.topology, re.sub("{.*?}", "unknown", route)
     callers = [(role, TOKENS[name]) for name, role in ROLES_BY_NAME.items()]
-    callers += [("administer", layout.client_token), ("worker", layout.worker_token), (None, "")]
+    callers += [
+        ("administer", topology.client_token),
+        ("worker", topology.worker_token),
+        (None, ""),
+    ]
     for role, token in callers:
         status_code, content = send_request(cluster, path, method=method, token=token)
         if required is None or role == required:
@@ -238,7 +242,7 @@ def test_rejected_tokens_are_logged_without_the_token(cluster):
     assert read_error_code(cluster, f"/v1/jobs/{token}/tables", token=token) == "unauthorized"
     path = f"{CONNECT_PATH}?name={quote(name)}"
     assert read_error_code(cluster, path, token=token) == "unauthorized"
-    address = "127.0.0.1", cluster.local.layout.coordinator_ports["coordinator-1"]
+    address = "127.0.0.1", cluster.local.topology.coordinator_ports["coordinator-1"]
     with socket.create_connection(address) as connection:  # a token file with CRLF line endings
         header = f"Authorization: Bearer {TOKENS['alice']}\r\r\n"
         connection.sendall(f"GET /v1/jobs HTTP/1.1\r\nHost: a\r\n{header}\r\n".encode())

@@ -1,4 +1,4 @@
-"""Large inventories are delivered one at a time, and in order with their worker's replies."""
+"""Large inventories are dispatched one at a time, and in order with their worker's replies."""
 
 import asyncio
 from itertools import pairwise
@@ -70,7 +70,7 @@ async def test_event_loop_runs_between_short_deltas_with_many_changes(added, rem
 
 
 @run_in_event_loop
-async def test_nothing_is_delivered_after_a_closure_or_an_invalid_delta():
+async def test_nothing_is_dispatched_after_a_closure_or_an_invalid_delta():
     delta = InventoryDelta("unknown", (), 0)
     invalid = ScanReply(1, "claims", None, "next", Inventory(FILES), delta=delta)
     received = []

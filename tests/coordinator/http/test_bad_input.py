@@ -63,15 +63,15 @@ def format_connect_path(name="extra", protocol=PROTOCOL_VERSION):
 
 @asynccontextmanager
 async def connect_worker(cluster, name):
-    layout = cluster.local.layout
-    headers = {"Authorization": f"Bearer {layout.worker_token}"}
-    url = layout.coordinator_urls[0] + format_connect_path(name)
+    topology = cluster.local.topology
+    headers = {"Authorization": f"Bearer {topology.worker_token}"}
+    url = topology.coordinator_urls[0] + format_connect_path(name)
     async with aiohttp.ClientSession(headers=headers) as client, client.ws_connect(url) as socket:
         yield socket
 
 
 def test_each_token_serves_only_its_own_role(cluster):
-    worker_token = cluster.local.layout.worker_token
+    worker_token = cluster.local.topology.worker_token
     assert read_error_code(cluster, format_connect_path()) == "unauthorized"
     assert read_error_code(cluster, format_connect_path(), token=worker_token) is None
     for token in (worker_token, ""):
@@ -85,16 +85,18 @@ def test_each_token_serves_only_its_own_role(cluster):
 
 
 def test_worker_of_another_protocol_version_is_told_both_versions(cluster):
-    token = cluster.local.layout.worker_token
+    token = cluster.local.topology.worker_token
     status_code, content = send_request(cluster, format_connect_path(protocol="0.0"), token=token)
     assert status_code == 426
     assert f"version 0.0, and the coordinator version {PROTOCOL_VERSION}" in content.decode()
 
 
 def test_second_worker_with_a_name_in_use_logs_the_reason(cluster, tmp_path):
-    layout = cluster.local.layout
+    topology = cluster.local.topology
     path = tmp_path / "worker.toml"
-    path.write_text(f'coordinators = {layout.coordinator_urls}\ntoken = "{layout.worker_token}"\n')
+    path.write_text(
+        f'coordinators = {topology.coordinator_urls}\ntoken = "{topology.worker_token}"\n'
+    )
     options = ["--config", path, "--data-dir", tmp_path, "--state-dir", tmp_path / "state"]
     with cluster.start_command("worker", "--name", "w0", *options) as process:
         try:
@@ -166,9 +168,9 @@ def test_body_of_nested_lists_is_rejected_within_the_memory_cap(cluster):
 
 @run_in_event_loop
 async def test_body_that_contradicts_its_encoding_is_rejected(cluster):
-    layout = cluster.local.layout
-    headers = {"Authorization": f"Bearer {layout.client_token}", "Content-Encoding": "gzip"}
-    url = f"{layout.coordinator_urls[0]}/v1/jobs"
+    topology = cluster.local.topology
+    headers = {"Authorization": f"Bearer {topology.client_token}", "Content-Encoding": "gzip"}
+    url = f"{topology.coordinator_urls[0]}/v1/jobs"
     async with aiohttp.request("POST", url, data=b"not gzip", headers=headers) as response:
         assert (await response.json())["error"]["code"] == "invalid_request"
 

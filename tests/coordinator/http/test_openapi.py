@@ -45,7 +45,7 @@ class CheckedServer:
     """Sends requests, and checks them and their responses against the OpenAPI document."""
 
     def __init__(self, cluster, document):
-        self.document, self.layout = document, cluster.local.layout
+        self.document, self.topology = document, cluster.local.topology
         self.served, self.job_kinds = set(), set()
         self.components = copy.deepcopy(document["components"])
         for schema in self.components["schemas"].values():  # an undocumented field is an error
@@ -70,9 +70,9 @@ class CheckedServer:
         body = json.dumps(body).encode() if isinstance(body, dict) else body
         if body and (expected := operation["requestBody"]["content"].get("application/json")):
             assert self.list_errors(expected["schema"], json.loads(body)) == [], path
-        token = self.layout.client_token
+        token = self.topology.client_token
         headers = {"Authorization": f"Bearer {token}"} if operation["security"] else {}
-        address = self.layout.coordinator_urls[0] + path
+        address = self.topology.coordinator_urls[0] + path
         request = urllib.request.Request(address, body or None, headers, method=method)
         try:
             response = urllib.request.urlopen(request, timeout=60)

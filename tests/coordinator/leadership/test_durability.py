@@ -88,7 +88,7 @@ def test_paused_former_leader_can_neither_save_nor_answer(cluster):
     cluster.resume("w0")  # its reply waits in the former leader's socket
     expected = cluster.client.wait(job_id)
 
-    layout, connections = cluster.local.layout, []
+    topology, connections = cluster.local.topology, []
     for method, path, body in [
         ("GET", f"/v1/jobs/{job_id}", None),
         ("GET", "/v1/status", None),
@@ -97,8 +97,8 @@ def test_paused_former_leader_can_neither_save_nor_answer(cluster):
         ("POST", "/v1/jobs", json.dumps(create_submission())),
         ("POST", "/v1/datasets", json.dumps({"name": "other", "worker_count": 1})),
     ]:
-        connection = http.client.HTTPConnection("127.0.0.1", layout.coordinator_ports[former])
-        connection.request(method, path, body, {"Authorization": f"Bearer {layout.client_token}"})
+        connection = http.client.HTTPConnection("127.0.0.1", topology.coordinator_ports[former])
+        connection.request(method, path, body, {"Authorization": f"Bearer {topology.client_token}"})
         connections.append(connection)
     cluster.resume(former)
     assert [connection.getresponse().status for connection in connections] == [503] * 6
@@ -223,7 +223,7 @@ def test_leader_hands_over_only_to_a_standby_that_hears_workers(cluster):
     assert cluster.client.get_status()["epoch"] == former["epoch"]
 
     job_id = submit_fit(cluster, delay_timeout=60)
-    set_faults(cluster, blocked_port=cluster.local.layout.coordinator_ports[former["leader"]])
+    set_faults(cluster, blocked_port=cluster.local.topology.coordinator_ports[former["leader"]])
     for name in cluster.worker_names:
         launch_faulty_node(cluster, name)
     check_result(cluster, job_id)

@@ -18,7 +18,7 @@ from fewround.coordinator.manifests.assignments import (
     prepare_log,
 )
 from fewround.coordinator.manifests.block_lists import BlockLists
-from fewround.coordinator.manifests.compact import convert_to_compact, create_stored_result
+from fewround.coordinator.manifests.compact import convert_to_compact, create_saved_result
 from fewround.coordinator.manifests.full import expand_result
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.results import Manifest, Result, create_manifest
@@ -78,7 +78,7 @@ class Dataset:
 
 def store_result(records, snapshot, head):
     manifest = create_manifest(Manifest, snapshot_row_count=snapshot.row_count)
-    return create_stored_result(Result(manifest=manifest), records, snapshot, head)
+    return create_saved_result(Result(manifest=manifest), records, snapshot, head)
 
 
 def list_covered_ranges(manifest, contribution):

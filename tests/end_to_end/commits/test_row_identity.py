@@ -114,7 +114,7 @@ def lose_samples_of_worker(site):
     for directory in list(site.cluster.state_directory.rglob("hash-indexes")):
         shutil.rmtree(directory)
     site.cluster.restart("coordinator-1")
-    wait_until(lambda: is_listening(site.cluster.local.layout.coordinator_urls[0]))
+    wait_until(lambda: is_listening(site.cluster.local.topology.coordinator_urls[0]))
     site.cluster.run_command("store", "confirm")  # w0 alone is no majority
 
 

@@ -107,7 +107,7 @@ def test_repeated_key_returns_its_job_from_a_full_store(tmp_path):
         run_command("store", "restore", backup_path, "--config", path)
         fill_etcd(etcd)
         with run_node("coordinator", path):
-            wait_until(lambda: is_listening(cluster.local.layout.coordinator_urls[0]))
+            wait_until(lambda: is_listening(cluster.local.topology.coordinator_urls[0]))
             client.confirm_store()
             with pytest.raises(ClientError, match="85% of its quota"):
                 client.submit(submission | {"idempotency_key": "b"})

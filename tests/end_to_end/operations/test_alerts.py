@@ -55,7 +55,7 @@ def parse_samples(content, instance):
 
 def scrape_cluster(cluster):
     samples = {}
-    for name in cluster.local.layout.coordinator_ports:
+    for name in cluster.local.topology.coordinator_ports:
         if cluster.get_node(name).is_running():
             samples |= parse_samples(send_request(cluster, "/metrics", node=name)[1], name)
     return samples

@@ -18,7 +18,7 @@ import pytest
 from fewround.cli.node_commands import load_coordinator_configuration
 from fewround.cluster import launcher
 from fewround.cluster.launcher import select_worker_cores
-from fewround.cluster.local import create_layout, stop_cluster
+from fewround.cluster.local import create_topology, stop_cluster
 from fewround.cluster.ports import bind_free_port, reserve_ports
 from fewround.cluster.processes import stop_nodes
 from fewround.cluster.state import LocalNode, load_cluster
@@ -81,9 +81,11 @@ def test_every_worker_gets_as_many_threads_as_its_share_has_cores(tmp_path, monk
         launcher, "fork_node", lambda _, run: thread_counts.append(run.args[0].thread_count)
     )
     nodes = [LocalNode(tmp_path, "worker", name) for name in ("w0", "w1")]
-    layout = Mock(worker_names=["w0", "w1"], coordinator_urls=["http://localhost:1"], data_root=".")
-    layout.allowed_locations = []
-    launcher.launch_workers(Mock(layout=layout, root=tmp_path), nodes)
+    topology = Mock(
+        worker_names=["w0", "w1"], coordinator_urls=["http://localhost:1"], data_root="."
+    )
+    topology.allowed_locations = []
+    launcher.launch_workers(Mock(topology=topology, root=tmp_path), nodes)
     assert thread_counts == [4, 4]
 
 
@@ -122,7 +124,7 @@ def test_up_starts_only_stopped_nodes_and_down_stops_paused_ones(tmp_path, state
 def test_reused_pid_and_occupied_port(tmp_path, state):
     write_blocks(TABLE, tmp_path / "data", worker_count=1)
     with run_cluster(tmp_path / "data", state) as cluster:
-        port = cluster.local.layout.coordinator_ports["coordinator-1"]
+        port = cluster.local.topology.coordinator_ports["coordinator-1"]
     command = [sys.executable, "-c", "input()"]
     with subprocess.Popen(command, stdin=subprocess.PIPE) as unrelated:
         cluster.get_node("w0").pid_path.write_text(str(unrelated.pid))
@@ -195,13 +197,13 @@ def test_local_etcd_requires_the_private_certificate(tmp_path, state):
         assert json.loads(backup.stdout)["dataset_count"] == 1
 
 
-def test_layout_without_etcd_scheme_starts_no_open_etcd(tmp_path, state):
+def test_topology_without_etcd_scheme_starts_no_open_etcd(tmp_path, state):
     write_blocks(TABLE, tmp_path / "data")
     state.mkdir()
     with reserve_ports(9) as ports:
-        layout = msgspec.structs.asdict(create_layout(3, ports))
-        del layout["etcd_scheme"]
-        (state / "layout.json").write_text(json.dumps(layout))
+        topology = msgspec.structs.asdict(create_topology(3, ports))
+        del topology["etcd_scheme"]
+        (state / "layout.json").write_text(json.dumps(topology))
         assert "store backup" in run_cluster_up(state, exit_code=1)["error"]["message"]
     assert stop_cluster(state) == []
 

@@ -28,7 +28,7 @@ def check_result(cluster, job, *indices):
 
 def wait_for_worker(cluster, name):
     """Unlike readiness, this does not require a confirmed store."""
-    wait_until(lambda: is_listening(cluster.local.layout.coordinator_urls[0]))
+    wait_until(lambda: is_listening(cluster.local.topology.coordinator_urls[0]))
     get_status = cluster.client.get_status
     wait_until(
         lambda: (name, "ready") in [(x["name"], x["state"]) for x in get_status()["workers"]]

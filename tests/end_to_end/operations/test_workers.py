@@ -69,7 +69,7 @@ def test_a_second_worker_with_one_name_is_listed_and_is_not_ready(cluster, tmp_p
 
 def test_each_cause_of_a_rejection_and_a_missing_worker_are_printed(cluster):
     cluster.kill("w1")
-    token, hostile = cluster.local.layout.worker_token, "\x1b[2J\n" + "x" * 300
+    token, hostile = cluster.local.topology.worker_token, "\x1b[2J\n" + "x" * 300
     for name, protocol, sent_token in [
         ("old", "0.4.0", token),
         ("a:b", PROTOCOL_VERSION, token),

@@ -54,9 +54,9 @@ def get_contributors(cluster, job_id):
 
 
 def read_metrics(cluster):
-    layout = cluster.local.layout
-    headers = {"Authorization": f"Bearer {layout.client_token}"}
-    request = urllib.request.Request(f"{layout.coordinator_urls[0]}/metrics", headers=headers)
+    topology = cluster.local.topology
+    headers = {"Authorization": f"Bearer {topology.client_token}"}
+    request = urllib.request.Request(f"{topology.coordinator_urls[0]}/metrics", headers=headers)
     with urllib.request.urlopen(request) as response:
         return response.read().decode().splitlines()
 

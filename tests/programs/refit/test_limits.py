@@ -11,7 +11,7 @@ from fewround import Fit, RefusalError
 from fewround.programs.refit.changes import NO_BOUNDS, Bounds
 from fewround.programs.refit.delivery_ratio import compute_usual_ratio
 from fewround.programs.refit.refit import refit_model
-from fewround.protocol.results import Delivery, FitResult
+from fewround.protocol.results import DeliveryStatistics, FitResult
 from fewround.protocol.saved_fits import extract_saved_fit
 from fewround.protocol.specification import FitOptions
 from tests.support.fits import MODELS, complete_document, create_policies, fit_family, fit_locally
@@ -148,14 +148,14 @@ def test_usual_ratio_follows_accepted_nights_of_similar_size():
 
 
 def test_usual_ratio_adapts_to_a_lasting_change_within_three_nights():
-    earlier, later = (Delivery(row_count=1000, ratio=ratio) for ratio in (1.0, 0.5))
+    earlier, later = (DeliveryStatistics(row_count=1000, ratio=ratio) for ratio in (1.0, 0.5))
     ratios = [compute_usual_ratio([earlier] * 25 + [later] * count, 1000) for count in (1, 3, 4)]
     assert ratios == pytest.approx([1.0, 0.5**0.5, 0.5])
 
 
 @pytest.mark.parametrize(("ratio", "expected"), [(1.1, 1), (0.8, 0.8), (0.25, 0.5), (0, 0.5)])
 def test_first_accepted_anomaly_makes_no_ordinary_night_unusual(ratio, expected):
-    recent = [Delivery(row_count=1000, ratio=0.25)]
+    recent = [DeliveryStatistics(row_count=1000, ratio=0.25)]
     assert compute_usual_ratio(recent, 1000, ratio) == pytest.approx(expected)
 
 

@@ -90,26 +90,26 @@ class WorkerConnection(ABC):
             is_large = len(content) > _LARGE_INVENTORY_BYTES
             is_deferred = is_large and _has_type(content, ScanReply)
         if not is_deferred:
-            return self._deliver_frame(content, handle_message)
+            return self._handle_frame(content, handle_message)
         self._defer_frame(content, handle_message)
         return True
 
     def _defer_frame(self, content: bytes | memoryview, handle_message: HandleMessage) -> None:
         if not self._backlog:
-            self._backlog_task = asyncio.create_task(self._deliver_backlog(handle_message))
+            self._backlog_task = asyncio.create_task(self._dispatch_backlog(handle_message))
         self._backlog.append(content)
 
     def _discard_backlog(self) -> None:
-        """No message may be delivered once the connection has closed."""
+        """No message may be dispatched once the connection has closed."""
         if self._backlog_task:
             self._backlog_task.cancel()
 
-    async def _deliver_backlog(self, handle_message: HandleMessage) -> None:
+    async def _dispatch_backlog(self, handle_message: HandleMessage) -> None:
         async with _get_backlog_lock(asyncio.get_running_loop()):
             try:
                 while self._backlog:
                     await asyncio.sleep(0)  # the event loop serves its sockets
-                    if not self._deliver_frame(self._backlog[0], handle_message):
+                    if not self._handle_frame(self._backlog[0], handle_message):
                         break
                     self._backlog.popleft()
             except Exception:
@@ -117,7 +117,7 @@ class WorkerConnection(ABC):
         if self._backlog:
             self.close()
 
-    def _deliver_frame(self, content: bytes | memoryview, handle_message: HandleMessage) -> bool:
+    def _handle_frame(self, content: bytes | memoryview, handle_message: HandleMessage) -> bool:
         try:
             message = decode_worker_message(content)
             if isinstance(message, ScanReply):

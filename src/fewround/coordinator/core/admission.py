@@ -3,7 +3,7 @@
 Within a priority, jobs are ordered by a deadline in virtual time, as in weighted fair queueing.
 Virtual time is the work that each client would have received from an equal share of the cluster.
 It increases with all work, so a waiting job eventually precedes every new one. No clock is
-involved, and a new leader derives the order again from the stored jobs.
+involved, and a new leader derives the order again from the saved jobs.
 """
 
 from bisect import bisect, insort

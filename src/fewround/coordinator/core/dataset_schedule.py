@@ -253,7 +253,7 @@ def _iterate_all_blocks(snapshot: Snapshot) -> Iterator[_SnapshotChange]:
 
 
 def _iterate_differences(previous: Snapshot, snapshot: Snapshot) -> Iterator[_SnapshotChange]:
-    entries = snapshot.table.entries.compare_stored(previous.table.entries)
+    entries = snapshot.table.entries.compare_original_entries(previous.table.entries)
     while batch := list(islice(entries, work_budget.BLOCKS_PER_TICK * _COMPARED_ENTRIES_PER_BLOCK)):
         cost = len(batch) // _COMPARED_ENTRIES_PER_BLOCK
         removed = [

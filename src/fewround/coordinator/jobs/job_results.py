@@ -14,7 +14,7 @@ from fewround.coordinator.jobs.execution import Execution
 from fewround.coordinator.jobs.job_lock import JobLock
 from fewround.coordinator.manifests.assignments import LogHead, prepare_log
 from fewround.coordinator.manifests.block_lists import BlockLists
-from fewround.coordinator.manifests.compact import create_stored_result
+from fewround.coordinator.manifests.compact import create_saved_result
 from fewround.coordinator.manifests.documents import abbreviate_status
 from fewround.coordinator.models import records
 from fewround.node import defer_cancellation
@@ -47,17 +47,17 @@ class JobResults:
     async def save_result(self, status: JobStatus, execution: Execution, result: Result) -> None:
         async with self._assignment_lock.acquire(status.kind):
             log_id, head = self._assignment_logs.get(status.dataset, ("", LogHead()))
-            stored = await asyncio.to_thread(
-                create_stored_result, result, execution.records, execution.snapshot, head
+            saved = await asyncio.to_thread(
+                create_saved_result, result, execution.records, execution.snapshot, head
             )
-            log_id = status.job_id if 0 in stored.entries else log_id
+            log_id = status.job_id if 0 in saved.entries else log_id
             status = replace(
-                status, status="complete", assignment_log=log_id, assignment_indices=stored.indices
+                status, status="complete", assignment_log=log_id, assignment_indices=saved.indices
             )
             # A cancellation is saved first, so the write fails if this task is cancelled.
-            await self.save_final_status(status, stored.content, stored.entries)
-            if (saved := self._repository.jobs.get(status.job_id)) and saved.assignment_log:
-                self._assignment_logs[status.dataset] = log_id, stored.head
+            await self.save_final_status(status, saved.content, saved.entries)
+            if (current := self._repository.jobs.get(status.job_id)) and current.assignment_log:
+                self._assignment_logs[status.dataset] = log_id, saved.head
                 changes = result.changes if isinstance(result, FitResult) else None
                 if changes and changes.exceeds_max_rate_change:
                     await metrics.record_failure(self._repository, status.dataset, "broken_limit")
@@ -86,13 +86,13 @@ class JobResults:
         status = catalog.get_job(self._repository, job_id)
         if status.status not in FINAL_STATES:
             raise ApiError("conflict", f"Job {job_id} has not finished.")
-        stored = self._latest_result[1] if self._latest_result[0] == job_id else None
-        stored = stored or await catalog.load_stored_result(self._repository, job_id)
+        saved = self._latest_result[1] if self._latest_result[0] == job_id else None
+        saved = saved or await catalog.load_saved_result(self._repository, job_id)
         if status.status != "complete" or (manifest == "compact" and status.assignment_log):
-            return stored
+            return saved
         async with self._rendering_lock.acquire(status.kind):
             return await defer_cancellation(  # its thread uses `_block_lists`
-                catalog.render_result(self._repository, status, stored, manifest, self._block_lists)
+                catalog.render_result(self._repository, status, saved, manifest, self._block_lists)
             )
 
     async def delete_job(self, status: JobStatus, submitter: Submitter, event: str) -> None:

@@ -33,7 +33,7 @@ async def compare_with_fit(
 def _compare_snapshots(known: Snapshot, snapshot: Snapshot) -> FileChanges:
     """A renamed block has not left, and a new block replaces one at its path."""
     added, dropped = list[Block](), list[Block]()
-    for _, old, new in snapshot.table.entries.compare_stored(known.table.entries):
+    for _, old, new in snapshot.table.entries.compare_original_entries(known.table.entries):
         if new and not old and (new.row_count or not known.has_block(new.id)):
             added.append(Block(new.id, new.path, new.row_count))
         elif old and old.row_count and not new:

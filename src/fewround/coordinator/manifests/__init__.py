@@ -1,1 +1,1 @@
-"""How a result's coverage is stored by difference, and expanded again."""
+"""How a result's coverage is saved by difference, and expanded again."""

@@ -30,16 +30,16 @@ from fewround.results.checksums import add_checksum
 
 
 @dataclass(frozen=True, slots=True)
-class StoredResult:
+class SavedResult:
     content: bytes
     head: LogHead
     entries: dict[int, bytes]  # to append to the assignment log; a new log begins at index 0
     indices: tuple[int, ...]  # in the log, for each exchange that lists contributions
 
 
-def create_stored_result(
+def create_saved_result(
     result: Result, records: Sequence[ExchangeRecord], snapshot: Snapshot, head: LogHead
-) -> StoredResult:
+) -> SavedResult:
     """Add the exchanges of `records` to `result`. Only a checkpoint visits all blocks."""
     entries: dict[int, bytes] = {}
     indices: list[int] = []
@@ -64,7 +64,7 @@ def create_stored_result(
         blocks=blocks,
     )
     content = encode_json(add_checksum(replace(result, manifest=manifest)))
-    return StoredResult(content, head, entries, tuple(indices))
+    return SavedResult(content, head, entries, tuple(indices))
 
 
 def convert_to_compact(content: bytes) -> bytes:

@@ -41,10 +41,10 @@ class _Entry(Struct):
 
 
 def expand_result(
-    stored: bytes, snapshot: Snapshot, assignments: Sequence[Assignment], lists: BlockLists
+    saved: bytes, snapshot: Snapshot, assignments: Sequence[Assignment], lists: BlockLists
 ) -> bytes:
-    """`assignments` has one item for each exchange of `stored` that lists contributions."""
-    document = _decode_fields(stored)
+    """`assignments` has one item for each exchange of `saved` that lists contributions."""
+    document = _decode_fields(saved)
     manifest = _decode_fields(document["manifest"])
     listed = msgspec.json.decode(manifest.pop("blocks", b"[]"), type=list[ManifestBlock])
     del manifest["snapshot_digest"], manifest["snapshot_block_count"]
@@ -63,9 +63,9 @@ def expand_result(
     return _concatenate_chunks(_encode_fields(document))
 
 
-def insert_blocks(stored: bytes, snapshot: Snapshot, lists: BlockLists) -> bytes:
-    """Return a result of a release before 0.4.0, whose stored form lacks only `blocks`."""
-    document = _decode_fields(stored)
+def insert_blocks(saved: bytes, snapshot: Snapshot, lists: BlockLists) -> bytes:
+    """Return a result of a release before 0.4.0, whose saved form lacks only `blocks`."""
+    document = _decode_fields(saved)
     manifest = _decode_fields(document["manifest"])
     entries = msgspec.json.decode(manifest["rounds"], type=list[Raw]) or msgspec.json.decode(
         manifest["exchanges"], type=list[Raw]

@@ -292,7 +292,7 @@ def _describe_broken_limits(changes: RefitChanges) -> list[str]:
 
 
 def is_final(existing: ModelResult | None, target: RunTarget) -> bool:
-    """Return whether `existing`, the stored result with the name of `target`, is published for it.
+    """Return whether `existing`, the saved result with the name of `target`, is published for it.
 
     After a restore, an imported night's name may be committed again with another snapshot.
     """
@@ -303,15 +303,15 @@ def is_final(existing: ModelResult | None, target: RunTarget) -> bool:
 
 
 def merge_results(
-    stored: Sequence[ModelResult | None], verdicts: Sequence[ModelResult], now: float
+    saved: Sequence[ModelResult | None], verdicts: Sequence[ModelResult], now: float
 ) -> list[ModelResult]:
-    """Return what to store for models that publish all or none. Unchanged results are `stored`'s.
+    """Return what to store for models that publish all or none. Unchanged results are `saved`'s.
 
-    `stored` has the present result of each of `verdicts`, for the same model and delivery.
+    `saved` has the present result of each of `verdicts`, for the same model and delivery.
     """
     pairs = [
         (existing, existing if existing and is_final(existing, verdict) else verdict)
-        for existing, verdict in zip(stored, verdicts, strict=True)
+        for existing, verdict in zip(saved, verdicts, strict=True)
     ]
     causes = [verdict for _, verdict in pairs if verdict.status != "published"]
     names = abbreviate_names(repr(cause.model) for cause in causes)

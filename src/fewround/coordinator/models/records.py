@@ -86,7 +86,7 @@ def list_dataset_results(repository: Repository, dataset: str) -> list[ModelResu
 
 
 def list_runs(repository: Repository, dataset: str | None = None) -> list[RunRecord]:
-    """Return the stored runs. Those of one dataset are in the order of their acceptance."""
+    """Return the saved runs. Those of one dataset are in the order of their acceptance."""
     runs = repository.get_records(RUN_PREFIX).values()
     selected = (run for run in runs if dataset in (None, run.request.dataset))
     return sorted(selected, key=lambda run: run.sequence)
@@ -160,7 +160,7 @@ def format_run_prefix(dataset: str) -> str:
 async def load_document(repository: Repository, result: ModelResult) -> bytes:
     """Return the bytes of a published or held result."""
     if not result.is_imported:
-        return await catalog.load_stored_result(repository, result.job_id or "")
+        return await catalog.load_saved_result(repository, result.job_id or "")
     if (content := await repository.read_blob(format_import_key(result))) is None:
         raise ApiError("not_found", f"The result of job {result.job_id} was deleted.")
     return content

@@ -154,8 +154,8 @@ class ModelRegistry:
                 )
             result = replace(result, byte_count=len(night.content or ""), recorded_at=time.time())
             key, imports = format_import_key(result), {}
-            is_stored = existing and existing.is_imported and existing.job_id == result.job_id
-            if night.content and not is_stored:
+            is_saved = existing and existing.is_imported and existing.job_id == result.job_id
+            if night.content and not is_saved:
                 imports[key] = night.content.encode()
             fields = {"model": name, "delivery": result.delivery, "status": result.status}
             with audit_write("result_imported", submitter=submitter.name, **fields):

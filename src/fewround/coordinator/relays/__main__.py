@@ -23,13 +23,13 @@ from fewround.coordinator.relays.records import (
     ConnectionClosed,
     ConnectionOpened,
     CoordinatorRecord,
-    Delivery,
     Handshake,
     HeldReply,
+    RelayedMessage,
+    RelayedTask,
     SharedRequest,
     SubtotalReply,
     SubtotalRequest,
-    TaskDelivery,
     Verdict,
 )
 from fewround.coordinator.relays.subtotals import Subtotals
@@ -94,7 +94,7 @@ class Relay:
     def report_uploads(self) -> None:
         """Send a heartbeat for each worker whose reply is arriving or waits here."""
         for connection_id in self._waiting_ids | self._uploading_ids | self._held_replies.keys():
-            self.channel.send_record(Delivery(connection_id, _UPLOAD_HEARTBEAT))
+            self.channel.send_record(RelayedMessage(connection_id, _UPLOAD_HEARTBEAT))
         self._uploading_ids.clear()
 
     async def _forward_frame(self, connection_id: int, worker: WorkerSocket) -> bool:
@@ -111,7 +111,9 @@ class Relay:
                 await self.channel.writable.wait()
             self._waiting_ids.remove(connection_id)
         delay = _HEARTBEAT_DELAY_SECONDS if content == _HEARTBEAT else _BATCH_DELAY_SECONDS
-        self.channel.send_record(Delivery(connection_id, memoryview(content)), len(content), delay)
+        self.channel.send_record(
+            RelayedMessage(connection_id, memoryview(content)), len(content), delay
+        )
         return True
 
     async def _hold_reply(self, connection_id: int, reply: Contribution, byte_count: int) -> None:
@@ -142,10 +144,10 @@ class Relay:
             with suppress(asyncio.InvalidStateError):  # its handler was cancelled
                 self._admissions.pop(record.connection_id).set_result(record.rejection)
         elif worker := self._sockets.get(record.connection_id):
-            if isinstance(record, TaskDelivery):
+            if isinstance(record, RelayedTask):
                 task = replace(_decode_task(record.content), request=self._request)
                 worker.send_frame(encode_value(task))
-            elif isinstance(record, Delivery):
+            elif isinstance(record, RelayedMessage):
                 worker.send_frame(record.content)
             else:
                 worker.close()

@@ -21,14 +21,14 @@ from fewround.coordinator.relays.records import (
     Admission,
     ConnectionClosed,
     ConnectionOpened,
-    Delivery,
     Handshake,
     HeldReply,
+    RelayedMessage,
+    RelayedTask,
     RelayRecord,
     SharedRequest,
     SubtotalReply,
     SubtotalRequest,
-    TaskDelivery,
     Verdict,
 )
 from fewround.protocol.codec import create_decoder, encode_value
@@ -93,7 +93,7 @@ class RelayProcess:
             self._request = task.request
             self.channel.send_record(SharedRequest(task.request), len(task.request))
         content = encode_value(replace(task, request=_NO_REQUEST))
-        self.channel.send_record(TaskDelivery(connection_id, memoryview(content)), len(content))
+        self.channel.send_record(RelayedTask(connection_id, memoryview(content)), len(content))
         return len(content) + len(task.request) - len(_NO_REQUEST)
 
     async def collect_subtotal(self, token: Token) -> Subtotal | None:
@@ -140,7 +140,7 @@ class RelayProcess:
         await supervise_child("relay", process_id, self.channel, *_TIMEOUT_SECONDS, extend_grace)
 
     def _handle_record(self, record: RelayRecord) -> None:
-        if isinstance(record, Delivery):
+        if isinstance(record, RelayedMessage):
             if connection := self.connections.get(record.connection_id):
                 connection.handle_frame(record.content)
         elif isinstance(record, HeldReply):
@@ -177,7 +177,7 @@ class _RelayedConnection(WorkerConnection):
         if isinstance(message, Task):
             return self._relay.send_task(self._id, self._requests.pack_task(message))
         content = self._encode_message(message)
-        self._relay.channel.send_record(Delivery(self._id, memoryview(content)), len(content))
+        self._relay.channel.send_record(RelayedMessage(self._id, memoryview(content)), len(content))
         return len(content)
 
     async def receive_messages(self, handle_message: HandleMessage) -> None:

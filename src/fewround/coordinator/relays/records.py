@@ -11,7 +11,7 @@ class _Record(Struct, array_like=True, tag=True, gc=False):
     pass
 
 
-class Delivery(_Record):
+class RelayedMessage(_Record):
     """One encoded message, from or to a worker."""
 
     connection_id: int
@@ -42,12 +42,12 @@ class Admission(_Record):
 
 
 class SharedRequest(_Record):
-    """The `request` of each later `TaskDelivery`."""
+    """The `request` of each later `RelayedTask`."""
 
     request: Raw
 
 
-class TaskDelivery(_Record):
+class RelayedTask(_Record):
     """An encoded `Task` without its request."""
 
     connection_id: int
@@ -80,13 +80,15 @@ class SubtotalReply(_Record):
     subtotal: Subtotal | None
 
 
-RelayRecord = Delivery | ConnectionClosed | Handshake | ConnectionOpened | HeldReply | SubtotalReply
+RelayRecord = (
+    RelayedMessage | ConnectionClosed | Handshake | ConnectionOpened | HeldReply | SubtotalReply
+)
 CoordinatorRecord = (
-    Delivery
+    RelayedMessage
     | ConnectionClosed
     | Admission
     | SharedRequest
-    | TaskDelivery
+    | RelayedTask
     | Verdict
     | SubtotalRequest
 )

@@ -469,13 +469,13 @@ class RunService:
         async with self.models.lock:
             self._check_serving()
             results = [await self._judge_fit(fit, target) for fit in fits]
-            stored = [
+            existing = [
                 records.find_result(repository, item.model, target.delivery)
                 or run.expired_results.get(item.model)
                 for item in results
             ]
-            results = decisions.merge_results(stored, results, time.time())
-            pairs = zip(results, stored, strict=True)
+            results = decisions.merge_results(existing, results, time.time())
+            pairs = zip(results, existing, strict=True)
             changed = [
                 new
                 for new, existing in pairs

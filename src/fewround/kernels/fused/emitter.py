@@ -186,7 +186,7 @@ class _KernelEmitter:
             builder.store(builder.select(is_full, self._stop_slice, stop_slice), limit)
 
     def _emit_losses(self) -> None:
-        stored_terms = {term for term, _, _ in (*self._products, *_list_moments(self._tables))}
+        channel_terms = {term for term, _, _ in (*self._products, *_list_moments(self._tables))}
         shape, function = self._shape, self._function
         if is_separate := has_separate_loss(shape):
             with self._emit_tile_steps() as (step, slot):
@@ -200,7 +200,7 @@ class _KernelEmitter:
                 terms.load_inputs()
             else:
                 terms = self._read_inputs(step, slot)
-            terms.emit_terms(stored_terms)
+            terms.emit_terms(channel_terms)
             self._add_moments(sums, step)
 
     def _read_inputs(self, step: Step, slot: Any) -> TermEmitter:

@@ -161,9 +161,9 @@ class Step:
         index = channels.setdefault(key, len(channels))
         return self._function.advance_pointer(pointer, index * _CHANNEL_STRIDE)
 
-    def put_value(self, key: Any, value: Traced, is_stored: bool = True) -> None:
+    def put_value(self, key: Any, value: Traced, writes_channel: bool = True) -> None:
         self._values[key] = value
-        if is_stored:
+        if writes_channel:
             store_vector(self._builder, self.locate_channel(key), value.value)
 
     def load_value(self, key: Any, offset: Any = None) -> Any:

@@ -96,7 +96,7 @@ class TermEmitter:
         self._is_counted, self._multiplier = self._weight != 0.0, 1.0
         self._roles |= {name: self._step.get_value(name) for name, _ in self._list_roles()}
 
-    def emit_terms(self, stored_terms: Container[str]) -> None:
+    def emit_terms(self, channel_terms: Container[str]) -> None:
         """Put the terms in the step."""
         shape, exposure, offset = self._shape, self._roles["exposure"], self._roles["offset"]
         if shape.entry_list:
@@ -110,7 +110,7 @@ class TermEmitter:
             else:
                 terms |= self._sum_classes(self._class_weights, exposure, offset)
         for name, term in terms.items():
-            self._step.put_value(name, term, name in stored_terms)
+            self._step.put_value(name, term, name in channel_terms)
 
     def _load_class_weights(self) -> list[Any]:
         builder, function, shape = self._builder, self._function, self._shape

@@ -57,7 +57,7 @@ class _Product(NamedTuple):
 class RunTables:
     def __init__(self, plan: Plan, shape: Shape, class_terms: Terms | None) -> None:
         self._plan, self._shape, self._class_terms = plan, shape, class_terms
-        self._layouts, self._outer_moments = list_tables(shape), list_outer_moments(shape)
+        self._pass_plans, self._outer_moments = list_tables(shape), list_outer_moments(shape)
         self._shapes = list_table_shapes(shape, plan.group_terms)
         self.starts = [0, *itertools.accumulate(_align(math.prod(item)) for item in self._shapes)]
         terms = plan.outer_terms.select_terms(slice(plan.global_term_count, None))
@@ -89,7 +89,7 @@ class RunTables:
 
     def _find_column(self, item: _Crossing) -> int:
         moment = create_moment(item.term, item.variable, item.outer_variable)
-        return self._layouts[item.group_index].moments.index(moment)
+        return self._pass_plans[item.group_index].moments.index(moment)
 
     def _describe_crossings(self) -> NDArray[np.intp]:
         rows = np.zeros((len(self._crossings), len(CROSSING_COLUMNS)), np.intp)
@@ -118,7 +118,7 @@ class RunTables:
 
     def _list_groups(self) -> list[_Group]:
         return [
-            _Group(terms, self._get_table(index), self._layouts[index].moments)
+            _Group(terms, self._get_table(index), self._pass_plans[index].moments)
             for index, terms in enumerate(self._plan.group_terms)
         ]
 
@@ -191,8 +191,8 @@ class RunTables:
 
     def _iterate_pairs(self, term: str) -> Iterator[_Product]:
         groups, terms = self._shape.groups, self._plan.group_terms
-        for index in range(len(groups), len(self._layouts)):
-            (left, right), moments = self._layouts[index]
+        for index in range(len(groups), len(self._pass_plans)):
+            (left, right), moments = self._pass_plans[index]
             for first, second in itertools.product(groups[left].variables, groups[right].variables):
                 table = self._get_table(index)[
                     :, :, moments.index(create_moment(term, first, second))

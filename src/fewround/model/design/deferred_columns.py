@@ -19,14 +19,14 @@ Product = tuple[tuple[int, Expression], ...]
 
 @dataclass(frozen=True, slots=True)
 class DeferredColumns(Sequence[Column]):
-    """At the index of each of `splines` and `products`, `stored` has the first argument."""
+    """At the index of each of `splines` and `products`, `materialized` has the first argument."""
 
-    stored: tuple[Column, ...]
+    materialized: tuple[Column, ...]
     splines: dict[int, Expression]
     products: dict[int, Product]
 
     def __len__(self) -> int:
-        return len(self.stored)
+        return len(self.materialized)
 
     def __getitem__(self, index: Any) -> Any:
         if isinstance(index, slice):
@@ -34,11 +34,13 @@ class DeferredColumns(Sequence[Column]):
         return self.compute_column(range(len(self))[index], lambda column: column)
 
     def compute_column(self, index: int, select: Callable[[Column], Column]) -> Column:
-        """Return the variable `index` for the rows that `select` takes from a stored column."""
+        """Return the variable `index` for the rows that `select` takes from its inputs."""
         if product := self.products.get(index):
-            columns = (compute_spline(spline, [select(self.stored[i])]) for i, spline in product)
+            columns = (
+                compute_spline(spline, [select(self.materialized[i])]) for i, spline in product
+            )
             return Column("float", functools.reduce(np.multiply, map(get_values, columns)))
-        column, spline = select(self.stored[index]), self.splines.get(index)
+        column, spline = select(self.materialized[index]), self.splines.get(index)
         return column if spline is None else compute_spline(spline, [column])
 
 
@@ -69,10 +71,10 @@ def _list_factors(expression: Expression, indices: Mapping[Expression, int]) -> 
     return ()
 
 
-def list_stored_columns(columns: Sequence[Column]) -> list[Column]:
+def list_materialized_columns(columns: Sequence[Column]) -> list[Column]:
     """Return each column that occupies memory, once."""
-    stored = columns.stored if isinstance(columns, DeferredColumns) else columns
-    return list({id(column): column for column in stored}.values())
+    materialized = columns.materialized if isinstance(columns, DeferredColumns) else columns
+    return list({id(column): column for column in materialized}.values())
 
 
 def map_columns(
@@ -81,6 +83,6 @@ def map_columns(
     """Apply `function`, which selects rows, without computing a deferred column."""
     if not isinstance(columns, DeferredColumns):
         return tuple(map(function, columns))
-    results = {id(column): function(column) for column in list_stored_columns(columns)}
-    stored = tuple(results[id(column)] for column in columns.stored)
-    return DeferredColumns(stored, columns.splines, columns.products)
+    results = {id(column): function(column) for column in list_materialized_columns(columns)}
+    materialized = tuple(results[id(column)] for column in columns.materialized)
+    return DeferredColumns(materialized, columns.splines, columns.products)

@@ -162,8 +162,8 @@ class Encoder:
             expressions[index] = expressions[product[0][0]]
         names = dict(zip(expressions, (item.name for item in self._variables), strict=True))
         columns = {key: selection.evaluate_number(Input(name, key)) for key, name in names.items()}
-        stored = tuple(filter(None, map(columns.get, expressions)))
-        return DeferredColumns(stored, self._splines, self._products)
+        materialized = tuple(filter(None, map(columns.get, expressions)))
+        return DeferredColumns(materialized, self._splines, self._products)
 
 
 class _FactorEncoder:
@@ -323,8 +323,8 @@ class _FactorEncoder:
 
 def compute_row_limit(design: Design, checks_values: bool = False) -> int | None:
     """Return the most rows that may be encoded at once, or None for those of any batch."""
-    stored_operators = ("column",) if checks_values else ("column", "spline")
-    count = sum(item.expression.operator not in stored_operators for item in design.variables)
+    materialized_operators = ("column",) if checks_values else ("column", "spline")
+    count = sum(item.expression.operator not in materialized_operators for item in design.variables)
     return (
         _SLICE_VALUE_COUNT >> count.bit_length()
         if count > _MAXIMUM_UNSLICED_VARIABLE_COUNT

@@ -1,4 +1,4 @@
-"""The pass that finds the types of columns in rows that have no stored schema."""
+"""The pass that finds the types of columns in rows that have no saved schema."""
 
 from collections.abc import Iterator
 
@@ -53,7 +53,7 @@ class ColumnTypesRequest(ColumnRequest[EncodedDefinitions], frozen=True):
                 definition = replace(definition, is_complete=not column.is_partition)
                 result.setdefault(name, set()).add(_encode_definition(definition))
 
-    def create_stored_result(self, schema: Schema) -> EncodedDefinitions:
+    def create_result_from_schema(self, schema: Schema) -> EncodedDefinitions:
         return {
             name: {_encode_definition(item)}
             for name in self.names

@@ -73,9 +73,9 @@ def iterate_runs(
 
 def _has_similar_rows(batch: EncodedBatch) -> bool:
     variables = batch.variables
-    stored = variables.stored if isinstance(variables, DeferredColumns) else variables
+    materialized = variables.materialized if isinstance(variables, DeferredColumns) else variables
     roles = filter(None, (batch.response, batch.exposure, batch.offset, batch.weights))
-    return any(has_similar_neighbors(x, False) for x in (*batch.factors, *stored)) or any(
+    return any(has_similar_neighbors(x, False) for x in (*batch.factors, *materialized)) or any(
         has_similar_neighbors(column, True) for column in roles
     )
 

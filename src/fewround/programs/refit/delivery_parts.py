@@ -19,7 +19,7 @@ from fewround.programs.refit.delivery_ratio import (
 from fewround.programs.refit.delivery_units import find_rescaled_columns, select_unit_columns
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
-from fewround.protocol.results import Delivery, FitResult, NewBlocks
+from fewround.protocol.results import DeliveryStatistics, FitResult, NewBlocks
 from fewround.protocol.saved_fits import SavedFit
 
 _MAXIMUM_FILE_COUNT = 512  # every worker receives the id of each
@@ -82,7 +82,7 @@ def _compute_part_ratio(
     fit: FitResult,
     sums: BlockTotals,
     order: Sequence[int],
-    recent: Sequence[Delivery],
+    recent: Sequence[DeliveryStatistics],
 ) -> float:
     """Return the largest factor between a run of adjacent parts and every usual ratio."""
     files = np.column_stack(

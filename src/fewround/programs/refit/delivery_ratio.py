@@ -17,7 +17,7 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.limits import RATIO_RANGE, compute_delivery_ratio
-from fewround.protocol.results import Delivery, FileTotals, FitResult, NewBlocks
+from fewround.protocol.results import DeliveryStatistics, FileTotals, FitResult, NewBlocks
 from fewround.protocol.specification import ModelSpecification
 
 NOISE_DEVIATION_COUNT = 3.5
@@ -37,7 +37,7 @@ def score_delivery(
     earlier: FittedModel,
     fit: FitResult,
     blocks: Sequence[Block],
-    recent: Sequence[Delivery],
+    recent: Sequence[DeliveryStatistics],
     poisson_totals: tuple[int, float, float] | None,
     sums: BlockTotals | None = None,
 ) -> Steps[NewBlocks]:
@@ -81,7 +81,7 @@ def widen_ratios(bounds: FloatArray, squared_errors: FloatArray) -> FloatArray:
 
 
 def compute_usual_ratio(
-    recent: Sequence[Delivery], row_count: int, ratio: float | None = None
+    recent: Sequence[DeliveryStatistics], row_count: int, ratio: float | None = None
 ) -> float:
     """Return the median of 1 and the similar nights' ratios, which one odd night cannot set.
 
@@ -97,12 +97,14 @@ def compute_usual_ratio(
     return median if ratio is None else min(max(ratio, lower), upper)
 
 
-def append_delivery(recent: Sequence[Delivery], blocks: NewBlocks | None) -> list[Delivery]:
+def append_delivery(
+    recent: Sequence[DeliveryStatistics], blocks: NewBlocks | None
+) -> list[DeliveryStatistics]:
     """A night that breaks a limit is included too: to refit its result is to accept it."""
     if blocks and blocks.ratio and blocks.lower and blocks.upper:
         is_precise = blocks.upper <= _MAXIMUM_NOISE_FACTOR * blocks.lower
         if is_precise and blocks.ratio > 0:
-            night = Delivery(
+            night = DeliveryStatistics(
                 row_count=blocks.row_count,
                 ratio=blocks.ratio,
                 part_ratio=blocks.part_ratio or 1.0,

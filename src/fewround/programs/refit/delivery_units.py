@@ -9,7 +9,7 @@ from fewround.expressions.nodes import Expression, create_constant, find_innermo
 from fewround.model.design.design import Design, Variable
 from fewround.passes.refit.deliveries import BlockTotals
 from fewround.protocol.aggregate import Range
-from fewround.protocol.results import Delivery
+from fewround.protocol.results import DeliveryStatistics
 
 _COUNTER_VALUES = frozenset(range(4))  # such as the first days of a year
 _CLIPS = ("minimum", "maximum")  # their result has the unit of their argument
@@ -60,7 +60,10 @@ def _remove_lower_bound(variable: Variable) -> Variable | None:
 
 
 def find_rescaled_columns(
-    design: Design, columns: Mapping[int, str], sums: BlockTotals, recent: Sequence[Delivery]
+    design: Design,
+    columns: Mapping[int, str],
+    sums: BlockTotals,
+    recent: Sequence[DeliveryStatistics],
 ) -> tuple[list[str], dict[str, float]]:
     """Return `rescaled_columns` and `file_magnitudes`. `sums` has the variables of `columns`."""
     magnitudes, names = _compute_file_magnitudes(sums, list(columns.values())), set()

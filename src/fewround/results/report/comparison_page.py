@@ -19,7 +19,7 @@ from fewround.results.report.effect_sections import (
     create_series,
     describe_conditions,
 )
-from fewround.results.report.layout import (
+from fewround.results.report.elements import (
     Card,
     Page,
     Section,

@@ -21,7 +21,7 @@ from fewround.results.report.charts import (
     format_number,
     format_value,
 )
-from fewround.results.report.layout import Card, Section, Table
+from fewround.results.report.elements import Card, Section, Table
 from fewround.results.report.level_section import describe_levels, describe_spread
 from fewround.results.report.maps import describe_maps
 

@@ -27,7 +27,7 @@ from fewround.results.report.effect_sections import (
     is_numeric,
     is_ordered,
 )
-from fewround.results.report.layout import Card, Section, create_table
+from fewround.results.report.elements import Card, Section, create_table
 from fewround.results.report.model_sections import describe_evaluated_rows
 from fewround.results.summary_tables import (
     MAXIMUM_LISTED_ROW_COUNT,

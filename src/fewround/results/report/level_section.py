@@ -12,7 +12,7 @@ from fewround.results.report.charts import (
     format_number,
     format_value,
 )
-from fewround.results.report.layout import Card, Section, Table
+from fewround.results.report.elements import Card, Section, Table
 
 _PART_ROW_COUNT = 250
 _PERCENTILES = (0, 1, 2.5, *range(5, 100, 5), 97.5, 99, 100)

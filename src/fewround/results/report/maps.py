@@ -8,7 +8,7 @@ from fewround.expressions.nodes import list_columns
 from fewround.protocol.results import exponentiate
 from fewround.results.effects import Axis, FittedModel
 from fewround.results.report.charts import MapChart, Scale, format_number
-from fewround.results.report.layout import Card
+from fewround.results.report.elements import Card
 
 _CELL_COUNT = 48  # along each axis
 _COLOUR_COUNT = 5  # on each side of the median

@@ -24,7 +24,7 @@ from fewround.results.report.effect_sections import (
     is_numeric,
     is_ordered,
 )
-from fewround.results.report.layout import Card, Section, Table, create_table, format_p_value
+from fewround.results.report.elements import Card, Section, Table, create_table, format_p_value
 from fewround.results.report.validation_section import format_score
 from fewround.results.row_overlap import count_fitted_rows, has_same_files
 from fewround.results.summary_tables import (

@@ -9,8 +9,8 @@ from fewround.results.effects import FittedModel
 from fewround.results.report.charts import format_number
 from fewround.results.report.comparison_page import describe_comparison
 from fewround.results.report.effect_sections import describe_relativities
+from fewround.results.report.elements import LEVEL_CHART_WIDTH, Card, Page, Section, Table, Verdict
 from fewround.results.report.impact_section import describe_impacts
-from fewround.results.report.layout import LEVEL_CHART_WIDTH, Card, Page, Section, Table, Verdict
 from fewround.results.report.model_sections import (
     describe_coefficients,
     describe_evaluations,

@@ -7,7 +7,7 @@ from fewround.results.inference_text import (
     explain_missing_errors,
 )
 from fewround.results.report.charts import format_number
-from fewround.results.report.layout import Card, Section, create_table
+from fewround.results.report.elements import Card, Section, create_table
 from fewround.results.summary_tables import (
     tabulate_constraints,
     tabulate_credibility,

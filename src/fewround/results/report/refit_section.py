@@ -21,7 +21,7 @@ from fewround.results.report.charts import (
     create_value_scale,
     format_number,
 )
-from fewround.results.report.layout import Card, Section, Table, Verdict, create_table
+from fewround.results.report.elements import Card, Section, Table, Verdict, create_table
 from fewround.results.report.model_sections import format_ratio
 from fewround.results.summary_tables import Columns, tabulate_shifts
 

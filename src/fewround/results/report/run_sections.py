@@ -13,7 +13,7 @@ from fewround.results.report.charts import (
     create_value_scale,
     format_number,
 )
-from fewround.results.report.layout import Card, Section, Table, Verdict
+from fewround.results.report.elements import Card, Section, Table, Verdict
 
 LISTED_BLOCK_COUNT = 20
 SMALLEST_DRAWN_DISTANCE = 1e-9  # zero has no position on a logarithmic axis

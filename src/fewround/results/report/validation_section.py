@@ -2,7 +2,7 @@
 
 from fewround.protocol.results import CrossValidation, EvaluationResult, FitResult, HoldoutFigures
 from fewround.results.report.charts import format_number
-from fewround.results.report.layout import Card, Section, Table, create_table
+from fewround.results.report.elements import Card, Section, Table, create_table
 from fewround.results.summary_tables import tabulate_path
 
 

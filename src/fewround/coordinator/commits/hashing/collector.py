@@ -119,9 +119,9 @@ class HashSampleCollector:
             difference.dropped,
             difference.request.allow_repeats,
         )
-        stored = dataset.get_schema(dataset.latest_snapshot)
+        saved = dataset.get_schema(dataset.latest_snapshot)
         checks_kept_types = bool(schema) and (
-            stored is None or any(schema.get(name, x).type != x.type for name, x in stored.items())
+            saved is None or any(schema.get(name, x).type != x.type for name, x in saved.items())
         )
         options = _ComparisonOptions(
             change.check_conversions,

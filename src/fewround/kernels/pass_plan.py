@@ -45,7 +45,7 @@ FIRST_TABLE, TABLE_COUNT, FIRST_LANE, SECOND_LANE = range(4)
 
 
 class KernelPlan(NamedTuple):
-    """The part of a layout that a pass reads."""
+    """The part of a pass plan that a pass reads."""
 
     inputs: NDArray[np.float64]  # the factors of each group, then the variables
     groups: NDArray[np.intp]
@@ -65,7 +65,7 @@ class KernelPlan(NamedTuple):
 
 
 class Expansion(NamedTuple):
-    """The part of a layout that relates its tables to the parameters."""
+    """The part of a pass plan that relates its tables to the parameters."""
 
     # Each row sums a table of shape (a, m, b, n, c) to an m x n block of the margins. Its fields
     # are the table's start and element stride, the shape, and the block's start and row stride.
@@ -79,10 +79,10 @@ class Expansion(NamedTuple):
 
 
 @dataclass(frozen=True, slots=True)
-class Layout:
-    plan: KernelPlan
+class PassPlan:
+    kernel: KernelPlan
     expansion: Expansion
-    factor_indices: tuple[int, ...]  # in the order of `plan.inputs`
+    factor_indices: tuple[int, ...]  # in the order of `kernel.inputs`
     variable_indices: tuple[int, ...]
     # An *effect* is the coefficient of a lane, or of a cell in a table of lanes. The effect
     # `effect_indices[i]` has the term `effect_parameters[i]`.
@@ -103,9 +103,9 @@ def choose_cell_limit(row_count: int | None) -> int:
     return 28 if row_count is None or row_count >= 6_000 else 8
 
 
-def get_layout(design: Design, row_count: int | None) -> Layout:
+def get_pass_plan(design: Design, row_count: int | None) -> PassPlan:
     """Lay out the passes over a design. Only the factors and variables of its terms are read."""
-    return _create_layout(
+    return _create_pass_plan(
         design.terms,
         tuple([len(factor.levels) for factor in design.factors]),
         tuple([(variable.center, variable.scale) for variable in design.variables]),
@@ -115,13 +115,13 @@ def get_layout(design: Design, row_count: int | None) -> Layout:
 
 
 @functools.lru_cache(maxsize=32)
-def _create_layout(
+def _create_pass_plan(
     terms: tuple[Term, ...],
     level_counts: tuple[int, ...],
     scalings: tuple[tuple[float, float], ...],
     parameter_count: int,
     cell_limit: int,
-) -> Layout:
+) -> PassPlan:
     variable_indices = sorted({t.variable_index for t in terms if t.variable_index is not None})
     lanes = {index: lane for lane, index in enumerate([None, *variable_indices], CONSTANT_LANE)}
     lane_count = _round_to_vectors(len(lanes) + 1)
@@ -159,7 +159,7 @@ def _create_layout(
             lane_parameters[lanes[term.variable_index], index] = term.parameter_indices[0]
     cells = [_list_cell_parameters(group) for group in groups]
     effects = [lane_parameters, *(_join_cells([cells[i] for i in t.members]) for t in lane_tables)]
-    return Layout(
+    return PassPlan(
         plan,
         _create_expansion(storage.reductions, [lane_parameters, *cells], parameter_count),
         tuple(index for group in groups for index in group.level_counts),
