@@ -5,7 +5,8 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH)
 .PHONY: demo test lint install
 
 demo: install
-	$(BIN)/fewround demo
+	mkdir -p build
+	$(BIN)/fewround demo --report build/demo-report.html
 
 test: install
 	tools/install-programs
