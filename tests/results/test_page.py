@@ -1,23 +1,19 @@
 """The report in a real browser."""
 
 import copy
-import os
 import re
-import shutil
 
 import numpy as np
 import pytest
-from playwright.sync_api import sync_playwright
 
 import fewround
 from fewround import Fit
+from tests.support.browser import browser as browser
+from tests.support.browser import needs_chromium
 from tests.support.cluster import run_cluster
 from tests.support.fits import create_policies, fit_statsmodels
 
-CHROMIUM = shutil.which("chromium")
-pytestmark = pytest.mark.skipif(
-    not CHROMIUM and "CI" not in os.environ, reason="chromium is not on PATH"
-)
+pytestmark = needs_chromium
 
 MARKUP_LABELS = [
     "<script>document.title='x'</script>",
@@ -56,13 +52,6 @@ def results(tmp_path_factory):
             fit = cluster.client.fit("policies", f"claims ~ {terms}", exposure="exposure")
             pairs.append((fit.document, cluster.client.evaluate(fit, by=["channel", "income"])))
     return frame, *pairs
-
-
-@pytest.fixture(scope="module")
-def browser():
-    assert CHROMIUM, "chromium is not on PATH"
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=CHROMIUM)
 
 
 @pytest.fixture

@@ -18,6 +18,7 @@ from fewround.coordinator.connections.worker_socket import (
     WorkerSocket,
     start_runner,
 )
+from fewround.coordinator.dashboard.routes import allow_other_origins, create_dashboard_routes
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http.cluster_routes import create_cluster_routes
 from fewround.coordinator.http.history_routes import create_history_routes
@@ -72,6 +73,7 @@ def create_routes() -> list[Route]:
         *create_review_routes(),
         *create_model_routes(),
         *create_cluster_routes(),
+        *create_dashboard_routes(),
         Route(
             "GET",
             CONNECT_PATH,
@@ -95,7 +97,7 @@ def create_routes() -> list[Route]:
 
 def create_application() -> web.Application:
     application = web.Application(
-        middlewares=[shield_handler, convert_errors, authorize_request],
+        middlewares=[shield_handler, allow_other_origins, convert_errors, authorize_request],
         client_max_size=MAXIMUM_REQUEST_BYTES,
     )
     add_routes(application, create_routes())

@@ -31,7 +31,7 @@ TOKENS = [
 ROUTES = [route for route in create_routes() if route.required_role]
 MODEL = {"formula": FORMULA, "exposure": "exposure"}
 # Their paths name no dataset, model, job or run. A limited token gets 403 on any other such route.
-LIST_ROUTES = {"/v1/jobs", "/v1/datasets", "/v1/models", "/v1/status"}
+LIST_ROUTES = {"/v1/jobs", "/v1/datasets", "/v1/models", "/v1/status", "/v1/dashboard"}
 ROUTES_WITHOUT_DATASETS = {"/v1/workers", "/v1/uploads/{digest}"}
 BODY_ROUTES = {"/v1/jobs", "/v1/models", "/v1/runs"}
 
@@ -119,6 +119,7 @@ def test_every_query_parameter_is_a_checked_job_or_names_nothing():
     names = {name for route in ROUTES for name in route.query} - set(JOB_PARAMETERS)
     snapshots = {"snapshot", "parent", "from", "to"}  # of the path's dataset
     settings = {"wait", "limit", "manifest", "if_silent", "allow_loss", "per_value"}
+    settings |= {"known_revision", "match", "order"}
     assert names == snapshots | settings
 
 

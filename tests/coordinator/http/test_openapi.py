@@ -142,7 +142,7 @@ def test_the_server_and_the_client_follow_the_document(cluster, document, tmp_pa
     client.classify_blocks("motor", ["0" * 32])
     client.commit_dataset("motor", dry_run=True)
     values = {"job_id": held["job_id"], "second_job_id": fit.job_id, "run_id": run["run_id"]}
-    values |= {"worker": "w0", "delivery": "1"}
+    values |= {"worker": "w0", "delivery": "1", "file": "main.js"}
     for method, pattern in list_operations(document):
         name = "motor.a" if pattern.startswith("/v1/models") else "motor"
         if method == "GET":

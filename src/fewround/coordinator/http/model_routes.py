@@ -132,6 +132,11 @@ async def _import_result(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _get_document(request: web.Request, leader: Leader) -> web.Response:
+    return create_json_response(await load_model_document(request, leader))
+
+
+async def load_model_document(request: web.Request, leader: Leader) -> bytes:
+    """Return the result of the model `name` for `delivery`, both of the request's path."""
     name = records.get_model(leader.repository, request.match_info["name"]).name
     delivery = request.match_info["delivery"]
     result = await records.load_result(leader.repository, name, delivery)
@@ -148,8 +153,8 @@ async def _get_document(request: web.Request, leader: Leader) -> web.Response:
             f"`fewround model history {name}` lists its results.",
         )
     if result.is_imported:
-        return create_json_response(await records.load_document(leader.repository, result))
-    return create_json_response(await leader.jobs.load_result(result.job_id or "", "compact"))
+        return await records.load_document(leader.repository, result)
+    return await leader.jobs.load_result(result.job_id or "", "compact")
 
 
 async def _accept_job(request: web.Request, leader: Leader) -> web.Response:

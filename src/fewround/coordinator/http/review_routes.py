@@ -12,6 +12,7 @@ from aiohttp import web
 from fewround.coordinator import catalog
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http.middleware import LeaderHandler, create_json_response
+from fewround.coordinator.http.model_routes import load_model_document
 from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.leadership.leader import Leader
 from fewround.errors import RefusalError
@@ -75,6 +76,13 @@ def create_review_routes() -> list[Route]:
             "Get the page of a comparison",
             "text/html",
         ),
+        Route(
+            "GET",
+            "/v1/models/{name}/results/{delivery:[^/]+}/report",
+            _get_model_report,
+            "Get the page of a model's published or held result",
+            "text/html",
+        ),
     ]
     slots = asyncio.Semaphore(_MAXIMUM_CONCURRENT_COUNT)
     return [replace(route, handler=_limit_concurrency(route.handler, slots)) for route in routes]
@@ -102,6 +110,13 @@ async def _get_report(request: web.Request, leader: Leader) -> web.Response:
     else:
         fit = await _load_result(leader, job.job_id, FitResult)
         page = await _present_result(render_report, fit, *evaluations)
+    return web.Response(text=page, content_type="text/html")
+
+
+async def _get_model_report(request: web.Request, leader: Leader) -> web.Response:
+    """An imported result has no job, so the page is that of the model's compact document."""
+    content = await load_model_document(request, leader)
+    page = await _present_result(render_report, msgspec.json.decode(content, type=FitResult))
     return web.Response(text=page, content_type="text/html")
 
 

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 
 from fewround.configuration import Role
 from fewround.coordinator.leadership.leader import Access
+from fewround.protocol.dashboard import CoefficientOrder
 from fewround.protocol.results import ManifestForm
 
 READ_METHODS = ("GET", "HEAD")
@@ -37,6 +38,9 @@ class Query(Struct, forbid_unknown_fields=True):
     parent: str | None = None
     from_snapshot: str | None = msgspec.field(default=None, name="from")
     to_snapshot: str | None = msgspec.field(default=None, name="to")
+    known_revision: str = ""
+    match: str = ""
+    order: CoefficientOrder = "change"
     evaluation: _JobIds = ()
     recomputation: _JobIds = ()
 

@@ -1,0 +1,1 @@
+"""The read-only dashboard: its assets, and the documents that they read."""

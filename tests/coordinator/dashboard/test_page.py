@@ -1,0 +1,233 @@
+"""The dashboard in Chromium, on a local cluster and on the documents of a large one."""
+
+import re
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+from playwright.sync_api import expect
+
+from fewround.protocol import dashboard
+from fewround.protocol.api import ClusterStatus, JobStatus, Progress, WorkerStatus
+from tests.support.browser import (
+    DESKTOP_VIEWPORT,
+    PHONE_VIEWPORT,
+    needs_chromium,
+    open_dashboard,
+)
+from tests.support.browser import browser as browser
+from tests.support.cluster import run_cluster
+from tests.support.runs import Portfolio, create_rows
+
+pytestmark = needs_chromium
+
+WORKER = "<img src=x>&amp;"
+DELIVERY = "<b>#2?&%41=\"'"
+LABEL = "B</script><script>document.title='x'</script>"
+NOW = 2e9
+VIEWPORTS = pytest.mark.parametrize(
+    "viewport", [DESKTOP_VIEWPORT, PHONE_VIEWPORT], ids=["desktop", "phone"]
+)
+
+
+@pytest.fixture(scope="module")
+def portfolio(tmp_path_factory):
+    """Its worker, a label and a delivery have markup in their names. That delivery is held."""
+    root, directory = tmp_path_factory.mktemp("data"), tmp_path_factory.mktemp("nights") / "motor"
+    (root / WORKER).mkdir()
+    directory.mkdir()
+    with run_cluster(root, tmp_path_factory.mktemp("state")) as cluster:
+        created = Portfolio(cluster, directory)
+        created.create_model("fire")
+        created.create_model("free", max_rate_change=None)
+        created.create_model("typo", "claims ~ `<i>`")
+        for seed, (name, rate) in enumerate([("n1", 0.6), (DELIVERY, 6)]):
+            rows = create_rows(seed, rate=rate).replace({"area": {"B": LABEL}})
+            created.run("--delivery", created.deliver(name, rows, file_count=2), exit_code=3)
+        yield created
+
+
+def open_page(browser, portfolio, token=None, **options):
+    layout = portfolio.cluster.local.layout
+    url, token = layout.coordinator_urls[0], token or layout.client_token
+    return open_dashboard(browser, url, token, **options)
+
+
+def assert_fits_width(page):
+    assert page.evaluate("document.documentElement.scrollWidth") <= page.viewport_size["width"]
+
+
+@VIEWPORTS
+def test_held_night_leads_to_its_report_and_text_stays_text(browser, portfolio, viewport):
+    with open_page(browser, portfolio, viewport=viewport) as page:
+        summary = page.locator("#nights-summary")
+        expect(summary).to_contain_text("1 of 3 published, 1 refused, 1 held")
+        expect(summary).to_contain_text(f"delivery {DELIVERY}")
+        expect(page.locator("#workers .squares")).to_have_text(WORKER)
+        assert page.locator("main :is(img, i, script)").count() == 0
+        assert_fits_width(page)
+
+        summary.get_by_role("link", name="motor.fire").click()
+        expect(page.locator(".outcome")).to_contain_text("Change in the mean rate")
+        report = page.frame_locator("iframe")
+        expect(report.locator("body")).to_contain_text(LABEL)
+        expect(report.locator(".verdict")).to_have_css("border-left-width", "5px")
+        report.locator("nav a").last.click()
+        expect(report.locator("section").last).to_be_in_viewport()
+        assert report.locator("body").evaluate("() => origin") == "null"
+        with page.expect_download() as download:
+            page.get_by_role("button", name="Download the report").click()
+        job_id = portfolio.read_result(DELIVERY, "fire")["job_id"]
+        assert job_id in download.value.path().read_text()
+        assert_fits_width(page)
+
+        page.get_by_role("link", name="motor.fire").click()
+        expect(page.locator("figure")).to_have_count(4)
+        expect(page.locator("circle.held")).to_have_count(4)
+        expect(page.locator("#coefficients")).to_contain_text(LABEL)
+        assert_fits_width(page)
+        page.get_by_role("searchbox").fill("AGE")
+        expect(page.locator("figcaption")).to_have_text(["age"])
+        expect(page.get_by_role("searchbox")).to_be_focused()
+
+
+def test_refused_night_shows_its_cause(browser, portfolio):
+    with open_page(browser, portfolio) as page:
+        page.get_by_role("link", name="motor.typo, n1: refused").click()
+        expect(page.locator(".outcome")).to_contain_text("<i>")
+        expect(page.frame_locator("iframe").locator(".verdict")).to_contain_text("<i>")
+
+
+def test_signing_in_and_out(browser, portfolio, tmp_path):
+    with open_page(browser, portfolio, "wrong-token") as page:
+        error = page.locator("#sign-in-error")
+        expect(error).to_have_text("The coordinators do not accept this token.")
+        (tmp_path / "other.json").write_text("[")
+        page.locator("#configuration").set_input_files(tmp_path / "other.json")
+        expect(error).to_have_text("other.json is not a cluster.json with a token.")
+        page.locator("#configuration").set_input_files(portfolio.cluster.configuration_path)
+        expect(page.locator("#nights")).to_be_visible()
+        page.reload()
+        expect(page.locator("#nights")).to_be_visible()
+        page.get_by_role("button", name="Sign out").click()
+        expect(page.locator("main")).to_be_empty()
+        assert page.evaluate("sessionStorage.length + localStorage.length") == 0
+
+
+def test_policy_forbids_markup_from_text(browser, portfolio):
+    page = browser.new_page()
+    page.goto(f"{portfolio.cluster.local.layout.coordinator_urls[0]}/ui")
+    with pytest.raises(Exception, match="TrustedHTML"):
+        page.evaluate("document.body.innerHTML = '<i>'")
+    page.close()
+
+
+def create_large_overview():
+    """Return 1,000 workers, of which one is slow and a zone is missing, and 50 models."""
+    workers = [
+        WorkerStatus(f"w{x:04}", "missing" if x % 10 == 1 else "ready", 1, f"rack-{x % 10}")
+        for x in range(1000)
+    ]
+    workers[997] = replace(workers[997], is_slow=True)
+    published = dashboard.NightResult("published", 1, NOW)
+    models = [
+        dashboard.ModelNights(
+            name=f"peril-{index:02}.frequency",
+            version=1,
+            formula="y ~ x",
+            published_delivery="n30",
+            results=[published] * 30,
+        )
+        for index in range(50)
+    ]
+    models[49].results[0] = replace(published, status="held", message="A limit is broken. " * 100)
+    nights = [dashboard.Night(f"n{30 - x}", NOW - 3600, False) for x in range(30)]
+    job = JobStatus(
+        job_id="0" * 16,
+        kind="fit",
+        dataset="motor",
+        snapshot="",
+        status="running",
+        submitted_at=NOW,
+        progress=Progress("round", 1, 9, 10),
+    )
+    times = [dashboard.WorkerTime("w0997", 12.0)]
+    return dashboard.Overview(
+        generated_at=NOW,
+        revision="",
+        cluster=ClusterStatus(
+            leader="c",
+            epoch=1,
+            version="",
+            is_store_confirmed=True,
+            workers=workers,
+            jobs=[job],
+            datasets=["motor"],
+        ),
+        job_times=[
+            dashboard.JobTimes(
+                job_id=job.job_id,
+                pending_count=1,
+                pending=times,
+                exchange="pilot",
+                median_seconds=0.5,
+                slowest=times,
+            )
+        ],
+        finished_jobs=[],
+        datasets=[
+            dashboard.DatasetHealth(
+                name="motor",
+                row_count=4 * 10**10,
+                replica_count=2,
+                member_count=1000,
+                absent_member_count=100,
+                under_replicated_count=5000,
+                single_zone_count=5000,
+                committed_at=NOW - 3600,
+                refused_at=None,
+            )
+        ],
+        nights=[dashboard.DatasetNights(dataset="motor", nights=nights, models=models)],
+    )
+
+
+def serve_overview(page, overview):
+    page.route("**/v1/dashboard?*", lambda route: route.fulfill(body=msgspec.json.encode(overview)))
+    page.reload()
+
+
+@VIEWPORTS
+def test_first_screen_of_a_large_cluster_names_the_problems(browser, portfolio, viewport):
+    with open_page(browser, portfolio, viewport=viewport) as page:
+        serve_overview(page, create_large_overview())
+        summary = page.locator(".summary")
+        for text in ("49 of 50 published, 1 held", "peril-49", "1 slow, 100 missing", "w0997"):
+            expect(summary.get_by_text(text)).to_be_in_viewport(ratio=1)
+        expect(page.locator(".matrix tbody tr").first).to_contain_text("peril-49")
+        expect(page.locator("#workers h3").nth(1)).to_have_text("rack-10 of 100 ready")
+        expect(page.locator("#jobs")).to_contain_text("Waiting for 1 worker: w0997 12 s")
+        expect(page.locator("#datasets")).to_contain_text("5,000 blocks with fewer than 2 copies")
+        assert page.locator(".squares span").count() == 1000
+        assert_fits_width(page)
+        page.locator("[data-worker=w0500]").click()
+        expect(page.locator("#workers .name")).to_have_text(["w0500"])
+        page.get_by_role("searchbox", name="Find a model").fill("peril-0")
+        expect(page.locator(".matrix tbody tr")).to_have_count(10)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"committed_at": NOW - 30 * 3600}, "No delivery for 30 h"),
+        ({"refused_at": NOW - 60}, "A commit was refused"),
+    ],
+)
+def test_earlier_publication_is_not_reported_as_last_night_s(browser, portfolio, fields, expected):
+    overview = create_large_overview()
+    overview.nights[0].models.pop()
+    overview.datasets[0] = replace(overview.datasets[0], **fields)
+    with open_page(browser, portfolio) as page:
+        serve_overview(page, overview)
+        expect(page.locator("#nights-summary > strong")).to_have_text(expected)
+        expect(page.locator("#nights-summary")).not_to_have_class(re.compile("success"))
