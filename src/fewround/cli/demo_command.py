@@ -140,7 +140,7 @@ def _wait_for_interruption(cluster: LocalCluster) -> None:
     sys.stdout.flush()
     with suppress(KeyboardInterrupt):
         print_notice(
-            f"Dashboard: {cluster.layout.coordinator_urls[0]}/ui\n"
+            f"Dashboard: {cluster.topology.coordinator_urls[0]}/ui\n"
             f"Sign in with the file {cluster.configuration_path}. Ctrl-C deletes the cluster."
         )
         while True:

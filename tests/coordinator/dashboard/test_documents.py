@@ -26,10 +26,10 @@ def portfolio(cluster, tmp_path):
 
 
 def send_request(cluster, path, method="GET", headers=None):
-    layout = cluster.local.layout
-    headers = {"Authorization": f"Bearer {layout.client_token}"} if headers is None else headers
+    topology = cluster.local.topology
+    headers = {"Authorization": f"Bearer {topology.client_token}"} if headers is None else headers
     try:
-        return urlopen(Request(layout.coordinator_urls[0] + path, None, headers, method=method))
+        return urlopen(Request(topology.coordinator_urls[0] + path, None, headers, method=method))
     except HTTPError as error:
         return error
 

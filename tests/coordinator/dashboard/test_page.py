@@ -48,8 +48,8 @@ def portfolio(tmp_path_factory):
 
 
 def open_page(browser, portfolio, token=None, **options):
-    layout = portfolio.cluster.local.layout
-    url, token = layout.coordinator_urls[0], token or layout.client_token
+    topology = portfolio.cluster.local.topology
+    url, token = topology.coordinator_urls[0], token or topology.client_token
     return open_dashboard(browser, url, token, **options)
 
 
@@ -116,7 +116,7 @@ def test_signing_in_and_out(browser, portfolio, tmp_path):
 
 def test_policy_forbids_markup_from_text(browser, portfolio):
     page = browser.new_page()
-    page.goto(f"{portfolio.cluster.local.layout.coordinator_urls[0]}/ui")
+    page.goto(f"{portfolio.cluster.local.topology.coordinator_urls[0]}/ui")
     with pytest.raises(Exception, match="TrustedHTML"):
         page.evaluate("document.body.innerHTML = '<i>'")
     page.close()
