@@ -84,6 +84,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Review: the dense check, evaluation without sorting, and offline verification](review.md) | Current |
 | [The report: effects from the design, and charts in percentages](report.md) | Current |
 | [Impact analysis](impact-analysis.md) | Current |
+| [Attachments: tables, graphs and fits by digest](attachments.md) | Current |
 | [The average level of a factor with credibility](average-level.md) | Current |
 | [Declared roles of a pure premium](declared-premium-roles.md) | Current |
 | [Which frame a result is of](frame-identity.md) | Current |

@@ -26,7 +26,7 @@ def write_file(tmp_path):
 
 
 def test_options_cover_the_whole_specification():
-    assert {*MODEL_OPTIONS, "terms"} == set(ModelSpecification.__struct_fields__)
+    assert {*MODEL_OPTIONS, "terms", "attachments"} == set(ModelSpecification.__struct_fields__)
 
 
 @pytest.mark.parametrize(

@@ -52,6 +52,7 @@ def test_every_feature_and_model_option_is_drawn():
     options = {field.name for field in structs.fields(ModelSpecification)}
     # Each model draws the first three, and `mean_bounds` changes no fit.
     options -= {"graphs", "frozen_refits"}  # those of wide factors; see tests/programs/wide
+    options -= {"tables", "models", "attachments"}  # see tests/programs/attachments
     assert options - drawn == {"formula", "link", "power", "mean_bounds"}
 
 

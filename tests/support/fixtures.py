@@ -8,7 +8,7 @@ import pytest
 
 from fewround.expressions import operators, syntax
 from fewround.expressions.nodes import Expression
-from fewround.model.formula.parser import parse_model
+from fewround.model.formula import parser
 
 FORMAT_1 = Path(__file__).parents[1] / "fixtures" / "format-1"
 FORMAT_2 = FORMAT_1.with_name("format-2")
@@ -50,9 +50,9 @@ def convert_to_release(document, release):
 def order_by_code_point():
     """Make `<` in this process compare all text and bands as release 0.4.0 did."""
     declaration = Expression("code_points", constants=(False,))
-    parse_model.cache_clear()
+    parser._parse_detached_model.cache_clear()
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(syntax, "order_bands", lambda comparison: comparison)
         patch.setattr(operators, "find_declaration", lambda _: declaration)
         yield
-    parse_model.cache_clear()
+    parser._parse_detached_model.cache_clear()

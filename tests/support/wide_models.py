@@ -8,6 +8,8 @@ import pandas as pd
 from scipy import linalg, sparse
 from scipy.sparse import csgraph
 
+from fewround.model.design.graphs import load_graph
+
 POSTCODE, VEHICLE = "C(postcode, credibility=auto)", "C(vehicle, credibility=auto)"
 # Each family's response and settings.
 FAMILIES = {
@@ -152,7 +154,7 @@ def fit_pooled(fit, frame):
         indices, labels = map(list, zip(*members[entry.term], strict=True))
         block, rank = np.eye(len(indices)), len(indices)
         if graph := re.search(r"graph='?(\w+)", entry.term):
-            block, is_main = _create_graph_penalty(labels, model.graphs[graph[1]])
+            block, is_main = _create_graph_penalty(labels, load_graph(model.graphs, graph[1]))
             constraints, rank = np.column_stack([constraints, np.zeros(size)]), rank - 1
             constraints[indices, -1] = is_main
         penalty[np.ix_(indices, indices)] = entry.strength * block

@@ -77,13 +77,13 @@ def parse_mean_bounds(text: str) -> dict[str, list[float]]:
     return bounds
 
 
-def parse_graph_files(text: str) -> dict[str, str]:
+def parse_named_files(text: str) -> dict[str, str]:
     """An argument type for a list such as `postcodes=pairs.csv`."""
     files = {}
     for item in text.split(","):
         name, _, path = item.partition("=")
         if not (name and path) or name.strip() in files:
-            raise ArgumentTypeError(f"expected NAME=FILE once for a graph, got {item!r}")
+            raise ArgumentTypeError(f"expected NAME=FILE once for each name, got {item!r}")
         files[name.strip()] = path
     return files
 
@@ -116,7 +116,9 @@ MODEL_OPTIONS: Options = {
         "COLUMN=LOWER:UPPER[,...]",
         "a refit exits with 3 if a column's mean in a new file is beyond its bounds",
     ),
-    "graphs": (parse_graph_files, "NAME=FILE[,...]", "the CSV files of adjacent pairs for mrf()"),
+    "graphs": (parse_named_files, "NAME=FILE[,...]", "the CSV files of adjacent pairs for mrf()"),
+    "tables": (parse_named_files, "NAME=FILE[,...]", "the CSV or Parquet files for lookup()"),
+    "models": (parse_named_files, "NAME=JOB|FILE[,...]", "the fits for predict()"),
     "frozen_refits": (int, "NUMBER", "so many refits after each full fit keep its wide effects"),
 }
 MODEL_PARSERS = {key: option[0] for key, option in MODEL_OPTIONS.items()}
@@ -205,7 +207,11 @@ def collect_model(arguments: Namespace) -> dict[str, Any]:
     if arguments.model is not None:
         from fewround.cli.input_files import read_model_file
 
-        model = read_model_file(arguments.model, MODEL_PARSERS, model.get("formula", "")) | model
+        options = read_model_file(arguments.model, MODEL_PARSERS, model.get("formula", ""))
+        files = {
+            x: options.get(x, {}) | model[x] for x in ("graphs", "tables", "models") if x in model
+        }
+        model = options | model | files
     if "formula" not in model:
         raise UsageError("the model has no formula: pass --formula, or a --model file that has one")
     return model

@@ -14,6 +14,7 @@ if TYPE_CHECKING:  # `fit --model` imports msgspec only after its submission
     from fewround.protocol.results import ResultType
 
 MAXIMUM_FILE_LENGTH = 2**25
+_FILE_EXAMPLES = {"graphs": "pairs.csv", "tables": "zones.csv", "models": "fit.json"}
 _CSV_PUNCTUATION = ' \t,;"'  # around the fields of a list that a spreadsheet saved
 _SEPARATOR = r'(?<!\s)"?(?:\s*+[,;]|\s)\s*+"?'  # never backtracks over a run of spaces
 _HASH = r"(?P<hash>[0-9a-fA-F]{32,})"
@@ -79,8 +80,8 @@ def read_model_file(path: str, parsers: Parsers, formula: str = "") -> dict[str,
         if key == "mean_bounds" and isinstance(value, dict):
             _check_mean_bounds(path, value)
             continue
-        if key == "graphs":
-            model[key] = _locate_graph_files(path, value)
+        if key in _FILE_EXAMPLES:
+            model[key] = _locate_files(path, key, value, parsers)
             continue
         if parsers[key] is str and not isinstance(value, str):
             raise UsageError(f"{path}: {key} must be text in quotes, got {value!r}")
@@ -91,14 +92,26 @@ def read_model_file(path: str, parsers: Parsers, formula: str = "") -> dict[str,
     return model
 
 
-def _locate_graph_files(path: str, files: object) -> dict[str, str]:
-    """A graph's file is relative to the model file at `path`."""
-    if not isinstance(files, dict) or not all(isinstance(item, str) for item in files.values()):
-        raise UsageError(
-            f'{path}: [graphs] must have only lines of name = "pairs.csv". Options belong above'
-            " that table."
-        )
-    return {name: os.path.join(os.path.dirname(path), item) for name, item in files.items()}
+def _locate_files(path: str, key: str, files: object, parsers: Parsers) -> dict[str, object]:
+    """Each of `files`, the table `key`, is relative to the model file at `path`."""
+    error = UsageError(
+        f'{path}: [{key}] must have only lines of name = "{_FILE_EXAMPLES[key]}". Options belong'
+        " above that table."
+    )
+
+    def locate_file(name: str, item: object) -> object:
+        if key == "tables" and isinstance(item, dict):
+            return item | {"file": locate_file(name, item.get("file"))}
+        if not isinstance(item, str):
+            raise error
+        located = os.path.join(os.path.dirname(path), item)
+        if name in parsers and not os.path.isfile(located):
+            raise error
+        return item if key == "models" and re.fullmatch("[0-9a-f]{16}", item) else located
+
+    if not isinstance(files, dict):
+        raise error
+    return {name: locate_file(name, item) for name, item in files.items()}
 
 
 def _check_mean_bounds(path: str, bounds: dict[str, Any]) -> None:

@@ -98,6 +98,7 @@ def run_report(arguments: Namespace) -> int:
 
 def add_tables_arguments(parser: ArgumentParser) -> None:
     add_result_arguments(parser)
+    parser.add_argument("severity", nargs="?", help="a second fit, by which to multiply the first")
     parser.add_argument(
         "--per-value",
         action="store_true",
@@ -113,17 +114,19 @@ def run_tables(arguments: Namespace) -> int:
 
     check_output_path(arguments.output)
     fit, evaluation = load_verified_fit(arguments.fit, arguments), None
+    severity = load_verified_fit(arguments.severity, arguments) if arguments.severity else None
     if arguments.evaluation:
         evaluation = load_result(arguments.evaluation, arguments, EvaluationResult)
-    elif arguments.per_value and not is_file_name(arguments.fit):
+    elif arguments.per_value and not (severity or is_file_name(arguments.fit)):
         with _skip_impossible_evaluation():
             evaluation = _evaluate_fitted_rows(fit, arguments)
+    inputs = fit, evaluation, arguments.per_value, severity
     if arguments.output is not None:
-        write_output(arguments.output, format_rating_tables(fit, evaluation, arguments.per_value))
+        write_output(arguments.output, format_rating_tables(*inputs))
     if arguments.json:
-        print_json({"rows": list_rating_rows(fit, evaluation, arguments.per_value)})
+        print_json({"rows": list_rating_rows(*inputs)})
     elif arguments.output is None:
-        print_csv(format_rating_tables(fit, evaluation, arguments.per_value))
+        print_csv(format_rating_tables(*inputs))
     return 0
 
 

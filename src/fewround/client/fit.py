@@ -160,7 +160,11 @@ class Fit:
         return pd.Series(means, index=index, dtype=float)
 
     def get_rating_tables(
-        self, evaluation: Document | None = None, *, per_value: bool = False
+        self,
+        evaluation: Document | None = None,
+        *,
+        per_value: bool = False,
+        severity: Fit | None = None,
     ) -> pd.DataFrame:
         """Return the rows that `fewround tables` writes. `evaluation` adds their exposure."""
         import pandas as pd
@@ -168,7 +172,8 @@ class Fit:
         from fewround.results.rating_tables import list_rating_rows
 
         decoded = None if evaluation is None else _decode_evaluation(evaluation)
-        return pd.DataFrame(list_rating_rows(self._verified_result, decoded, per_value))
+        second = severity._verified_result if severity else None
+        return pd.DataFrame(list_rating_rows(self._verified_result, decoded, per_value, second))
 
     def compare(self, second: Fit) -> Comparison:
         """Return what changed from this fit to `second`, as `fewround compare --json` prints."""

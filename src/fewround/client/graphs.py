@@ -7,6 +7,7 @@ from typing import Any
 
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_GRAPH_PAIR_COUNT, MAXIMUM_REQUEST_BYTES
+from fewround.protocol.attachments import is_digest
 
 
 def encode_graphs(graphs: Any) -> Any:
@@ -17,6 +18,8 @@ def encode_graphs(graphs: Any) -> Any:
 
 
 def _list_pairs(source: Any) -> Any:
+    if is_digest(source):
+        return source
     if isinstance(source, str | os.PathLike):
         return read_pair_file(os.fspath(source))
     if hasattr(source, "to_numpy"):  # a data frame

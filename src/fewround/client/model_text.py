@@ -37,10 +37,10 @@ def format_model(model: Document) -> str:
     options = [
         f"{key}: {value}"
         for key, value in specification.items()
-        if key not in ("formula", "terms", "mean_bounds", "graphs") and value is not None
+        if key not in ("formula", "terms", "mean_bounds", "graphs", "tables", "models")
+        and value is not None
     ]
-    graphs = specification.get("graphs") or {}
-    options += [f"graph {name}: {len(pairs):,} pairs" for name, pairs in graphs.items()]
+    options += [f"{key}: {text}" for key, text in model.get("attachments", {}).items()]
     if model["design_from"]:
         options.append(f"design from job {model['design_from']}")
     lines = [

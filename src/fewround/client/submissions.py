@@ -189,6 +189,8 @@ def create_recomputation(fit: FitResult) -> Document:
     import msgspec
 
     document = {key: getattr(fit, key) for key in ("job_id", "design", "penalty", "wide")}
+    if fit.model.attachments:
+        document["model"] = fit.model
     document["coefficients"] = [  # whole entries of a wide model would exceed a request's limit
         {"name": entry.name, "estimate": entry.estimate, "standard_error": entry.standard_error}
         for entry in fit.coefficients
@@ -252,12 +254,30 @@ def check_setting_names(names: Iterable[str]) -> None:
 
 
 def encode_model(model: Document) -> Document:
-    """Return the `model` object of a request, with the pairs of each graph."""
+    """Return the `model` object of a request, with the content of each graph, table and fit."""
+    if model.get("tables"):
+        from fewround.client.attachments import attach_tables
+
+        model = attach_tables(model)
+    if isinstance(model.get("models"), Mapping):
+        model = model | {"models": {x: _encode_component(y) for x, y in model["models"].items()}}
     if model.get("graphs") is not None:
         from fewround.client.graphs import encode_graphs
 
         model = model | {"graphs": encode_graphs(model["graphs"])}
     return omit_null_values(model)
+
+
+def _encode_component(fit: Any) -> Any:
+    """Return a job id, a digest or a document as it is."""
+    if isinstance(fit, os.PathLike) or (isinstance(fit, str) and is_file_name(fit)):
+        from fewround.client.fit import Fit
+
+        try:
+            fit = Fit.load(fit)
+        except OSError as error:
+            raise ClientError("invalid_request", f"cannot read {fit}: {error.strerror}") from None
+    return fit if isinstance(fit, Mapping) else encode_fit_reference(fit)
 
 
 def omit_null_values(values: Document) -> Document:

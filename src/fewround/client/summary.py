@@ -12,7 +12,7 @@ from fewround.protocol.results import (
     PenaltySummary,
     WideSummary,
 )
-from fewround.protocol.specification import ModelSpecification
+from fewround.protocol.specification import ATTACHED_OPTIONS, ModelSpecification
 from fewround.results.inference_text import (
     describe_inference,
     explain_missing_errors,
@@ -21,7 +21,6 @@ from fewround.results.inference_text import (
 from fewround.results.summary_tables import (
     MAXIMUM_LISTED_ROW_COUNT,
     SHORTENED_ROW_COUNT,
-    describe_graph,
     tabulate_coefficients,
     tabulate_constraints,
     tabulate_credibility,
@@ -55,11 +54,13 @@ def format_model(model: ModelSpecification) -> str:
     settings = [
         f"{key}: {getattr(model, key)}"
         for key in model.__struct_fields__
-        if key not in ("terms", "graphs") and getattr(model, key) != getattr(defaults, key)
+        if key not in ("terms", "attachments", *ATTACHED_OPTIONS)
+        and getattr(model, key) != getattr(defaults, key)
     ]
-    settings += [
-        f"graph {key}: {describe_graph(pairs)}" for key, pairs in (model.graphs or {}).items()
-    ]
+    if model.attachments or model.graphs:
+        from fewround.model.attachments import describe_attachments  # a slow import
+
+        settings += [f"{key}: {text}" for key, text in describe_attachments(model).items()]
     lines = [" ".join(text.split()) for text in model.list_definitions()]
     return "\n".join(map(escape_text, [*lines, ", ".join(settings)]))
 

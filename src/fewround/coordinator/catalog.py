@@ -3,6 +3,7 @@
 import asyncio
 
 import msgspec
+from msgspec.structs import replace
 
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.manifests.assignments import Assignment, decode_entry, find_checkpoint
@@ -14,6 +15,7 @@ from fewround.protocol.api import AnySubmission, JobStatus
 from fewround.protocol.job_kinds import JOB_KINDS, list_fit_references
 from fewround.protocol.results import FitResult, ManifestForm
 from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
+from fewround.protocol.specification import ModelSpecification, list_component_jobs
 from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
@@ -87,6 +89,15 @@ async def load_fits(repository: Repository, submission: AnySubmission) -> dict[s
         name: await load_fit(repository, fit) if isinstance(fit, str) else fit
         for name, fit in list_fit_references(submission).items()
     }
+
+
+async def embed_components(repository: Repository, model: ModelSpecification) -> ModelSpecification:
+    """Return `model` with the fit of each job id in its `models`."""
+    fits = {
+        name: msgspec.to_builtins(await load_fit(repository, job_id))
+        for name, job_id in list_component_jobs(model.models).items()
+    }
+    return replace(model, models=(model.models or {}) | fits) if fits else model
 
 
 async def load_fit(repository: Repository, job_id: str) -> SavedFit:

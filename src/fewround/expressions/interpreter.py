@@ -12,10 +12,11 @@ from fewround.expressions.operators import OPERATORS
 from fewround.expressions.period_formats import find_format_problem
 from fewround.expressions.splines import has_whole_pieces
 from fewround.protocol.aggregate import Label
+from fewround.protocol.attachments import find_attachment
 from fewround.protocol.rows import Column, ColumnKind
 
 LEGACY_SUFFIX = "\0legacy"  # of the key of a column's legacy reading, if it has both readings
-_MAXIMUM_OPERAND_COUNT = 16  # held in memory at once; only `and` and `or` can have more
+_MAXIMUM_OPERAND_COUNT = 16  # held in memory at once; of `and` and `or`
 _CONSTANT_KINDS: dict[type, ColumnKind] = {bool: "boolean", int: "integer", float: "float"}
 
 
@@ -37,6 +38,12 @@ def is_well_formed(expression: Expression) -> bool:
         return bool(constants) and constants[0] is not None
     if operator == "legacy":
         return [item.operator for item in arguments] == ["column"] and is_well_formed(*arguments)
+    if operator == "predict":
+        has_attachments = all(find_attachment(str(digest)) for digest in constants[2:])
+        has_columns = all(
+            x.operator in ("column", "legacy") and is_well_formed(x) for x in arguments
+        )
+        return len(constants) > 2 and has_attachments and has_columns
     if operator not in OPERATORS:
         return False
     match operator:
@@ -54,6 +61,8 @@ def is_well_formed(expression: Expression) -> bool:
             numbers = [number for number in constants[::2] if number is not None]
             has_constants = len(constants) > 2 and len(constants) % 2 == 1
             has_constants &= all(map(_is_number, numbers))
+        case "table_lookup":
+            has_constants = len(constants) == 4 and bool(find_attachment(str(constants[3])))
         case "hash":
             has_constants = [type(seed) for seed in constants] == [int]
         case "code_points":
@@ -82,7 +91,7 @@ def _evaluate_node(expression: Expression, columns: Mapping[str, Column], row_co
         (value,) = expression.constants
         kind = _CONSTANT_KINDS.get(type(value), "string")
         return Column(kind, store_booleans(np.array(value, object if kind == "string" else None)))
-    if len(expression.arguments) > _MAXIMUM_OPERAND_COUNT:
+    if len(expression.arguments) > _MAXIMUM_OPERAND_COUNT and expression.operator != "predict":
         operator, arguments = expression.operator, expression.arguments
         halves = (arguments[: len(arguments) // 2], arguments[len(arguments) // 2 :])
         expression = Expression(operator, tuple(Expression(operator, half) for half in halves))

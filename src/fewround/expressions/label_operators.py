@@ -34,7 +34,7 @@ from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column
 
 
-def _list_labels(expression: Expression, column: Column, keys: Iterable[Label]) -> list[Label]:
+def list_labels(expression: Expression, column: Column, keys: Iterable[Label]) -> list[Label]:
     """Return the label of each entry, or the one of `keys` that it stores as float32."""
     require_exact_values(expression, column)
     entries = get_entries(column)
@@ -46,7 +46,7 @@ def _list_labels(expression: Expression, column: Column, keys: Iterable[Label]) 
     return [aliases.get(x, compose_accents(x)) for x in convert_to_labels(column.kind, entries)]
 
 
-def _convert_keys(expression: Expression, column: Column, keys: Sequence[Label]) -> list[Label]:
+def convert_keys(expression: Expression, column: Column, keys: Sequence[Label]) -> list[Label]:
     """Return `keys` as labels of `column`, if they have its type."""
     is_numeric = column.kind in NUMERIC_KINDS
     if any(isinstance(key, str) == is_numeric for key in keys):
@@ -69,28 +69,22 @@ def check_membership(expression: Expression, operands: list[Column]) -> Column:
         keys = [key for key in expression.constants if type(key) is int]
         if len(keys) == len(expression.constants):
             return apply_function("boolean", partial(np.isin, test_elements=keys), [column])
-    members = set(_convert_keys(expression, column, expression.constants))
+    members = set(convert_keys(expression, column, expression.constants))
     column = index_column(convert_to_local_times(expression, column))
-    labels = _list_labels(expression, column, members)
+    labels = list_labels(expression, column, members)
     return apply_function("boolean", lambda _: np.array([x in members for x in labels]), [column])
 
 
 def map_labels(expression: Expression, operands: list[Column]) -> Column:
-    """Evaluate `group` or `lookup`. `constants` are the default, then each key and its result."""
+    """Evaluate `group`. `constants` are the default, then each key and its group."""
     (column,) = operands
     default, *pairs = expression.constants
-    mapping = dict(zip(_convert_keys(expression, column, pairs[::2]), pairs[1::2], strict=True))
+    mapping = dict(zip(convert_keys(expression, column, pairs[::2]), pairs[1::2], strict=True))
     column = index_column(convert_to_local_times(expression, column))
-    labels = _list_labels(expression, column, mapping)
-    if expression.operator == "group":
-        groups = [mapping.get(x, x if default is None else default) for x in labels]
-        grouped = apply_function("string", lambda _: np.array(groups, object), [column])
-        return replace(grouped, order=column.order)
-    numbers = np.array([mapping.get(x, default) for x in labels], np.float64)
-    if row_count := count_rows(column, np.isnan(numbers)):
-        problem = "a value is not a key of lookup(); add it, or pass default="
-        raise EvaluationError(problem, expression, row_count)
-    return apply_function("float", lambda _: numbers, [column])
+    labels = list_labels(expression, column, mapping)
+    groups = [mapping.get(x, x if default is None else default) for x in labels]
+    grouped = apply_function("string", lambda _: np.array(groups, object), [column])
+    return replace(grouped, order=column.order)
 
 
 def assign_bands(expression: Expression, operands: list[Column]) -> Column:

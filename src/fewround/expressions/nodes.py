@@ -75,6 +75,11 @@ def iterate_nodes(expressions: Iterable[Expression]) -> Iterator[Expression]:
         yield from iterate_nodes(expression.arguments)
 
 
+def reads_attachment(expression: Expression) -> bool:
+    """Return whether a value comes from a table or a model, whose steps its constants lack."""
+    return any(node.operator in ("table_lookup", "predict") for node in iterate_nodes([expression]))
+
+
 def find_columns_by_reading(expressions: Iterable[Expression]) -> tuple[set[str], set[str]]:
     """Return the columns that `expressions` read without `legacy`, and those with it."""
     current, legacy, pending = set[str](), set[str](), list(expressions)

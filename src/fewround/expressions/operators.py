@@ -1,6 +1,7 @@
 """Every operator of an expression: how it is written, and how it is evaluated on columns.
 
 Arithmetic is float64. A null operand gives a null result, unless the operator `handles_nulls`.
+`model.scoring` adds the operator `predict`.
 """
 
 import ast
@@ -26,6 +27,7 @@ from fewround.columns.operations import (
 )
 from fewround.columns.text import compose_accents
 from fewround.expressions import label_operators
+from fewround.expressions.lookups import evaluate_lookup
 from fewround.expressions.nodes import Expression
 from fewround.expressions.operands import (
     Array,
@@ -59,7 +61,7 @@ _LAST_ASCII_CODE = 127
 
 class Operator(NamedTuple):
     evaluate: Callable[[Expression, list[Column]], Column]
-    operand_count: int  # `and` and `or` take any number
+    operand_count: int  # `and`, `or` and `predict` take any number
     syntax_types: tuple[type[ast.AST], ...] = ()
     is_function: bool = False  # written as a call of its name, with only operands as arguments
     handles_nulls: bool = False
@@ -345,7 +347,8 @@ OPERATORS: dict[str, Operator] = {
     "fillna": Operator(_fill_nulls, 2, is_function=True, handles_nulls=True),
     "in": Operator(label_operators.check_membership, 1, takes_labels=True),
     "group": Operator(label_operators.map_labels, 1, takes_labels=True),
-    "lookup": Operator(label_operators.map_labels, 1, takes_labels=True),
+    "lookup": Operator(evaluate_lookup, 1, takes_labels=True),
+    "table_lookup": Operator(evaluate_lookup, 1, takes_labels=True),
     "cut": Operator(label_operators.assign_bands, 1, takes_labels=True),
     "hash": Operator(label_operators.compute_hash, 1, takes_labels=True),
 }

@@ -389,9 +389,13 @@ def _translate_mapping(call: ast.Call) -> Expression:
     operator = get_function_name(call)
     arguments = bind_arguments(call, ["x", "mapping"], ["default"])
     mapping = arguments["mapping"]
+    if operator == "lookup" and (names := _read_table_column(mapping)):
+        default = read_literal(arguments["default"]) if "default" in arguments else None
+        return Expression("table_lookup", (translate_node(arguments["x"]),), (default, *names))
     if not isinstance(mapping, ast.Dict) or not mapping.keys or None in mapping.keys:
         example = "{'North': ['A', 'B']}" if operator == "group" else "{'A': 1.1, 'B': 0.9}"
-        raise UnsupportedSyntaxError(f"expected a mapping such as {example}")
+        table = ", or a table's column such as zones.zone" if operator == "lookup" else ""
+        raise UnsupportedSyntaxError(f"expected a mapping such as {example}{table}")
     pairs = [(key, value) for key, value in zip(mapping.keys, mapping.values, strict=True) if key]
     read_result: Callable[[ast.expr], Label] = read_number
     if operator == "group":
@@ -402,6 +406,28 @@ def _translate_mapping(call: ast.Call) -> Expression:
     for key, (_, result) in zip(keys, pairs, strict=True):
         constants += [key, read_result(result)]
     return Expression(operator, (translate_node(arguments["x"]),), tuple(constants))
+
+
+def _read_table_column(node: ast.expr) -> tuple[str, str] | None:
+    """Return the names in `table.column`, whose column may be in backquotes."""
+    match node:
+        case ast.Attribute(ast.Name(table), column):
+            return table, column
+        case ast.Call(ast.Attribute(ast.Name(table), "Q"), [column_node], []):
+            return table, read_unnormalized_text(column_node)
+    return None
+
+
+def _translate_prediction(call: ast.Call) -> Expression:
+    """Return `predict` with the model's name, and whether its exposure is 1."""
+    arguments = bind_arguments(call, ["model"], ["exposure"])
+    if "exposure" in arguments and ast.unparse(arguments["exposure"]) not in ("1", "1.0"):
+        raise UnsupportedSyntaxError("exposure can only be 1; multiply that rate by another one")
+    is_text = isinstance(node := arguments["model"], ast.Constant)
+    name = create_column(read_unnormalized_text(node)) if is_text else translate_node(node)
+    if name.operator != "column":
+        raise UnsupportedSyntaxError("expected a name under [models], as in predict(frequency)")
+    return Expression("predict", (), (name.constants[0], "exposure" in arguments))
 
 
 def _translate_hash(call: ast.Call) -> Expression:
@@ -447,6 +473,7 @@ _TRANSLATORS: dict[str, Callable[[ast.Call], Expression]] = {
     "cut": _translate_cut,
     "group": _translate_mapping,
     "lookup": _translate_mapping,
+    "predict": _translate_prediction,
     "hash": _translate_hash,
     "legacy": _translate_legacy,
     "notnull": lambda call: Expression(

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+import fewround.model.scoring  # noqa: F401  # it defines the operator `predict`
 from fewround.errors import RefusalError
 from fewround.model.sketch import SketchKey
 from fewround.passes.contract import ColumnRequest, DesignRequest, SegmentRequest, split_rows

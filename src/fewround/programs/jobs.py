@@ -1,10 +1,12 @@
 """The program of each submission type of `JOB_KINDS`, on a cluster or on a frame."""
 
 from collections.abc import Mapping, Sequence, Set
+from functools import partial
 from typing import assert_never
 
 from fewround.model.design.saved import upgrade_result
 from fewround.passes.zone_rules import require_equal_zone_rules
+from fewround.programs.attachments import run_with_attachments
 from fewround.programs.fit import fit_model
 from fewround.programs.refit.changes import Bounds
 from fewround.programs.refit.refit import compare_fit, refit_model
@@ -43,18 +45,9 @@ def create_program(
     `new_blocks` refer to the previous fit, and `deliveries` groups their ids as in `Bounds`. A pure
     premium needs the `data` that the job reads.
     """
-    return require_equal_zone_rules(_run_program(submission, fits, new_blocks, deliveries, data))
-
-
-def _run_program(
-    submission: AnySubmission,
-    fits: Mapping[str, SavedFit],
-    new_blocks: Sequence[Block] | None,
-    deliveries: Mapping[str, Set[str]],
-    data: DataIdentity | None,
-) -> Program:
-    """Select the program at its first step, so that a damaged fit refuses the job."""
-    return (yield from _select_program(submission, fits, new_blocks, deliveries, data))
+    # It is selected at its first step, so that a damaged fit refuses the job.
+    select = partial(_select_program, new_blocks=new_blocks, deliveries=deliveries, data=data)
+    return require_equal_zone_rules(run_with_attachments(submission, fits, select))
 
 
 def _select_program(

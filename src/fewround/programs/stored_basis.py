@@ -25,7 +25,16 @@ _RARE_CLAIM_SHARE = 0.0025
 _MAXIMUM_RARE_LEVEL_COUNT = 4
 _RECENT_CLAIM_SHARE = 0.05  # of the periods whose coefficients still move
 # Any other option, including one that is added later, selects the general path.
-_SUPPORTED_OPTIONS = ("formula", "exposure", "offset", "weights", "where", "dispersion", "terms")
+_SUPPORTED_OPTIONS: tuple[str, ...] = (
+    "formula",
+    "exposure",
+    "offset",
+    "weights",
+    "where",
+    "dispersion",
+    "terms",
+)
+_SUPPORTED_OPTIONS += ("tables", "models")
 _SUPPORTED_TERM_FIELDS = ("name", "factor_indices", "variable_index", "parameter_indices")
 
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fewround.configuration import Zone
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
+from fewround.protocol.attachments import find_attachment
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.datasets import FileGroup, Inventory, StoreRevision, TableFiles
 from fewround.protocol.datasets import RowRange as RowRange
@@ -24,6 +25,7 @@ PING_SECONDS = 10.0
 MAXIMUM_RECONNECT_SECONDS = 0.75
 IDLE_HEARTBEAT_SECONDS = 1.0
 MINIMUM_UPLOAD_BYTES = 2**19  # a `Contribution` of this size waits for an `UploadGrant`
+_CHUNK_BYTES = 2**19  # of an attachment
 
 
 class Token(Struct, frozen=True, array_like=True, gc=False):
@@ -127,6 +129,25 @@ class UploadRequest(_Message, frozen=True):
 
 class UploadGrant(_Message, frozen=True):
     upload_id: int
+
+
+class AttachmentRequest(_Message, frozen=True):
+    """Asks for the bytes from `offset` of an attachment that a request refers to."""
+
+    digest: str
+    offset: Annotated[int, Meta(ge=0)]
+
+
+class AttachmentChunk(_Message, frozen=True):
+    request: AttachmentRequest
+    content: bytes  # empty if the coordinator lacks the attachment
+    is_last: bool
+
+    @classmethod
+    def from_request(cls, request: AttachmentRequest) -> "AttachmentChunk":
+        attachment, stop = find_attachment(request.digest), request.offset + _CHUNK_BYTES
+        content = attachment.content if attachment else b""
+        return cls(request, content[request.offset : stop], stop >= len(content))
 
 
 class Registration(_Message, frozen=True):
@@ -301,6 +322,7 @@ CoordinatorMessage = (
     | ListingRequest
     | ShareUpdate
     | UploadGrant
+    | AttachmentChunk
 )
 WorkerMessage = (
     Registration
@@ -314,6 +336,7 @@ WorkerMessage = (
     | Release
     | ListingReply
     | ShareReport
+    | AttachmentRequest
 )
 
 decode_coordinator_message = create_decoder(CoordinatorMessage).decode

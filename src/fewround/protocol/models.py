@@ -115,7 +115,8 @@ class ModelDescription(Struct, frozen=True, kw_only=True):
     name: str
     dataset: str
     version: int
-    model: ModelSpecification
+    model: ModelSpecification  # without `attachments`
+    attachments: dict[str, str] = {}  # a description of each graph, table and model
     options: FitOptions
     design_from: str | None  # a job id
     max_rate_change: float | None

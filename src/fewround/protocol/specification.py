@@ -1,15 +1,19 @@
 """What a user asks to fit."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from fewround.limits import MAXIMUM_GRAPH_PAIR_COUNT
+from fewround.protocol.attachments import Attachment, is_digest
 
 Alphas = Annotated[tuple[float, ...], Meta(min_length=1, max_length=100)]
 Graph = Annotated[  # pairs of adjacent labels
     tuple[tuple[str | int, str | int], ...], Meta(min_length=1, max_length=MAXIMUM_GRAPH_PAIR_COUNT)
 ]
+Table = dict[str, list[str | int | float | bool | None]]  # by column; the first has the keys
+# In a result, each of their values is the digest of one of the model's `attachments`.
+ATTACHED_OPTIONS = ("graphs", "tables", "models")
 
 
 class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -38,9 +42,13 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     fold_by: str | None = None  # the column whose equal values are in one fold
     # By column, the lower and the upper bound of its mean in each file that a refit finds new.
     mean_bounds: dict[str, tuple[float, float]] | None = None
-    graphs: dict[str, Graph] | None = None  # by the name that `mrf` gives
+    graphs: dict[str, str | Graph] | None = None  # by the name that `mrf` gives
     # So many refits keep the wide effects of each full fit.
     frozen_refits: Annotated[int, Meta(ge=1, le=10_000)] | None = None
+    tables: dict[str, str | Table] | None = None  # by the name that `lookup` gives
+    # By the name that `predict` gives: a job id, or the result of a fit.
+    models: dict[str, str | dict[str, Any]] | None = None
+    attachments: tuple[Attachment, ...] | None = None  # a design's specification lacks them
 
     def __post_init__(self) -> None:
         for name, (lower, upper) in (self.mean_bounds or {}).items():
@@ -61,6 +69,15 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     def has_path(self) -> bool:
         return isinstance(self.alpha, tuple | str)
 
+    def create_in_scope(self, formula: str, **options: Any) -> "ModelSpecification":
+        """Return another model, whose expressions may name the tables and models of this one."""
+        return ModelSpecification(
+            formula=formula, tables=self.tables, models=self.models, **options
+        )
+
+    def remove_attachments(self) -> "ModelSpecification":
+        return structs.replace(self, attachments=None) if self.attachments else self
+
     def list_definitions(self) -> list[str]:
         """Return the formula, and then a line for each named term."""
         return [self.formula, *(f"{name} = {text}" for name, text in (self.terms or {}).items())]
@@ -74,6 +91,12 @@ class FitOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     tolerance: Annotated[float, Meta(ge=1e-5, le=1)] = 0.01
     order: Literal[0, 1, 2] | None = None  # None selects the default for the data
+
+
+def list_component_jobs(models: object) -> dict[str, str]:
+    """Return the job ids in the option `models`, by name."""
+    items = models.items() if isinstance(models, dict) else ()
+    return {name: item for name, item in items if isinstance(item, str) and not is_digest(item)}
 
 
 def join_conditions(first: str | None, second: str | None) -> str | None:

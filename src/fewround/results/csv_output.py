@@ -85,6 +85,9 @@ def remove_escapes(texts: pa.Array) -> pa.Array:
 
 
 def format_rating_tables(
-    fit: FitResult, evaluation: EvaluationResult | None = None, per_value: bool = False
+    fit: FitResult,
+    evaluation: EvaluationResult | None = None,
+    per_value: bool = False,
+    severity: FitResult | None = None,
 ) -> bytes:
-    return format_csv(pa.Table.from_pylist(list_rating_rows(fit, evaluation, per_value)))
+    return format_csv(pa.Table.from_pylist(list_rating_rows(fit, evaluation, per_value, severity)))

@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from fewround.columns.operations import get_float_values, shorten_float32
 from fewround.expressions.interpreter import evaluate_expression
-from fewround.expressions.nodes import Expression, list_columns
+from fewround.expressions.nodes import Expression, list_columns, reads_attachment
 from fewround.expressions.operands import EvaluationError
 from fewround.expressions.splines import get_pieces
 from fewround.model.design.design import Design, Variable
@@ -53,6 +53,7 @@ def find_column_range(design: Design, name: str) -> ColumnRange | None:
         for variable in design.variables
         if list_columns(variable.expression) == [name]
         and variable.expression.operator != "spline"  # its argument is a variable too
+        and not reads_attachment(variable.expression)
         and (inverse := _invert_variable(variable, name))
     ]
     if not ranges:
@@ -68,7 +69,7 @@ def find_column_range(design: Design, name: str) -> ColumnRange | None:
 def _list_powers(design: Design, name: str) -> set[Expression]:
     """Return the factors of the variables that read only the column `name`; see `is_separable`."""
     powers = {x.expression for item in design.variables for x in item.powers}
-    return {x for x in powers if list_columns(x) == [name]}
+    return {x for x in powers if list_columns(x) == [name] and not reads_attachment(x)}
 
 
 def _round_end(design: Design, name: str, end: float, digit_count: int) -> float:
@@ -139,7 +140,11 @@ def _select_fitted_points(
 ) -> FloatArray:
     """Return the `points` at which each variable of the column `name` is in its fitted range."""
     for item in design.variables:
-        if list_columns(item.expression) == [name] and len(points):
+        if (
+            list_columns(item.expression) == [name]
+            and len(points)
+            and not reads_attachment(item.expression)
+        ):
             with suppress(EvaluationError):
                 values = evaluate_on_columns(item.expression, {name: points})
                 margin = tolerance * (item.maximum - item.minimum)

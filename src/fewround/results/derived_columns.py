@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from fewround.expressions.nodes import Expression, create_column, list_columns
+from fewround.expressions.nodes import Expression, create_column, list_columns, reads_attachment
 from fewround.expressions.operands import EvaluationError
 from fewround.expressions.source_text import find_source_text
 from fewround.model.design.design import Design
@@ -38,7 +38,11 @@ def derive_columns(design: Design) -> tuple[Design, dict[str, Expression]]:
         x: name
         for x, name in names.items()
         if name not in taken
-        and (non_numeric.intersection(list_columns(x)) or not _reads_numbers(x))
+        and (
+            reads_attachment(x)
+            or non_numeric.intersection(list_columns(x))
+            or not _reads_numbers(x)
+        )
     }
 
     def substitute_columns(expression: Expression) -> Expression:

@@ -55,7 +55,8 @@ def have_same_holdout(first: tuple[FitResult, Design], second: tuple[FitResult, 
 
     def describe_holdout(fit: FitResult, design: Design) -> list[object]:
         roles, model = design.roles, design.specification
-        inputs = roles.response, roles.weights, parse_where(model.where), parse_where(model.holdout)
+        conditions = (parse_where(text, model) for text in (model.where, model.holdout))
+        inputs = roles.response, roles.weights, *conditions
         # A negative binomial is ranked by its log-likelihood, which is comparable across shapes.
         settings = [model.family, model.power, fit.holdout and fit.holdout.row_count]
         return [*settings, *(item and item.expression for item in inputs)]

@@ -11,10 +11,11 @@ from scipy.sparse import csr_array
 
 from fewround.columns.operations import shorten_float32
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, create_column, list_columns
+from fewround.expressions.nodes import Expression, create_column, list_columns, reads_attachment
 from fewround.expressions.operands import EvaluationError
 from fewround.model.average_levels import AVERAGE_LEVEL, find_open_factors, has_average_level
 from fewround.model.design.design import Design, Factor, Term, Variable, restore_cells
+from fewround.model.design.design_matrix import NO_LEVEL, create_design_matrix, tabulate_term
 from fewround.model.design.periods import map_later_periods
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray, Label
@@ -33,7 +34,6 @@ from fewround.results.curves import (
     list_round_values,
 )
 from fewround.results.derived_columns import derive_columns, list_integer_columns
-from fewround.results.design_matrix import NO_LEVEL, create_design_matrix, tabulate_term
 from fewround.results.interpolation import INTERPOLATION_TOLERANCE, refine_values
 from fewround.results.merged_factors import merge_factors
 from fewround.results.row_overlap import has_same_files, list_conjuncts
@@ -314,6 +314,8 @@ class FittedModel:
         if set(names) != set(list_columns(*(power.expression for power in variable.powers))):
             return False  # a damaged design
         axes = [self.axes.get(name) for name in names]
+        if reads_attachment(variable.expression):
+            return False
         if not axes or not all(axis and axis.is_numeric for axis in axes):
             return False
         size = max(len(axis.values) for axis in axes if axis)

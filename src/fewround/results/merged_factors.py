@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from fewround.model.average_levels import find_open_factors, has_average_level
 from fewround.model.design.design import Design, Factor, Term
+from fewround.model.design.design_matrix import NO_LEVEL
 from fewround.model.design.periods import has_declared_fallback, map_later_periods
 from fewround.protocol.aggregate import Label
-from fewround.results.design_matrix import NO_LEVEL
 
 UNLISTED_LEVEL = "(unlisted)"  # of a merged factor, if no level is scored as unlisted labels are
 

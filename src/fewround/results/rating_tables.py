@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from fewround.errors import RefusalError
+from fewround.expressions.lookups import LOOKUP_OPERATORS, list_lookup_pairs
 from fewround.expressions.nodes import Expression, create_column, list_summands
 from fewround.expressions.source_text import find_source_text
 from fewround.model.design.design import (
@@ -21,11 +22,11 @@ from fewround.model.design.design import (
     has_basis_column,
     restore_cells,
 )
+from fewround.model.design.design_matrix import tabulate_term
 from fewround.model.design.periods import find_latest_period
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import EvaluationResult, FitResult, exponentiate
-from fewround.results.design_matrix import tabulate_term
 from fewround.results.effects import NULL, Effect, FittedModel, has_fitted_rows
 
 Document = dict[str, Any]
@@ -87,12 +88,23 @@ def list_rating_tables(fit: FitResult) -> list[RatingTable]:
 
 
 def list_rating_rows(
-    fit: FitResult, evaluation: EvaluationResult | None = None, per_value: bool = False
+    fit: FitResult,
+    evaluation: EvaluationResult | None = None,
+    per_value: bool = False,
+    severity: FitResult | None = None,
 ) -> list[Document]:
     """Return every table in one long form. Intervals are of the relativity, if there is one.
 
     `evaluation` adds exposures. With `per_value`, a numeric column has a row per value.
+    With `severity`, the tables are those of the product of both fits, always per value.
     """
+    if severity:
+        if evaluation:
+            message = "The tables of two fits have no exposures, so omit the evaluation."
+            raise RefusalError("invalid_model", message)
+        from fewround.results.products import multiply_fits  # a slow import
+
+        fit, per_value = multiply_fits(fit, severity), True
     if evaluation and not has_fitted_rows(fit, evaluation):
         hint = "without a selection"
         if fit.model.holdout is not None:  # which is the default selection
@@ -287,7 +299,7 @@ def _list_offset_summands(offset: Expression) -> Iterator[Expression]:
     """Yield the summands of `offset`, with the logarithm of a product of lookups as a sum."""
     for summand in list_summands(offset):
         operands = _list_operands(summand.arguments[0]) if summand.operator == "log" else []
-        if operands and all(item.operator == "lookup" for item in operands):
+        if operands and all(item.operator in LOOKUP_OPERATORS for item in operands):
             yield from (Expression("log", (item,)) for item in operands)
         else:
             yield summand
@@ -305,10 +317,10 @@ def _tabulate_lookup(
     """Return the table of `log(lookup(KEY, ...))` or `lookup(KEY, ...)`, for any expression KEY."""
     is_logarithm = summand.operator == "log"
     lookup = summand.arguments[0] if is_logarithm else summand
-    if lookup.operator != "lookup" or not (name := find_text(lookup.arguments[0])):
+    if lookup.operator not in LOOKUP_OPERATORS or not (name := find_text(lookup.arguments[0])):
         return None
-    default, *pairs = lookup.constants
-    entries = [(key, value, "fixed") for key, value in zip(pairs[::2], pairs[1::2], strict=True)]
+    default, pairs = lookup.constants[0], zip(*list_lookup_pairs(lookup), strict=True)
+    entries = [(key, value, "fixed") for key, value in pairs]
     entries += [] if default is None else [(None, default, f"fixed; {OTHER_LEVELS_NOTE}")]
     cells = [
         Cell((level,), Effect(math.log(value) if is_logarithm else value, None), note)

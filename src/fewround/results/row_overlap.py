@@ -2,9 +2,9 @@
 
 from fewround.expressions.conditions import are_disjoint, split_conjunction
 from fewround.expressions.nodes import Expression
-from fewround.expressions.syntax import parse_expression
 from fewround.model.design.saved import load_model
 from fewround.model.design.upgrade.rewriter import inherit_condition
+from fewround.model.formula.parser import parse_where
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.protocol.specification import join_conditions
 
@@ -50,6 +50,6 @@ def list_conjuncts(fit: FitResult, evaluation: EvaluationResult) -> list[frozens
     }
     where = upgraded.get(evaluation.where) or inherit_condition(evaluation.where, design)
     return [
-        frozenset(split_conjunction(parse_expression(text)) if text else ())
-        for text in (model.fitted_condition, where)
+        frozenset(split_conjunction(item.expression) if (item := parse_where(text, model)) else ())
+        for text in (model.fitted_condition or None, where or None)
     ]

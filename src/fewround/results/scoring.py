@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Iterator, Mapping
-from functools import reduce
 from typing import Any
 
 import numpy as np
@@ -20,18 +19,15 @@ from fewround.columns.operations import (
 )
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
-from fewround.model.average_levels import add_average_level, find_open_factors
 from fewround.model.design.column_types import adapt_column_types
 from fewround.model.design.design import Design, EncodedBatch, Factor, Roles
-from fewround.model.design.encoding import Encoder, create_scoring_design
 from fewround.model.design.periods import find_latest_period
-from fewround.model.design.saved import add_operand_ranges, convert_to_working, load_model
+from fewround.model.design.saved import add_operand_ranges, load_model
 from fewround.model.design.text_labels import is_time_label
-from fewround.model.families.families import get_family
+from fewround.model.scoring import Predictor
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
 from fewround.protocol.rows import Batch, Column
-from fewround.results.design_matrix import compute_predictor, tabulate_term
 from fewround.results.input_labels import InputLabels, collect_input_labels
 
 _ROUNDING = 1e-7  # relative; a limit that was stored as float32 is still within the range
@@ -42,29 +38,15 @@ class Scorer:
 
     def __init__(self, fit: FitResult, column_types: Mapping[str, str] | None = None) -> None:
         """`column_types` declares how the tables store their columns."""
+        self._attachments = fit.model.attachments  # the design has only their digests
         design, coefficients = load_model(fit)
         design = add_operand_ranges(design, fit)
         design = replace(design, roles=_declare_input_types(design.roles, column_types or {}))
-        self._design = create_scoring_design(design)
-        estimate = convert_to_working(design, coefficients)
-        self._open_indices = find_open_factors(design)
-        self._extended = reduce(add_average_level, self._open_indices, design)
-        self._effects = [
-            tabulate_term(self._extended, term) @ estimate for term in self._extended.terms
-        ]
-        self.fallback_row_counts = Counter(  # of all the tables so far
-            {
-                factor.name: 0
-                for factor in self._extended.factors
-                if factor.fallback_index is not None
-            }
-        )
+        self._predictor = predictor = Predictor(design, coefficients)
+        self._design, self._encoder = predictor.design, predictor.encoder
+        self._open_indices = predictor.open_indices
+        self.fallback_row_counts = predictor.fallback_row_counts  # of all the tables so far
         self.extrapolation = ExtrapolationCounter(design)
-        self._encoder = Encoder(
-            self._design,
-            fallback_row_counts=self.fallback_row_counts,
-            open_indices=self._open_indices,
-        )
         self._merged_levels = fit.merged_levels
         self.column_names = self._encoder.column_names
 
@@ -92,9 +74,7 @@ class Scorer:
                     f"For a rate per unit of exposure, add {exposure.name!r} with the value 1."
                 )
             raise RefusalError(errors[0].code, "\n".join(lines), [error.column for error in errors])
-        with np.errstate(over="ignore", invalid="ignore"):
-            predictor = compute_predictor(self._extended, self._effects, batch)
-            means = np.asarray(get_family(self._design.specification).compute_mean(predictor))
+        means = self._predictor.compute_means(batch)
         self.extrapolation.add_batch(batch)
         self._check_finite(means)
         return means

@@ -202,10 +202,6 @@ def tabulate_changes(coefficients: Sequence["CoefficientChange"]) -> Columns:
     return columns | {key: Column(title, changes, style, has_fixed_style=True)}
 
 
-def describe_graph(pairs: Sequence[object] | None) -> str | None:
-    return None if pairs is None else f"{len(pairs):,} pairs"
-
-
 def list_setting_changes(
     changes: Mapping[str, "SettingChange"],
 ) -> list[tuple[str, object, object]]:
@@ -213,13 +209,6 @@ def list_setting_changes(
     entries: list[tuple[str, object, object]] = []
     for key, change in changes.items():
         first, second = change.first or {}, change.second or {}
-        if key == "graphs" and isinstance(first, dict) and isinstance(second, dict):
-            entries += [
-                (f"graph {name}", describe_graph(first.get(name)), describe_graph(second.get(name)))
-                for name in first | second
-                if first.get(name) != second.get(name)
-            ]
-            continue
         if not (isinstance(first, dict) and isinstance(second, dict) and (first or second)):
             entries.append((key, change.first, change.second))
             continue

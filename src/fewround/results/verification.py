@@ -65,7 +65,7 @@ def verify_figures(result: FitResult) -> list[str]:
     """Return the problems of the coefficients and the model, from which rates are computed."""
     problems = list(_check_coefficients(result))
     try:
-        if result.model != load_saved_specification(result):
+        if result.model.remove_attachments() != load_saved_specification(result):
             problems.append("The model is not that of the design.")
         problems += check_stored_sums(result)
     except RefusalError as error:

@@ -6,7 +6,7 @@ As a program, it replaces a child that has ended.
 import asyncio
 import socket
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +16,7 @@ from fewround.children.calls import CallChannel
 from fewround.children.supervisor import ChildProcess, run_spawned_child, spawn_child
 from fewround.node import configure_allocator, run_node
 from fewround.passes.registry import PROTOCOL_VERSION
+from fewround.protocol.attachments import Attachment
 from fewround.worker.engine import EngineSettings
 from fewround.worker.precompilation import compile_kernels
 from fewround.worker.runner import TaskRunner
@@ -61,6 +62,10 @@ class _ChildRunner(TaskRunner):
         reader = BlockReader(files, settings.cache_bytes)
         super().__init__(reader, settings.results_directory, settings)
         self.update_files = files.update_files
+        self._attachments: list[Attachment] = []
+
+    def update_attachments(self, added: list[Attachment], digests: Set[str]) -> None:
+        self._attachments = [x for x in (*self._attachments, *added) if x.digest in digests]
 
 
 def spawn_replacement(settings: EngineSettings) -> ChildProcess:

@@ -18,6 +18,7 @@ from fewround.children.calls import CallChannel, ChannelClosedError
 from fewround.children.supervisor import ChildProcess, supervise_child
 from fewround.passes.pack_request import PackRequest
 from fewround.passes.registry import inspect_request
+from fewround.protocol.attachments import find_attachment, list_digests
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import (
     Contribution,
@@ -64,6 +65,7 @@ class _Child:
         self.channel = CallChannel(connection, self)
         self._scanner = scanner
         self._files: FilesByBlock = {}  # what the process has been sent
+        self._digests: set[str] = set()  # likewise, of attachments
         self._supervision = asyncio.create_task(
             supervise_child("child", process_id, self.channel, *_TIMEOUT_SECONDS)
         )
@@ -77,6 +79,15 @@ class _Child:
         if changes:
             self._files |= changes
             self.channel.send_notification("update_files", changes)
+
+    def send_attachments(self, request: Raw) -> None:
+        """Send those of `request` that the process lacks, and drop those that are freed here."""
+        found = filter(None, map(find_attachment, {*self._digests, *list_digests(request)}))
+        attachments = {attachment.digest: attachment for attachment in found}
+        if attachments.keys() != self._digests:
+            added = [attachments[digest] for digest in attachments.keys() - self._digests]
+            self._digests = set(attachments)
+            self.channel.send_notification("update_attachments", added, self._digests)
 
     def refresh_files(self) -> None:
         self.send_files(self._files)
@@ -258,6 +269,7 @@ class EnginePool:
             self._children[index] = self._adopt_child(index, spawn_replacement(self._settings))
         child = self._children[index]
         child.send_files((task.dataset, block_id) for block_id, _, _ in task.ranges)
+        child.send_attachments(task.request)
         try:
             reply: Contribution | TaskFailure = await child.channel.call_method("run_task", task)
         except ChannelClosedError:

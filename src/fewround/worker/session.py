@@ -20,6 +20,7 @@ from fewround.protocol.datasets import FileProblem, Inventory
 from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
     IDLE_HEARTBEAT_SECONDS,
+    AttachmentChunk,
     Cancellation,
     Contribution,
     CoordinatorMessage,
@@ -50,6 +51,11 @@ from fewround.protocol.packing import RangeUnpacker
 from fewround.protocol.request_deltas import RequestDeltas
 from fewround.protocol.shares import Failure
 from fewround.store.revision_file import RevisionFile
+from fewround.worker.attachments import (
+    AttachmentCache,
+    AttachmentDownloader,
+    create_attachment_cache,
+)
 from fewround.worker.attempts import TaskAttempts
 from fewround.worker.engine import Engine, describe_error
 from fewround.worker.hash_samples import HashSampleService
@@ -83,6 +89,7 @@ class Worker:
     zone: str | None = None
     leader_session: "Session | None" = None
     retained_tasks: RetainedTasks = field(default_factory=RetainedTasks)
+    attachments: AttachmentCache = field(default_factory=create_attachment_cache)
 
 
 class Session:
@@ -96,6 +103,7 @@ class Session:
         self._deltas = InventoryDeltas()
         self._request_deltas = RequestDeltas()
         self._uploader = Uploader(self._send_frame)
+        self._downloader = AttachmentDownloader(worker.attachments, self._send_message)
         self._unpacker = RangeUnpacker(Inventory())
         self._reported_ranges: Mapping[str, list[RowRange]] = {}  # by dataset
 
@@ -130,6 +138,8 @@ class Session:
                 await self._start_task(self._request_deltas.unpack_task(message))
             case UploadGrant():
                 await self._uploader.record_grant(message)
+            case AttachmentChunk():
+                self._downloader.record_chunk(message)
             case Scan():
                 if message.leader_state:
                     self._record_leader_state(message.leader_state)
@@ -146,6 +156,8 @@ class Session:
                 self._record_leader_state(message)
             case PreparationRequest():
                 worker.preparation.record_request(message)
+                requests = *message.requests, *message.used_requests
+                self._group.create_task(self._downloader.load_attachments(*requests))
             case ListingRequest():
                 self._start_request(("listing", message.request_id), self._run_listing(message))
             case ShareUpdate():
@@ -203,7 +215,9 @@ class Session:
         self._requests[key].add_done_callback(lambda _: self._requests.pop(key))
 
     async def _run_task(self, task: Task) -> None:
+        attachments = await self._downloader.load_attachments(task.request)
         reply = await self._worker.retained_tasks.run_task(task, self, self._attempt_task)
+        del attachments
         if task.is_summable and isinstance(reply, Contribution):
             reply = SummableContribution(*astuple(reply))
         content = encode_message(reply)

@@ -176,4 +176,8 @@ async def test_body_that_contradicts_its_encoding_is_rejected(cluster):
 
 
 def test_body_past_the_limit_is_rejected(cluster):
-    assert send_request(cluster, "/v1/jobs", b" " * (limits.MAXIMUM_REQUEST_BYTES + 1))[0] == 413
+    body = b" " * (limits.MAXIMUM_REQUEST_BYTES + 1)
+    assert send_request(cluster, "/v1/runs", body)[0] == 413
+    assert send_request(cluster, "/v1/jobs", body)[0] == 400  # its saved fits may be larger
+    body = b" " * (limits.MAXIMUM_FIT_REQUEST_BYTES + 1)
+    assert send_request(cluster, "/v1/jobs", body)[0] == 413

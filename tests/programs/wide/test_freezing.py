@@ -6,7 +6,8 @@ import pytest
 
 import fewround
 from fewround import Fit, RefusalError
-from fewround.programs.refit.refit import refit_model
+from fewround.programs.jobs import create_program
+from fewround.protocol.api import RefitSubmission
 from fewround.protocol.saved_fits import extract_saved_fit
 from tests.support.combinations import verify_on_frame
 from tests.support.fits import complete_document
@@ -26,7 +27,8 @@ NESTED = "C(postcode, credibility=auto, within=[district]) + mrf(postcode, graph
 
 
 def refit(fit, sources, exchanges=None):
-    program = refit_model(extract_saved_fit(fit.result), None)
+    saved = extract_saved_fit(fit.result)
+    program = create_program(RefitSubmission(dataset="frame", fit=saved), {"fit": saved}, None)
     return Fit(complete_document(run_program(program, sources, exchanges)))
 
 

@@ -13,6 +13,7 @@ from fewround.protocol.api import AnySubmission, FitReference
 from fewround.protocol.job_kinds import list_fit_references
 from fewround.protocol.models import ModelCreation, ModelUpdate, RunRequest
 from fewround.protocol.saved_fits import SavedFit
+from fewround.protocol.specification import ModelSpecification, list_component_jobs
 from fewround.store.repository import Repository
 
 
@@ -61,6 +62,9 @@ class DatasetLimit:
                 self.check_dataset(getattr(body, key))
             elif key.endswith("_dataset") and (name := getattr(body, key)):
                 self._check_access(name)
+        if isinstance(model := getattr(body, "model", None), ModelSpecification):
+            for job_id in list_component_jobs(model.models).values():
+                self.check_job(job_id)
         if isinstance(body, AnySubmission):
             for reference in list_fit_references(body).values():
                 self._check_fit(reference)
@@ -76,6 +80,9 @@ class DatasetLimit:
         name = body.name if isinstance(body, ModelCreation) else ""
         if model := records.find_model(self._repository, name):
             self._check_unused("name", name, model.dataset)
+        options = getattr(body, "model_options", None) or {}
+        for job_id in list_component_jobs(options.get("models")).values():
+            self.check_job(job_id)
         if isinstance(body.design_from, str | SavedFit):
             self._check_fit(body.design_from)
 

@@ -150,6 +150,7 @@ def require_leader(route: Route, access: Access) -> Handler:
     """
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
+        request = request.clone(client_max_size=route.max_body_bytes)
         coordinator, query = request.app[COORDINATOR], route.query
         configuration = coordinator.configuration
 

@@ -3,6 +3,7 @@
 from aiohttp import web
 from msgspec.structs import replace
 
+from fewround.coordinator.access.quotas import check_submission_size
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http.middleware import create_json_response, get_submitter
 from fewround.coordinator.http.requests import identify_request, read_body, read_query
@@ -10,6 +11,7 @@ from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.jobs.preparations import release_stored_sums
 from fewround.coordinator.leadership.leader import Leader
 from fewround.coordinator.models import records
+from fewround.limits import MAXIMUM_FIT_REQUEST_BYTES
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.models import (
     ModelCreation,
@@ -33,6 +35,7 @@ def create_model_routes() -> list[Route]:
             "Register a model",
             ModelDescription,
             body=ModelCreation,
+            max_body_bytes=MAXIMUM_FIT_REQUEST_BYTES,
         ),
         Route(
             "GET", "/v1/models", _list_models, "List the models", ModelList, filters_datasets=True
@@ -45,6 +48,7 @@ def create_model_routes() -> list[Route]:
             "Change a model",
             ModelDescription,
             body=ModelUpdate,
+            max_body_bytes=MAXIMUM_FIT_REQUEST_BYTES,
         ),
         Route("DELETE", "/v1/models/{name}", _delete_model, "Delete a model", EmptyResponse),
         Route(
@@ -61,6 +65,7 @@ def create_model_routes() -> list[Route]:
             "Import a result",
             ModelResult,
             body=ResultImport,
+            max_body_bytes=MAXIMUM_FIT_REQUEST_BYTES,
         ),
         Route(
             "GET",
@@ -90,6 +95,7 @@ def create_model_routes() -> list[Route]:
 
 
 async def _create_model(request: web.Request, leader: Leader) -> web.Response:
+    check_submission_size(await request.read())
     creation: ModelCreation = await read_body(request, leader)
     await leader.runs.models.create_model(creation, get_submitter(request))
     return create_json_response(leader.runs.models.describe_model(creation.name))
@@ -106,6 +112,7 @@ async def _get_model(request: web.Request, leader: Leader) -> web.Response:
 
 async def _update_model(request: web.Request, leader: Leader) -> web.Response:
     name = request.match_info["name"]
+    check_submission_size(await request.read())
     update: ModelUpdate = await read_body(request, leader)
     await leader.runs.models.update_model(name, update, get_submitter(request))
     await leader.runs.expire_results([name])

@@ -52,7 +52,7 @@ def create_review_routes() -> list[Route]:
             _get_tables,
             "Get a fit's rating tables",
             "text/csv",
-            query=("evaluation", "per_value"),
+            query=("evaluation", "per_value", "severity"),
         ),
         Route(
             "GET",
@@ -126,7 +126,10 @@ async def _get_tables(request: web.Request, leader: Leader) -> web.Response:
         raise ApiError("invalid_request", f"per_value must be true or false, got {per_value!r}.")
     evaluations = await _load_queried_results(request, leader, "evaluation", EvaluationResult)
     evaluation = next(iter(evaluations), None)
-    content = await _present_result(format_rating_tables, fit, evaluation, per_value == "true")
+    severity = next(iter(await _load_queried_results(request, leader, "severity", FitResult)), None)
+    content = await _present_result(
+        format_rating_tables, fit, evaluation, per_value == "true", severity
+    )
     return web.Response(body=content, content_type="text/csv", charset="utf-8")
 
 

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 
 from fewround.configuration import Role
 from fewround.coordinator.leadership.leader import Access
+from fewround.limits import MAXIMUM_REQUEST_BYTES
 from fewround.protocol.dashboard import CoefficientOrder
 from fewround.protocol.results import ManifestForm
 
@@ -43,6 +44,7 @@ class Query(Struct, forbid_unknown_fields=True):
     order: CoefficientOrder = "change"
     evaluation: _JobIds = ()
     recomputation: _JobIds = ()
+    severity: _JobIds = ()
 
 
 JOB_PARAMETERS = [x.encode_name for x in msgspec.structs.fields(Query) if x.type == _JobIds]
@@ -62,6 +64,7 @@ class Route:
     response: Any
     _: KW_ONLY
     body: Any = None  # the type of the JSON body, or a media type
+    max_body_bytes: int = MAXIMUM_REQUEST_BYTES
     query: tuple[str, ...] = ()  # keys of `Query`
     other_responses: Mapping[int, Any] = field(default_factory=dict)  # successes, by status code
     # By default, "read" for GET and "administer" for other methods. None needs no client token.

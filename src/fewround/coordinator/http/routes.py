@@ -16,7 +16,7 @@ from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.inventories.descriptions import describe_dataset, find_missing_files
 from fewround.coordinator.leadership.leader import Access, Leader
 from fewround.errors import suggest_match
-from fewround.limits import MAXIMUM_REQUEST_BYTES
+from fewround.limits import MAXIMUM_FIT_REQUEST_BYTES, MAXIMUM_REQUEST_BYTES
 from fewround.protocol.api import (
     DEFAULT_JOB_KIND,
     FINAL_STATES,
@@ -49,6 +49,7 @@ def create_client_routes() -> list[Route]:
             "Submit a job",
             JobStatus,
             body=AnySubmission,
+            max_body_bytes=MAXIMUM_FIT_REQUEST_BYTES,
             role="submit",
         ),
         Route(

@@ -42,6 +42,8 @@ from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import StoreRevision
 from fewround.protocol.messages import (
     MAXIMUM_RECONNECT_SECONDS,
+    AttachmentChunk,
+    AttachmentRequest,
     CoordinatorMessage,
     LeaderState,
     ListingReply,
@@ -222,6 +224,8 @@ class Leader:
         elif isinstance(message, ListingReply | ShareReport):
             if is_admitted:
                 self.shared.handle_message(connection.name, message)
+        elif isinstance(message, AttachmentRequest):
+            connection.send_message(AttachmentChunk.from_request(message))
         elif is_admitted:
             self.driver.handle_message(MessageReceived(connection.name, message), byte_count)
             if isinstance(message, ScanReply) and self.is_serving:

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 import xxhash
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from fewround.coordinator.models.holds import OpenHold, list_accepted_deliveries, list_open_holds
 from fewround.errors import abbreviate_names
@@ -165,8 +165,11 @@ def describe_unsuccessful_job(model: ModelRecord, target: RunTarget, job: JobSta
 
 
 def compute_model_digest(model: ModelRecord) -> str:
-    specification = replace(model.model, mean_bounds=None)
-    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(specification))
+    """A later option than `frozen_refits` counts only if it is set, since holds are stored."""
+    options = asdict(replace(model.model, mean_bounds=None, attachments=None))
+    later = list(options)[list(options).index("frozen_refits") + 1 :]
+    counted = {key: x for key, x in options.items() if x is not None or key not in later}
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(counted))
 
 
 def is_judged_again(hold: OpenHold, model: ModelRecord, target: RunTarget) -> bool:

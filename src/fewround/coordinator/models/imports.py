@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.models.decisions import create_imported_target, create_result
 from fewround.errors import RefusalError
+from fewround.model.attachments import resolve_attachments
 from fewround.model.design.saved import load_model
 from fewround.model.families.families import get_family
 from fewround.programs.inference.sandwich import resolve_covariance
@@ -72,7 +73,8 @@ def _is_fit_of_model(fit: FitResult, model: ModelRecord) -> bool:
     if expected.has_path and saved.model.alpha is not None:  # a refit keeps the chosen one
         expected = replace(expected, alpha=saved.model.alpha)
     return (
-        (saved.dataset, saved.model) == (model.dataset, expected)
+        (saved.dataset, resolve_attachments(saved.model))
+        == (model.dataset, resolve_attachments(expected))
         and saved.options.tolerance == model.options.tolerance
         and (model.design_from is None or _has_design(saved, model.design_from))
     )

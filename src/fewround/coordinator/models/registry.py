@@ -17,6 +17,7 @@ from fewround.coordinator.models import decisions, records
 from fewround.coordinator.models.imports import create_imported_result
 from fewround.coordinator.models.lineage import Lineage
 from fewround.errors import RefusalError
+from fewround.model.attachments import describe_attachments, resolve_attachments
 from fewround.model.formula.parser import check_specification
 from fewround.protocol.api import FitReference
 from fewround.protocol.models import (
@@ -31,6 +32,7 @@ from fewround.protocol.models import (
 )
 from fewround.protocol.results import RefitChanges
 from fewround.protocol.saved_fits import SavedFit
+from fewround.protocol.specification import ModelSpecification
 from fewround.protocol.submission_digests import compute_fits_digest
 from fewround.store.audit_lines import audit_write
 from fewround.store.records import format_import_key
@@ -54,6 +56,8 @@ class ModelRegistry:
             key: value for key, value in asdict(model).items() if key not in ("id", "created_at")
         }
         fields["design_from"] = model.design_from.job_id if model.design_from else None
+        fields["model"] = model.model.remove_attachments()
+        fields["attachments"] = describe_attachments(model.model)
         published = decisions.find_previous_result(history)
         return ModelDescription(**fields, published=published, latest=next(reversed(history), None))
 
@@ -243,7 +247,7 @@ class ModelRegistry:
 
     async def _apply_settings(self, existing: ModelRecord, settings: dict[str, Any]) -> ModelRecord:
         """Return `existing` with `settings`, in a new version if they change what it fits."""
-        model = replace(existing, **await self._resolve_settings(settings, existing.design_from))
+        model = replace(existing, **await self._resolve_settings(settings, existing))
         is_same_fit = (model.model, model.options) == (existing.model, existing.options)
         is_same_fit &= model.design_from is existing.design_from
         return model if is_same_fit else replace(model, version=model.version + 1)
@@ -257,16 +261,20 @@ class ModelRegistry:
                 await records.save_model(self._repository, model)
 
     async def _resolve_settings(
-        self, settings: dict[str, Any], present_design: SavedFit | None
+        self, settings: dict[str, Any], existing: ModelRecord | None
     ) -> dict[str, Any]:
-        """Return valid `settings`, with the content of the fit that `design_from` refers to."""
+        """Return valid `settings`, with the content of each fit that they refer to."""
         if "model" in settings:
             try:
-                await asyncio.to_thread(check_specification, settings["model"])
+                model = await catalog.embed_components(self._repository, settings["model"])
+                settings = settings | {
+                    "model": await asyncio.to_thread(_resolve_model, model, existing)
+                }
             except RefusalError as error:
                 raise ApiError("invalid_request", f"The model is invalid: {error}") from None
         if (reference := settings.get("design_from")) is None:
             return settings
+        present_design = existing.design_from if existing else None
         return settings | {"design_from": await self._load_design(reference, present_design)}
 
     async def _load_design(self, reference: FitReference, present: SavedFit | None) -> SavedFit:
@@ -278,6 +286,14 @@ class ModelRegistry:
         if present and compute_fits_digest({"": present}) == compute_fits_digest({"": reference}):
             return present
         return reference
+
+
+def _resolve_model(model: ModelSpecification, existing: ModelRecord | None) -> ModelSpecification:
+    """Return a valid `model` in its saved form. It may use the attachments of `existing`."""
+    present = existing and resolve_attachments(existing.model)
+    model = resolve_attachments(model, (present and present.attachments) or ())
+    check_specification(model)
+    return existing.model if existing and model == present else model
 
 
 def _merge_options(present: Struct, options: dict[str, Any]) -> Struct:

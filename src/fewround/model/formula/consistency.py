@@ -11,7 +11,7 @@ from fewround.model.formula.smooth_syntax import Smooth
 
 def check_response_is_not_predictor(response: Input, predictors: Iterable[Input]) -> None:
     """A predictor may read some of the response's columns, as `n` does in `I(y / n) ~ n`."""
-    response_columns = set(list_columns(response.expression))
+    response_columns = set(_iterate_observed_columns(response.expression))
     for predictor in predictors:
         if response_columns and response_columns.issubset(list_columns(predictor.expression)):
             message = (
@@ -19,6 +19,14 @@ def check_response_is_not_predictor(response: Input, predictors: Iterable[Input]
                 " which is unknown when the model predicts. Remove it from the right of ~."
             )
             raise RefusalError("invalid_model", message, [predictor.name])
+
+
+def _iterate_observed_columns(node: Expression) -> Iterator[str]:
+    """Omit the columns from which another model predicts."""
+    if node.operator == "column":
+        yield str(node.constants[0])
+    for argument in () if node.operator == "predict" else node.arguments:
+        yield from _iterate_observed_columns(argument)
 
 
 def check_exposure_is_not_offset(exposure: Input | None, offset: Input | None) -> None:

@@ -48,6 +48,7 @@ from fewround.model.formula.penalty_syntax import (
     combine_credibilities,
     read_credibility,
 )
+from fewround.model.formula.references import bind_references, check_exposure_is_not_predicted
 from fewround.model.formula.smooth_syntax import SMOOTH_FUNCTIONS, Smooth, parse_smooth
 from fewround.model.formula.spline_syntax import parse_spline
 from fewround.model.formula.term_algebra import Operand, OperandTerm, expand_formula
@@ -130,8 +131,12 @@ def check_specification(specification: ModelSpecification) -> None:
     parse_model(specification)
 
 
-@functools.lru_cache(maxsize=64)  # a job parses its model again when it starts and ends
 def parse_model(specification: ModelSpecification) -> ParsedModel:
+    return _parse_detached_model(specification.remove_attachments())
+
+
+@functools.lru_cache(maxsize=64)  # a job parses its model again when it starts and ends
+def _parse_detached_model(specification: ModelSpecification) -> ParsedModel:
     get_family(specification)
     check_elastic_net(specification)
     for name in ("formula", "exposure", "offset", "weights", "holdout", "fold_by"):
@@ -144,7 +149,8 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
 
     @functools.cache
     def parse_operand(operand: Operand) -> Component:
-        return definitions.get(operand.text) or _parse_operand(operand)
+        component = definitions.get(operand.text) or _parse_operand(operand)
+        return _bind_component(component, specification)
 
     response = parse_operand(left[0][0])
     if response.kind != "inferred" or response.direction or response.bounds:
@@ -152,17 +158,18 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     terms, offsets = _parse_terms(right, parse_operand)
     if not terms:
         raise refuse_text(specification.formula, "it has no term; `~ 1` fits only an intercept")
-    if offset := _parse_role(specification.offset):
+    if offset := _parse_role(specification.offset, specification):
         offsets.insert(0, offset)
     for condition in (specification.where, specification.holdout):  # each must be valid by itself
-        parse_where(condition)
-    exposure, weights = _parse_role(specification.exposure), _parse_role(specification.weights)
+        parse_where(condition, specification)
+    exposure = _parse_role(specification.exposure, specification)
+    weights = _parse_role(specification.weights, specification)
     roles = Roles(
         response=Input(response.name, response.expression),
         exposure=exposure,
         offset=functools.reduce(_add_inputs, offsets) if offsets else None,
         weights=weights,
-        where=parse_where(specification.fitted_condition),
+        where=parse_where(specification.fitted_condition, specification),
         multipliers=tuple(filter(None, (weights, exposure))),
     )
     removed_columns = list_columns(*(parse_operand(operand).expression for operand in removed))
@@ -179,6 +186,7 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     check_graphs(specification, (item.graph for item in model.list_components()))
     check_folds(specification)
     check_combination(features)
+    check_exposure_is_not_predicted(roles.exposure, roles.offset)
     check_exposure_is_not_offset(roles.exposure, roles.offset)
     check_response_is_not_predictor(
         Input(response.name, response.expression),
@@ -190,24 +198,28 @@ def parse_model(specification: ModelSpecification) -> ParsedModel:
     return model
 
 
-def parse_where(text: str | None) -> Input | None:
+def parse_where(text: str | None, scope: ModelSpecification | None = None) -> Input | None:
+    """Here and below, `scope` is the model whose tables and models `text` may name."""
     _check_text("where", text)
-    return None if text is None else Input(text, parse_expression(text))
+    return None if text is None else Input(text, bind_references(parse_expression(text), scope))
 
 
-def parse_role(text: str | None, name: str) -> Input | None:
+def parse_role(
+    text: str | None, name: str, scope: ModelSpecification | None = None
+) -> Input | None:
     """Parse the option `name`, whose `text` is a column's name or an expression."""
     _check_text(name, text)
-    return _parse_role(text)
+    return _parse_role(text, scope)
 
 
-def parse_factor(text: str) -> Component:
+def parse_factor(text: str, scope: ModelSpecification | None = None) -> Component:
     """Parse a column's name, a call of `C`, or an expression such as a call of `cut`."""
     _check_text("factor", text)
     try:
         component = _parse_operand(Operand(text, False))
     except RefusalError as error:
         return Component(name=text, expression=_require_column(text, error), kind="factor")
+    component = _bind_component(component, scope)
     if component.kind == "factor":
         return component
     return Component(
@@ -296,14 +308,28 @@ def _add_inputs(left: Input, right: Input) -> Input:
     )
 
 
-def _parse_role(text: str | None) -> Input | None:
+def _parse_role(text: str | None, scope: ModelSpecification | None) -> Input | None:
     """Parse the name of a column, which may have any characters, or else an expression."""
     if text is None:
         return None
     try:
-        return Input(text, _prefer_column(text, parse_expression(text)))
+        expression = parse_expression(text)
     except RefusalError as error:
         return Input(text, _require_column(text, error))
+    return Input(text, _prefer_column(text, bind_references(expression, scope)))
+
+
+def _bind_component(component: Component, scope: ModelSpecification | None) -> Component:
+    if smooth := component.smooth:
+        margins = (replace(x, argument=bind_references(x.argument, scope)) for x in smooth.margins)
+        smooth = replace(smooth, margins=tuple(margins))
+    return replace(
+        component,
+        expression=bind_references(component.expression, scope),
+        period=component.period and bind_references(component.period, scope),
+        smooth=smooth,
+        within=tuple(_bind_component(parent, scope) for parent in component.within),
+    )
 
 
 def _require_column(name: str, error: RefusalError) -> Expression:

@@ -285,7 +285,7 @@ def rebind_design(
     design can be scored, but not fitted. The factors of `open_indices` score any other unknown
     label at the average level.
     """
-    extras = [parse_factor(text) for text in extra_factors]
+    extras = [parse_factor(text, design.specification) for text in extra_factors]
     inputs = [Input(factor.name, factor.expression) for factor in design.factors]
     queries = [
         InputQuery(
@@ -303,7 +303,7 @@ def rebind_design(
     ]
     specification = replace(design.specification, where=where)
     statistics = yield from summarize_inputs(
-        specification, replace(design.roles, where=parse_where(where)), queries
+        specification, replace(design.roles, where=parse_where(where, specification)), queries
     )
     for index, factor in enumerate(design.factors):
         component = Component(

@@ -13,7 +13,7 @@ from fewround.limits import (
     MAXIMUM_WIDE_LEVEL_COUNT,
 )
 from fewround.model.design.design import Factor, WideTerm
-from fewround.model.design.graphs import list_graph_labels
+from fewround.model.design.graphs import list_graph_labels, load_graph
 from fewround.model.families.families import get_family
 from fewround.model.formula.combinations import WIDE_CONFLICTS, Feature
 from fewround.model.formula.parser import Component, FormulaTerm, ParsedModel
@@ -37,7 +37,7 @@ def add_graph_levels(
     if component.graph is None:
         return factor
     observed = [level for level in factor.levels if level != factor.missing_label]
-    labels = set(list_graph_labels((specification.graphs or {})[component.graph], observed))
+    labels = set(list_graph_labels(load_graph(specification.graphs, component.graph), observed))
     if not is_refit and (unknown := [level for level in observed if level not in labels]):
         message = (
             f"The graph {component.graph!r} lacks {len(unknown):,} of the labels of {factor.name}:"

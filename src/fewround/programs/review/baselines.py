@@ -39,8 +39,10 @@ def bind_column_baseline(
 ) -> Steps[BoundBaseline]:
     """Return the baseline of the column or the expression `text`."""
     design = model.design
-    selection = copy_column_types(Roles(where=parse_where(model.where)), design.roles)
-    column = yield from parse_declared_role("baseline", text, selection)
+    selection = copy_column_types(
+        Roles(where=parse_where(model.where, model.design.specification)), design.roles
+    )
+    column = yield from parse_declared_role("baseline", text, selection, design.specification)
     assert column is not None
     unit = unit or _get_prediction_unit(model)
     divisors = _list_divisors(model, unit)
@@ -62,7 +64,9 @@ def bind_fit_baseline(
     merged_roles = yield from merge_column_types(model.design, other.design)
     exposure = roles.exposure
     if not is_default_unit:
-        selection = copy_column_types(Roles(where=parse_where(model.where)), merged_roles)
+        selection = copy_column_types(
+            Roles(where=parse_where(model.where, model.design.specification)), merged_roles
+        )
         yield from _check_offset(roles.offset, divisors, selection, own_roles)
         if unit == "exposure" or any(is_same_input(exposure, item) for item in divisors):
             exposure = None  # a rate is the prediction at an exposure of 1
@@ -158,7 +162,10 @@ def _check_response(model: EvaluatedModel, other: EvaluatedModel) -> None:
 
 def _excludes_rows(fitted: Roles, model: EvaluatedModel) -> bool:
     """Return whether the conditions show that `fitted` selects none of the evaluated rows."""
-    if fitted.where is None or (where := parse_where(model.where)) is None:
+    if (
+        fitted.where is None
+        or (where := parse_where(model.where, model.design.specification)) is None
+    ):
         return False
     conjuncts = split_conjunction(fitted.where.expression)
     try:

@@ -37,7 +37,7 @@ from fewround.protocol.specification import ModelSpecification
 MAXIMUM_CELL_COUNT = 100_000  # of all two-way tables
 
 # The gaussian family accepts any finite response.
-_SPECIFICATION = ModelSpecification(formula="", family="gaussian")
+_EMPTY_MODEL = ModelSpecification(formula="")
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,14 +56,14 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
     if tables:
         inputs = filter(None, (*list_role_inputs(roles), roles.where))
         expressions = [item.expression for item in inputs]
-        expressions += [parse_factor(name).expression for name in axis_names]
+        expressions += [parse_factor(name, submission.model).expression for name in axis_names]
         used_names = set(list_columns(*expressions))
         names = [name for name in names if name in used_names]
     roles, _ = yield from bind_column_types(roles, names)
     schema = yield from run_exchange("schema", SchemaRequest(roles, tuple(names)))
 
     design = Design(
-        specification=_SPECIFICATION,
+        specification=(submission.model or _EMPTY_MODEL).create_in_scope("", family="gaussian"),
         factors=(),
         variables=(),
         terms=(),
@@ -125,11 +125,15 @@ def _parse_roles(submission: DescriptionSubmission, column_names: Collection[str
     for name in ("response", "exposure", "weights"):
         item = getattr(roles, name)
         if (text := getattr(submission, name)) is not None:
-            item = Input(text, parse_factor(text).expression)
+            item = Input(text, parse_factor(text, submission.model).expression)
         items[name] = item and Input(item.name, resolve_alternatives(item.expression, column_names))
-    where = roles.where if submission.where is None else parse_where(submission.where)
+    where = (
+        roles.where if submission.where is None else parse_where(submission.where, submission.model)
+    )
     if submission.model and submission.where is not None:  # the holdout stays out, as in `fit`
-        where = parse_where(replace(submission.model, where=submission.where).fitted_condition)
+        where = parse_where(
+            replace(submission.model, where=submission.where).fitted_condition, submission.model
+        )
     return replace(Roles(where=where), **items)
 
 

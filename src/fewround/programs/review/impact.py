@@ -194,7 +194,7 @@ def _choose_groupings(
 
 def _rename_factor(text: str, design: Design) -> str:
     """Return an equivalent of `text` that is not the name of another factor, as of a named term."""
-    expression = parse_factor(text).expression
+    expression = parse_factor(text, design.specification).expression
     is_taken = any(item.name == text and item.expression != expression for item in design.factors)
     return f"I({text})" if is_taken else text
 
@@ -215,9 +215,14 @@ def _choose_pair_axes(
         first_index = len(design.factors) + len(groupings.bandings)
         for index, variable in enumerate(variables):
             axes[variable.name] = Axis(first_index + index, labels[index])
-    by_expression = {parse_factor(text).expression: axis for text, axis in axes.items()}
+    by_expression = {
+        parse_factor(text, design.specification).expression: axis for text, axis in axes.items()
+    }
     tables = [
-        [axes.get(text) or by_expression[parse_factor(text).expression] for text in texts]
+        [
+            axes.get(text) or by_expression[parse_factor(text, design.specification).expression]
+            for text in texts
+        ]
         for texts in groupings.pairs.values()
     ]
     check_cell_count(list(groupings.pairs), tables)
@@ -255,7 +260,9 @@ def _list_segments(
     """Return a table for each of `result.tables`, with its groups, and then the two-way tables."""
     sums = totals.evaluation.tables
     has_cap, segments = options.cap is not None, []
-    requested = {parse_factor(text).expression for text in groupings.one_way_texts}
+    requested = {
+        parse_factor(text, design.specification).expression for text in groupings.one_way_texts
+    }
     expressions = [factor.expression for factor in design.factors]
     expressions += [item.variable.expression for item in groupings.bandings]
     for table, expression, rows in zip(result.tables, expressions, sums, strict=False):

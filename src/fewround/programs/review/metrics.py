@@ -101,7 +101,7 @@ def load_evaluated_model(
         model = design.specification
         where, holdout = model.where, model.holdout if holdout is None else holdout
     for condition in (where, holdout):  # each must be valid by itself
-        parse_where(condition)
+        parse_where(condition, design.specification)
     where = join_conditions(*(inherit_condition(text, design) for text in (where, holdout)))
     if premium_options is None:
         return EvaluatedModel(design, estimate, where, [design], fit.job_id)
@@ -204,7 +204,7 @@ def choose_groupings(
     factors = {factor.name: factor.expression for factor in design.factors}
     categorical = []
     for text in dict.fromkeys(by):
-        component = parse_factor(text)
+        component = parse_factor(text, design.specification)
         if component.expression in known or component.name in names:
             continue
         if component.name in factors:
@@ -217,7 +217,9 @@ def choose_groupings(
             categorical.append(text)
         else:
             inputs[component.expression] = Input(text, component.expression)
-    roles = replace(create_selection_roles(design.roles), where=parse_where(where))
+    roles = replace(
+        create_selection_roles(design.roles), where=parse_where(where, design.specification)
+    )
     if not inputs:
         return [], categorical
     profile = yield from profile_inputs(roles, list(inputs.values()))

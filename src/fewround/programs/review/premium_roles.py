@@ -24,14 +24,17 @@ from fewround.programs.review.row_queries import (
     sum_expressions,
 )
 from fewround.protocol.exchange import Steps
+from fewround.protocol.specification import ModelSpecification
 
 _ROW_TOLERANCE = 1e-3  # relative; a stored logarithm or exposure may be rounded
 _TOTAL_TOLERANCE = 0.01  # relative; a stored rate and its weights may be rounded
 
 
-def parse_declared_role(name: str, text: str | None, selection: Roles) -> Steps[Input | None]:
+def parse_declared_role(
+    name: str, text: str | None, selection: Roles, scope: ModelSpecification
+) -> Steps[Input | None]:
     """Return the column `text` if the rows have it, and otherwise the expression `text`."""
-    item = parse_role(text, name)
+    item = parse_role(text, name, scope)
     if item is None or item.expression.operator != "alternative":
         return item
     column_names = set(map(str, (yield from profile_inputs(selection, [item])).present_columns))

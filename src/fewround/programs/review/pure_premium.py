@@ -27,7 +27,6 @@ from fewround.programs.review.row_queries import create_call
 from fewround.protocol.exchange import Steps
 from fewround.protocol.results import LeakCheck
 from fewround.protocol.saved_fits import DataIdentity, SavedFit
-from fewround.protocol.specification import ModelSpecification
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,11 +52,12 @@ def multiply_models(
     fit: SavedFit, frequency: Design, severity: Design, options: PremiumOptions, where: str | None
 ) -> Steps[PurePremium]:
     """Return the product of the designs of `fit` and `options.severity` on `where`."""
-    _check_links(frequency, severity)
+    check_links(frequency, severity)
     roles = yield from merge_column_types(frequency, severity)
-    selection = copy_column_types(Roles(where=parse_where(where)), roles)
-    amount = yield from parse_declared_role("amount", options.amount, selection)
-    count = yield from parse_declared_role("claim_count", options.claim_count, selection)
+    scope = frequency.specification
+    selection = copy_column_types(Roles(where=parse_where(where, scope)), roles)
+    amount = yield from parse_declared_role("amount", options.amount, selection, scope)
+    count = yield from parse_declared_role("claim_count", options.claim_count, selection, scope)
     amount, count = complete_roles(frequency, severity, amount, count)
     own_data, evaluated_data = fit.data_identity, options.evaluated_data
     has_same_data = is_same_data(own_data, options.severity.data_identity, amount)
@@ -75,9 +75,7 @@ def multiply_models(
     design = replace(
         merge_terms(frequency, severity, "severity"),
         # The gaussian family accepts any finite response; `Scoring.is_product` sets the link.
-        specification=ModelSpecification(
-            formula=frequency.specification.formula, family="gaussian"
-        ),
+        specification=scope.create_in_scope(scope.formula, family="gaussian"),
         roles=_add_severity_roles(roles, offset, amount, count),
     )
     _check_outcomes_are_not_predictors(design, frequency.roles, severity.roles, amount, count)
@@ -85,7 +83,7 @@ def multiply_models(
     return PurePremium(design, amount, count.name, leak_check)
 
 
-def _check_links(frequency: Design, severity: Design) -> None:
+def check_links(frequency: Design, severity: Design) -> None:
     for name, design in (("frequency", frequency), ("severity", severity)):
         if design.specification.link != "log":
             message = (

@@ -147,7 +147,7 @@ def _parse_addition(
     if not text.strip() or text.lstrip().startswith(("-", "~")):
         raise refuse_text(text, "an added term is written as on the right of ~, such as C(a):b")
     formula = f"`(response)` ~ 0 + {text}"
-    addition = parse_model(ModelSpecification(formula=formula, terms=specification.terms))
+    addition = parse_model(specification.create_in_scope(formula, terms=specification.terms))
     if addition.features & PENALTIES:
         raise refuse_text(text, "an added term has no penalty or constraint; test its plain form")
     if addition.roles.offset or addition.removed_columns:

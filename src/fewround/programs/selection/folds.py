@@ -26,7 +26,7 @@ def add_fold_factor(design: Design) -> Steps[Design]:
     name, fold_count = specification.fold_by, specification.folds
     assert name is not None and fold_count is not None
     roles = create_selection_roles(design.roles)
-    key = parse_factor(name).expression
+    key = parse_factor(name, specification).expression
     is_null = InputQuery(Input(name, Expression("isnull", (key,))), "number")
     # Workers return only buckets of hashes, since the values may identify policies.
     bucket = Input(name, _create_bucket(key, _BUCKET_COUNT))

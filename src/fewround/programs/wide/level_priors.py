@@ -8,7 +8,7 @@ from scipy import sparse
 from scipy.sparse import csgraph
 
 from fewround.model.design.design import Design, Term
-from fewround.model.design.graphs import list_graph_labels
+from fewround.model.design.graphs import list_graph_labels, load_graph
 from fewround.model.design.wide_terms import IndexArray
 from fewround.programs.wide.level_solver import LevelSolver, SparseMatrix
 from fewround.protocol.aggregate import FloatArray
@@ -52,7 +52,7 @@ def create_level_prior(design: Design, term: Term, row_counts: FloatArray) -> Le
     if not (term.wide and term.wide.graph):
         return LevelPrior(sparse.eye_array(size, format="csr"))
     factor = design.factors[term.factor_indices[0]]
-    graph = (design.specification.graphs or {})[term.wide.graph]
+    graph = load_graph(design.specification.graphs, term.wide.graph)
     indices = {level: index for index, level in enumerate(factor.levels)}
     observed = [factor.levels[index] for index in np.flatnonzero(row_counts)]
     labels = list_graph_labels(graph, [key for key in observed if key != factor.missing_label])

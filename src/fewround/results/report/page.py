@@ -1,9 +1,9 @@
 """The HTML pages of a fit, a comparison and a refusal: one file without scripts or resources."""
 
 import jinja2
-import msgspec
 
 from fewround.errors import Reason
+from fewround.model.attachments import list_model_settings
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.results.effects import FittedModel
 from fewround.results.report.charts import format_number
@@ -103,8 +103,8 @@ def render_refusal(
 
 
 def _list_settings(fit: FitResult) -> list[str]:
-    model = msgspec.to_builtins(fit.model)
-    del model["formula"], model["terms"], model["graphs"]
+    model = list_model_settings(fit.model)
+    del model["formula"], model["terms"]
     return [f"{key}: {value}" for key, value in model.items() if value]
 
 

@@ -1,0 +1,214 @@
+"""`lookup()`, with its pairs in the formula or in a table.
+
+The constants of `lookup` are the default, and then each key and its value. Those of `table_lookup`
+are the default, the names of the table and of its column, and the table's digest.
+"""
+
+import re
+from collections.abc import Callable, Sequence
+from functools import cached_property
+from itertools import repeat
+from typing import Any
+
+import numpy as np
+
+from fewround.columns.operations import (
+    NUMERIC_KINDS,
+    TIME_KINDS,
+    count_rows,
+    expand_entries,
+    get_entries,
+    get_used_entries,
+    index_column,
+)
+from fewround.columns.row_loops import gather_entries
+from fewround.errors import abbreviate_names
+from fewround.expressions.label_operators import convert_keys, list_labels
+from fewround.expressions.lookup_tables import read_pairs
+from fewround.expressions.nodes import Expression
+from fewround.expressions.operands import (
+    Array,
+    EvaluationError,
+    require_exact_values,
+    store_booleans,
+)
+from fewround.expressions.times import convert_to_local_times
+from fewround.limits import MAXIMUM_KEY_COUNT
+from fewround.lru import LruCache
+from fewround.protocol.aggregate import Label
+from fewround.protocol.rows import Column, ColumnKind
+
+LOOKUP_OPERATORS = ("lookup", "table_lookup")
+
+_INTEGER = re.compile(r"([-+]?[0-9]{1,19})(\.0*)?")
+_FRACTION = re.compile(r"[-+]?[0-9]*\.[0-9]+")
+_BOOLEANS = {"false": 0, "true": 1}
+_KINDS: dict[str, ColumnKind] = {"f": "float", "i": "integer", "b": "boolean"}
+_MAXIMUM_DENSE_RANGE = 2**24  # of integer keys that index an array
+_MAXIMUM_DENSE_RATIO = 256  # of that range to their number
+
+
+class _Index:
+    """Finds the *code* of a key: the index of its value in `values`, or else `missing_code`."""
+
+    def __init__(self, keys: list[Any], values: list[Any], default: Label) -> None:
+        defaults = [] if default is None else [default]
+        codes = {value: code for code, value in enumerate(dict.fromkeys([*values, *defaults]))}
+        self.values = np.array(list(codes), object if isinstance(values[0], str) else None)
+        self.default_code = None if default is None else codes[default]
+        self.missing_code = len(codes)
+        self.key_count = len(keys)
+        self.has_integer_keys = set(map(type, keys)) == {int} and max(map(abs, keys)) < 2**62
+        self._keys = np.array(keys, np.int64 if self.has_integer_keys else object)
+        self._codes = np.fromiter(map(codes.get, values), np.min_scalar_type(len(codes)), len(keys))
+
+    def find_labels(self, labels: Sequence[Label]) -> Array:
+        found = map(self.codes_by_key.get, labels, repeat(self.missing_code))
+        return np.fromiter(found, self._codes.dtype, len(labels))
+
+    @cached_property
+    def codes_by_key(self) -> dict[Any, int]:
+        return dict(zip(self._keys.tolist(), self._codes.tolist(), strict=True))
+
+    @cached_property
+    def keys_by_spelling(self) -> dict[str, str]:
+        """The text keys that differ from their plain spelling."""
+        return {plain: key for key in self._keys.tolist() if (plain := _spell_plainly(key)) != key}
+
+    @cached_property
+    def find_integers(self) -> Callable[[Array], Array]:
+        """A function of an array of integers, if `has_integer_keys`."""
+        keys, missing = self._keys, self._codes.dtype.type(self.missing_code)
+        low, size = keys.min(), int(keys.max() - keys.min()) + 1
+        if size > min(_MAXIMUM_DENSE_RANGE, _MAXIMUM_DENSE_RATIO * len(keys)):
+            order = np.argsort(keys)
+            keys, codes = keys[order], self._codes[order]
+
+            def search_keys(entries: Array) -> Array:
+                indices = keys.searchsorted(entries).clip(max=len(keys) - 1)
+                return np.asarray(np.where(keys[indices] == entries, codes[indices], missing))
+
+            return search_keys
+        table = np.full(size + 1, missing)
+        table[keys - low] = self._codes
+
+        def index_table(entries: Array) -> Array:
+            indices = np.subtract(entries, low, dtype=np.int64).view(np.uint64)
+            return gather_entries(table, np.minimum(indices, size, out=indices))
+
+        return index_table
+
+
+_INDICES = LruCache[object, _Index](3 * MAXIMUM_KEY_COUNT, lambda index: index.key_count + 1000)
+
+
+def list_lookup_pairs(
+    node: Expression, has_numeric_keys: bool | None = None
+) -> tuple[list[Any], list[Any]]:
+    """Return the keys and their values. `has_numeric_keys` gives a table's keys a type."""
+    if node.operator == "lookup":
+        return list(node.constants[1::2]), list(node.constants[2::2])
+    keys, values = read_pairs(str(node.constants[3]), str(node.constants[2]))
+    if has_numeric_keys is None or isinstance(keys[0], str) != has_numeric_keys:
+        return keys, values
+    converted = list(map(_parse_number if has_numeric_keys else _format_integer, keys))
+    if None in converted:
+        problem = (
+            f"each row has {'a number' if has_numeric_keys else 'text'}, unlike the key"
+            f" {keys[converted.index(None)]!r} of the table {node.constants[1]}; correct that key"
+        )
+        raise EvaluationError(problem, node)
+    _check_distinct_keys(node, keys, converted)
+    return converted, values
+
+
+def _parse_number(text: str) -> float | None:
+    if found := _INTEGER.fullmatch(text):
+        return int(found[1])
+    return float(text) if _FRACTION.fullmatch(text) else _BOOLEANS.get(text.lower())
+
+
+def _format_integer(number: float) -> str | None:
+    return str(int(number)) if number % 1 == 0 else None
+
+
+def _check_distinct_keys(node: Expression, keys: list[Any], converted: list[Any]) -> None:
+    if len(set(converted)) < len(keys):
+        last_keys = dict(zip(converted, keys, strict=True))
+        pairs = ((key, last_keys[label]) for key, label in zip(keys, converted, strict=True))
+        first, second = next(pair for pair in pairs if pair[0] != pair[1])
+        problem = f"the keys {first!r} and {second!r} are one value of the rows; keep one of them"
+        raise EvaluationError(problem, node)
+
+
+def _get_index(node: Expression, column: Column) -> _Index:
+    is_numeric, is_time = column.kind in NUMERIC_KINDS, column.kind in TIME_KINDS
+    cache_key = node, is_numeric, is_time, column.time_zone
+    if (index := _INDICES.get_value(cache_key)) is None:
+        keys, values = list_lookup_pairs(node, is_numeric)
+        if node.operator == "lookup":
+            keys, values = convert_keys(node, column, keys), list(map(float, values))
+        elif is_time:
+            texts, keys = keys, convert_keys(node, column, keys)
+            _check_distinct_keys(node, texts, keys)
+        _INDICES.put_value(cache_key, index := _Index(keys, values, node.constants[0]))
+    return index
+
+
+def evaluate_lookup(node: Expression, operands: list[Column]) -> Column:
+    index = _get_index(node, operands[0])
+    column = convert_to_local_times(node, operands[0])
+    require_exact_values(node, column)
+    is_integer = column.kind == "integer" and np.can_cast(get_entries(column).dtype, np.int64)
+    if is_integer and index.has_integer_keys:
+        codes = index.find_integers(get_entries(column))
+    else:
+        column = index_column(column)
+        if column.kind == "string" and node.operator == "table_lookup":  # its text is in NFC
+            codes = index.find_labels(get_entries(column).tolist())
+        else:
+            codes = index.find_labels(list_labels(node, column, index.codes_by_key))
+    if codes.max() == index.missing_code:
+        is_missing = codes == index.missing_code
+        _check_missing_keys(node, index, column, is_missing)
+        codes[is_missing] = index.default_code or 0
+    rows = expand_entries(column, codes)
+    if index.values.dtype == object:
+        return Column("string", rows, index.values, column.nulls)
+    values = store_booleans(index.values)
+    result = Column(_KINDS[index.values.dtype.kind], rows, values, column.nulls)
+    if len(values) > len(rows):  # later operators work on the whole dictionary
+        return Column(result.kind, expand_entries(result, values), None, column.nulls)
+    return result
+
+
+def _check_missing_keys(node: Expression, index: _Index, column: Column, is_missing: Array) -> None:
+    """Refuse them without a default, and text that a spreadsheet may have changed into a key."""
+    is_text = column.kind == "string" and node.operator == "table_lookup"
+    if index.default_code is not None and not is_text:
+        return
+    if not (row_count := count_rows(column, is_missing)):
+        return
+    if node.operator == "lookup":
+        problem = "a value is not a key of lookup(); add it, or pass default="
+        raise EvaluationError(problem, node, row_count)
+    column = index_column(column)
+    used = Column(column.kind, get_used_entries(column))
+    labels = [x for x in list_labels(node, used, index.codes_by_key) if x not in index.codes_by_key]
+    for label in map(str, labels) if is_text else ():
+        plain = _spell_plainly(label)
+        if key := plain if plain in index.codes_by_key else index.keys_by_spelling.get(plain):
+            problem = (
+                f"{label!r} differs from the key {key!r} of the table {node.constants[1]} only in"
+                " leading zeros or spaces; spell the key as the rows do, or add it"
+            )
+            raise EvaluationError(problem, node, count_rows(column, get_entries(column) == label))
+    if index.default_code is None:
+        names = abbreviate_names(map(repr, sorted(labels, key=str)), 3)
+        problem = f"the table {node.constants[1]} has no key {names}; add it, or pass default="
+        raise EvaluationError(problem, node, row_count)
+
+
+def _spell_plainly(text: str) -> str:
+    text = text.strip()
+    return (text.lstrip("0") or "0") if text.isdigit() else text

@@ -1,0 +1,94 @@
+"""A frequency fit times a severity fit, as one fit from which rating tables are made."""
+
+import copy
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+from scipy.linalg import block_diag
+
+from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression, list_columns
+from fewround.model.design.design import Design, Input
+from fewround.model.design.saved import load_model
+from fewround.programs.review.merged_designs import merge_terms
+from fewround.programs.review.pure_premium import check_links
+from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.results import FitResult
+
+
+def multiply_fits(frequency: FitResult, severity: FitResult) -> FitResult:
+    """Return `frequency` with the design, coefficients and covariance of the product.
+
+    The severity is that of one claim. The two estimates count as independent.
+    """
+    first, second = (_remove_term_options(load_model(fit)[0]) for fit in (frequency, severity))
+    check_links(first, second)
+    taken = {item.name: item.expression for item in first.variables}
+    variables = (
+        x if taken.get(x.name, x.expression) == x.expression else replace(x, name=_rename(x.name))
+        for x in second.variables
+    )
+    design = merge_terms(first, replace(second, variables=tuple(variables)), "severity")
+    splines = {_rename(x) if x in first.splines else x: y for x, y in second.splines.items()}
+    definitions = (second.specification.terms or {}) | (first.specification.terms or {})
+    types = dict(second.roles.column_types) | dict(first.roles.column_types)
+    design = replace(
+        design,
+        specification=replace(first.specification, terms=definitions or None),
+        splines=first.splines | splines,
+        polynomials=second.polynomials | first.polynomials,
+        roles=replace(
+            first.roles, offset=_add_offsets(first, second), column_types=tuple(types.items())
+        ),
+    )
+    product = copy.copy(frequency)
+    product.design, product.wide = msgspec.to_builtins(design), None
+    product.coefficients = frequency.coefficients + severity.coefficients
+    attachments = (*(frequency.model.attachments or ()), *(severity.model.attachments or ()))
+    product.model = replace(frequency.model, attachments=attachments or None)
+    product.covariance = product.covariance_root = None
+    roots = [root for fit in (frequency, severity) if (root := _compute_root(fit)) is not None]
+    if len(roots) == 2:
+        root = block_diag(*roots)
+        product.covariance, product.covariance_root = (root @ root.T).tolist(), root.tolist()
+    return product
+
+
+def _rename(name: str) -> str:
+    return f"{name} of severity"
+
+
+def _remove_term_options(design: Design) -> Design:
+    """Wide and smooth terms of two designs would not be valid together."""
+    terms = (replace(term, wide=None, smoothing=None) for term in design.terms)
+    return replace(design, terms=tuple(terms))
+
+
+def _add_offsets(frequency: Design, severity: Design) -> Input | None:
+    first, second = frequency.roles.offset, severity.roles.offset
+    assert frequency.roles.response is not None
+    counts = set(list_columns(frequency.roles.response.expression))
+    if second and counts.intersection(list_columns(second.expression)):
+        message = (
+            f"The severity model's offset {second.name} reads the response of the frequency model."
+            " Give it the claim count as its exposure instead."
+        )
+        raise RefusalError("invalid_model", message, ["severity"])
+    if not (first and second):
+        return first or second
+    total = Expression("add", (first.expression, second.expression))
+    return Input(f"{first.name} + {second.name}", total)
+
+
+def _compute_root(fit: FitResult) -> FloatArray | None:
+    """Return R with `fit.covariance` = R R', or None unless it covers every coefficient."""
+    if fit.wide or not fit.covariance or any(x.standard_error is None for x in fit.coefficients):
+        return None
+    if fit.covariance_root:
+        return np.array(fit.covariance_root)
+    covariance = np.array(fit.covariance, float)
+    errors = np.sqrt(covariance.diagonal())
+    scales = np.where(errors > 0, errors, 1.0)
+    values, vectors = np.linalg.eigh(covariance / np.outer(scales, scales))
+    return np.asarray(scales[:, None] * vectors * np.sqrt(values.clip(min=0)))

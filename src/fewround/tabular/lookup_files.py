@@ -1,0 +1,127 @@
+"""A lookup table's file or frame as the columns that a model carries, with the keys first."""
+
+import re
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from fewround.errors import RefusalError, suggest_match
+from fewround.limits import MAXIMUM_KEY_COUNT, MAXIMUM_UNPACKED_ATTACHMENT_BYTES
+from fewround.tabular.csv_cells import CsvFormat, has_only_matches
+from fewround.tabular.csv_types import convert_columns
+from fewround.tabular.parquet_tables import add_range_indexes, iterate_parquet_tables
+from fewround.tabular.table_files import (
+    check_names,
+    is_parquet_file,
+    read_csv,
+    refuse_unreadable_file,
+)
+
+Columns = dict[str, list[Any]]
+
+_SHORT_INTEGER = r"0|-?[1-9]\d{0,17}"
+_OPTION = re.compile(r"--(encoding|delimiter|decimal|skip-lines|text|number|keep-label)\b")
+
+
+class TableFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """An entry of `[tables]`. The options of a CSV file are those of `fewround split`."""
+
+    file: str
+    key: str | None = None  # the column with the keys; None is the first
+    encoding: str = "utf-8"
+    delimiter: Literal[",", ";", "\t", "|", " "] | None = None
+    decimal: Literal[".", ","] | None = None
+    skip_lines: int = 0
+    text: str | list[str] = []
+    number: str | list[str] = []
+    keep_label: str | list[str] = []
+
+
+def read_lookup_file(name: str, source: TableFile) -> Columns:
+    path = Path(source.file)
+    try:
+        with refuse_unreadable_file(path):
+            if path.stat().st_size > 2 * MAXIMUM_UNPACKED_ATTACHMENT_BYTES:
+                raise ValueError(f"it exceeds {MAXIMUM_UNPACKED_ATTACHMENT_BYTES >> 19} MiB.")
+            table = _read_parquet(path) if is_parquet_file(path) else _read_csv(path, source)
+            return list_table_columns(table, source.key)
+    except RefusalError as error:
+        message, count = _OPTION.subn(lambda found: found[1].replace("-", "_"), str(error))
+        example = (
+            f' Options are written under [tables] as in {name} = {{file = "...", OPTION = ...}}.'
+        )
+        raise RefusalError("invalid_model", message + example * bool(count), [name]) from None
+
+
+def list_table_columns(table: pa.Table, key_name: str | None = None) -> Columns:
+    """Raise `ValueError` for too many rows, or a column whose type no expression has."""
+    check_names(names := table.column_names)
+    if table.num_rows > MAXIMUM_KEY_COUNT:
+        raise ValueError(f"a table has at most {MAXIMUM_KEY_COUNT:,} keys.")
+    key_name = _find_key_name(names, key_name)
+    columns = {name: _convert_column(name, table[name]) for name in (key_name, *names)}
+    texts = columns[key_name].cast(pa.string())
+    if has_only_matches(texts, _SHORT_INTEGER):  # they match rows of numbers and of text alike
+        columns[key_name] = texts.cast(pa.int64())
+    return {name: column.to_pylist() for name, column in columns.items()}
+
+
+def _find_key_name(names: list[str], key_name: str | None) -> str:
+    if not names or key_name not in (None, *names):
+        raise ValueError(f"there is no column {key_name!r}.{suggest_match(key_name or '', names)}")
+    return names[0] if key_name is None else key_name
+
+
+def _read_parquet(path: Path) -> pa.Table:
+    """At most two batches are needed to tell whether it has too many rows."""
+    tables = add_range_indexes(iterate_parquet_tables(path, MAXIMUM_KEY_COUNT + 1), path)
+    table = next(tables)
+    while table.num_rows <= MAXIMUM_KEY_COUNT and (part := next(tables, None)) is not None:
+        table = pa.concat_tables([table, part])
+    return table
+
+
+def _read_csv(path: Path, source: TableFile) -> pa.Table:
+    """The keys stay text, since only the rows show whether `01234` is a number."""
+    texts, numbers, labels = (
+        [value] if isinstance(value, str) else value
+        for value in (source.text, source.number, source.keep_label)
+    )
+    csv_format = CsvFormat(
+        encoding=source.encoding,
+        delimiter=source.delimiter,
+        decimal_mark=source.decimal,
+        skipped_line_count=source.skip_lines,
+        keeps_last_row=True,  # zones such as 1, 2 and 3 look like a total
+        kept_labels=labels,
+        text_columns=texts,
+        number_columns=numbers,
+    )
+    file = read_csv(path, csv_format)
+    key_name = _find_key_name([cells.name for cells in file.columns], source.key)
+    if key_name not in numbers:
+        csv_format = msgspec.structs.replace(csv_format, text_columns=[*texts, key_name])
+    return convert_columns(file, csv_format)[0]
+
+
+def _convert_column(name: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
+    if pa.types.is_dictionary(column.type):
+        column = column.cast(column.type.value_type)
+    kind = column.type
+    if pa.types.is_floating(kind) or pa.types.is_decimal(kind):
+        # Through its text, a float32 becomes its shortest decimal.
+        numbers = column if kind == pa.float64() else column.cast(pa.string()).cast(pa.float64())
+        is_whole = pa.types.is_decimal(kind) and kind.scale <= 0
+        return (
+            column.cast(pa.int64())
+            if is_whole
+            else pc.if_else(pc.is_finite(numbers), numbers, None)
+        )
+    if pa.types.is_integer(kind) or pa.types.is_boolean(kind) or pa.types.is_null(kind):
+        return column
+    if pa.types.is_nested(kind):
+        raise ValueError(f"its column {name!r} has the type {kind}. Remove that column.")
+    return column.cast(pa.string())

@@ -1,0 +1,166 @@
+"""Tables and components on a real cluster: commands, HTTP, nights, restarts and a new leader."""
+
+import io
+from urllib.request import Request, urlopen
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from fewround import Fit
+from fewround.client.errors import ClientError
+from tests.support.cluster import run_cluster, wait_until
+from tests.support.manual import check_examples
+from tests.support.zoned_policies import (
+    ZONE_TERMS,
+    ZONED_FORMULA,
+    assert_same_estimates,
+    create_policies,
+    create_zones,
+    fit_pooled_zones,
+)
+
+ZONES = create_zones(150_000)  # its attachment has several chunks
+NIGHTS = [create_policies(ZONES, count, seed) for seed, count in enumerate((20_000, 500), 1)]
+MODEL = f"""formula = "{ZONED_FORMULA}"
+exposure = "years"
+
+[terms]
+zone = "{ZONE_TERMS["zone"]}"
+
+[tables]
+zones = "zones.csv"
+"""
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("attachments")
+    for index, worker in enumerate(("north", "south")):
+        for dataset in ("policies", "nights"):
+            (path := directory / "data" / worker / dataset).mkdir(parents=True)
+            NIGHTS[0][index::2].to_parquet(path / f"{index}.parquet")
+    ZONES.to_csv(directory / "zones.csv", index=False)
+    (directory / "model.toml").write_text(MODEL)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def cluster(directory):
+    with run_cluster(directory / "data", directory / "state") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def fit_path(cluster, directory):
+    path = directory / "fit.json"
+    cluster.run_command("fit", "policies", "--model", directory / "model.toml", "--output", path)
+    return path
+
+
+def test_saved_fit_needs_no_file(cluster, fit_path, tmp_path):
+    pooled = fit_pooled_zones(NIGHTS[0], ZONES)[0]
+    assert_same_estimates(Fit.load(fit_path), pooled)
+    assert "is verified" in cluster.run_command("verify", fit_path, "--recompute").stdout
+    cluster.run_command("report", fit_path, "--output", tmp_path / "report.html")
+    assert "150,000 keys" in (tmp_path / "report.html").read_text()
+    NIGHTS[0].to_csv(tmp_path / "rows.csv", index=False)
+    cluster.run_command("predict", fit_path, tmp_path / "rows.csv", "--output", tmp_path / "p.csv")
+    np.testing.assert_allclose(pd.read_csv(tmp_path / "p.csv").prediction, pooled.mu, rtol=1e-3)
+
+
+def test_worker_downloads_a_table_once(cluster, fit_path, directory):
+    def count_downloads():
+        return cluster.get_node("north").log_path.read_text().count("attachment_downloaded")
+
+    count = count_downloads()
+    arguments = "--model", directory / "model.toml", "--where", "age > 30"
+    result = cluster.run_json("fit", "policies", *arguments)
+    assert count_downloads() == count > 0
+    assert result["manifest"]["diagnostics"]["network_bytes"] < 200_000
+
+
+def test_request_may_have_columns_and_job_ids(cluster, fit_path):
+    zones = ZONES.assign(loading=1.0)
+    model = {"formula": ZONED_FORMULA, "exposure": "years", "terms": ZONE_TERMS}
+    model["tables"] = {"zones": zones.to_dict("list")}
+    job_id = cluster.client.submit({"dataset": "policies", "model": model})["job_id"]
+    pooled = fit_pooled_zones(NIGHTS[0], zones)[0]
+    assert_same_estimates(Fit(cluster.client.wait(job_id)), pooled)
+    fit = cluster.client.fit(
+        "policies", "I(predict(m)) ~ 1", exposure="years", models={"m": job_id}
+    )
+    assert np.exp(fit.params.item()) == pytest.approx(pooled.mu.sum() / NIGHTS[0].years.sum(), 1e-3)
+    with pytest.raises(ClientError, match="There is no job"):
+        cluster.client.fit("policies", "claims ~ predict(m)", models={"m": "0" * 16})
+
+
+def test_registered_models_are_refitted_after_restarts(cluster, fit_path, directory, tmp_path):
+    creation = "model", "create", "--dataset", "nights", "--max-rate-change", "none"
+    for _ in range(2):  # a repetition changes nothing
+        cluster.run_command(*creation, "zoned", "--model", directory / "model.toml")
+    options = "--formula", "claims ~ cover + offset(log(predict(m)))", "--models", f"m={fit_path}"
+    cluster.run_command(*creation, "combined", *options)
+    assert "table zones: 150,000 keys" in cluster.run_command("model", "show", "zoned").stdout
+    run_words = "run", "nights", "--snapshot", "latest", "--output-dir"
+    cluster.run_command(*run_words, tmp_path / "first")
+    NIGHTS[1].to_parquet(directory / "data" / "north" / "nights" / "later.parquet")
+    cluster.restart("coordinator-1", "north", "south")
+    cluster.recover()
+    cluster.client.commit_dataset("nights")
+    cluster.run_command(*run_words, tmp_path / "second")
+    zoned, combined = (next(tmp_path.glob(f"second/{x}/*.json")) for x in ("zoned", "combined"))
+    rows = pd.concat(NIGHTS, ignore_index=True)
+    assert_same_estimates(Fit.load(zoned), fit_pooled_zones(rows, ZONES)[0])
+    assert Fit.load(zoned).result.manifest.refit.basis  # it has used stored sums
+    totals = rows.assign(offset=Fit.load(fit_path).predict(rows)).query("cover == 'basic'")
+    ratio = np.exp(Fit.load(combined).params["Intercept"])
+    assert ratio == pytest.approx(totals.claims.sum() / totals.offset.sum(), rel=1e-3)
+    cluster.run_command("verify", combined, "--recompute")
+    assert cluster.client.update_model("combined", where="age > 20")["version"] == 2
+    ZONES[::-1].to_parquet(tmp_path / "zones.parquet")
+    assert (
+        cluster.client.update_model("zoned", tables={"zones": tmp_path / "zones.parquet"})[
+            "version"
+        ]
+        == 2
+    )
+
+
+def test_job_resumes_under_a_new_leader(cluster):
+    zones = create_zones(150_000, seed=5)
+    model = {"formula": ZONED_FORMULA, "exposure": "years", "terms": ZONE_TERMS}
+    model["tables"] = {"zones": zones.to_dict("list")}
+    cluster.pause("north")
+    job_id = cluster.client.submit({"dataset": "policies", "snapshot": "latest", "model": model})[
+        "job_id"
+    ]
+    wait_until(lambda: cluster.client.get_job(job_id)["status"] != "queued")
+    cluster.restart("coordinator-1")
+    cluster.recover()
+    assert_same_estimates(Fit(cluster.client.wait(job_id)), fit_pooled_zones(NIGHTS[0], zones)[0])
+
+
+def test_tables_of_two_fits_are_equal_through_each_interface(cluster, fit_path):
+    frequency = Fit.load(fit_path)
+    severity = cluster.client.fit("policies", "amount ~ cover", family="gamma", exposure="claims")
+    text = cluster.run_command("tables", fit_path, severity.job_id).stdout
+    url = f"{cluster.local.topology.coordinator_urls[0]}/v1/jobs/{frequency.job_id}/tables"
+    headers = {"Authorization": f"Bearer {cluster.local.topology.client_token}"}
+    with urlopen(Request(f"{url}?severity={severity.job_id}", headers=headers)) as response:
+        assert response.read().decode("utf-8-sig").splitlines() == text.splitlines()
+    relativities = pd.read_csv(io.StringIO(text), low_memory=False).set_index("table").relativity
+    assert relativities["cover"].iloc[1] == pytest.approx(np.exp(severity.params.iloc[1]))
+
+
+def test_manual_examples(tmp_path):
+    check_examples(["combined-models.md"], tmp_path)
+    rows = pd.read_parquet(tmp_path / "policies.parquet")
+    prices = sum(
+        Fit.load(tmp_path / f"{peril}.json").predict(rows)
+        * Fit.load(tmp_path / f"{peril}-cost.json").predict(rows.assign(**{f"{peril}_claims": 1}))
+        for peril in ("damage", "theft")
+    )
+    bands = pd.cut(rows.age, [17, 30, 60, np.inf])
+    totals = Fit.load(tmp_path / "tariff.json").predict(rows).groupby(bands).sum()
+    np.testing.assert_allclose(totals, prices.groupby(bands).sum(), rtol=1e-5)
