@@ -5,17 +5,14 @@ benchmarks/README.md defines the cases.
 """
 
 import json
-import os
 import statistics
-import subprocess
-import sys
 from collections import defaultdict
 from pathlib import Path
 
 from jobs.book import WRITERS, Book
 from jobs.book_cases import CASES
 from jobs.book_checks import check_fits
-from support import ROW_LAYOUTS, create_parser, prepare_machine
+from support import ROW_LAYOUTS, create_parser, prepare_machine, run_with_source
 
 import fewround
 
@@ -38,14 +35,7 @@ def run_cases(release, source_directory, book, run_index, arguments):
         "run_index": run_index,
         "worker": WORKER_OPTIONS | overrides,
     }
-    import_path = f"{source_directory}{os.pathsep}{Path(__file__).resolve().parent}"
-    process = subprocess.run(
-        [sys.executable, "-P", "-m", "jobs.book_cases", json.dumps(options)],
-        env=os.environ | {"PYTHONPATH": import_path, "OPENBLAS_NUM_THREADS": "1"},
-        stdout=subprocess.PIPE,
-        check=True,
-    )
-    return json.loads(process.stdout)
+    return run_with_source(source_directory, "jobs.book_cases", options)
 
 
 def print_figures(measurements):

@@ -5,7 +5,6 @@ benchmarks/README.md defines the cases.
 """
 
 import json
-import os
 import shutil
 import statistics
 import subprocess
@@ -23,6 +22,7 @@ from support import (
     describe_exchanges,
     generate_data,
     prepare_machine,
+    run_with_source,
 )
 
 import fewround
@@ -70,14 +70,7 @@ def run_cases(source_directory, data_root, run_index, arguments):
     is_this_release = source_directory == Path(fewround.__file__).parents[1]
     options["worker"] = json.loads(arguments.worker_options) if is_this_release else {}
     options |= {"data_root": str(data_root), "run_index": run_index}
-    import_path = f"{source_directory}{os.pathsep}{Path(__file__).resolve().parent}"
-    process = subprocess.run(
-        [sys.executable, "-P", "-m", "jobs.fit_cases", json.dumps(options)],
-        env=os.environ | {"PYTHONPATH": import_path, "OPENBLAS_NUM_THREADS": "1"},
-        stdout=subprocess.PIPE,
-        check=True,
-    )
-    return json.loads(process.stdout)
+    return run_with_source(source_directory, "jobs.fit_cases", options)
 
 
 def measure_layout(data_root, arguments):

@@ -66,6 +66,18 @@ def prepare_machine(arguments):
         yield (arguments.directory or Path(directory)).resolve()
 
 
+def run_with_source(source_directory, module, options):
+    """Run a benchmark's `module` with the package in `source_directory`, and return its JSON."""
+    import_path = f"{source_directory}{os.pathsep}{Path(__file__).resolve().parent}"
+    process = subprocess.run(
+        [sys.executable, "-P", "-m", module, json.dumps(options)],
+        env=os.environ | {"PYTHONPATH": import_path, "OPENBLAS_NUM_THREADS": "1"},
+        stdout=subprocess.PIPE,
+        check=True,
+    )
+    return json.loads(process.stdout)
+
+
 def run_command(*words):
     """Run `fewround WORDS --json` and return its output and its wall time."""
     command = [sys.executable, "-m", "fewround", *map(str, words), "--json"]
