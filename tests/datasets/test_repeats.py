@@ -6,8 +6,8 @@ import pytest
 from scipy.stats import poisson
 
 from fewround.columns.hashing import create_digest_column
-from fewround.datasets.repeats import choose_row_identity, count_collisions
 from fewround.hash_index.index import compute_maximum_hash
+from fewround.hash_index.repeats import choose_row_identity, count_collisions
 from fewround.protocol.hash_samples import HASH_LIMIT
 from tests.support.repeats import (
     CORRECT_DELIVERIES,

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from fewround import mapped_arrays
-from fewround.datasets.repeats import find_repeats
 from fewround.hash_index import index as hash_index
 from fewround.hash_index import runs as hash_runs
 from fewround.hash_index.index import HashIndex
+from fewround.hash_index.repeats import find_repeats
 from fewround.protocol.hash_samples import HASH_LIMIT
 from tests.support.full_comparison import compare_all_rows
 from tests.support.repeats import (

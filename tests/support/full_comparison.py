@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from itertools import accumulate, product
 from posixpath import dirname
 
-from fewround.datasets.equal_files import MINIMUM_DISTINCT_ROWS
+from fewround.hash_index.equal_files import MINIMUM_DISTINCT_ROWS
 from tests.support.repeats import sample_files
 
 

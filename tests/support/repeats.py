@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from fewround.datasets.repeats import find_repeats
 from fewround.hash_index.index import Comparison, HashIndex, compute_maximum_hash
+from fewround.hash_index.repeats import find_repeats
 from fewround.hash_index.runs import HashRun
 from fewround.hash_index.small_files import (
     compute_small_row_limit,

@@ -1,1 +1,1 @@
-"""The index of the sampled hashes of a snapshot's rows."""
+"""The index of the sampled hashes of a snapshot's rows, and its search for repeated rows."""

@@ -1,10 +1,10 @@
-"""The steps of a commit that involve workers: the scan, and the comparison of rows."""
+"""The steps of a commit on the leader: its attempts, the comparison of rows, and its outcome."""
 
 import asyncio
 import dataclasses
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
@@ -14,24 +14,19 @@ from fewround.coordinator import metrics
 from fewround.coordinator.access.audit import audit_logger
 from fewround.coordinator.commits.hashing.collector import HashSampleCollector
 from fewround.coordinator.commits.hashing.deferred import DeferredComparisons
+from fewround.coordinator.commits.sources import DiskSource, select_source
 from fewround.coordinator.commits.transaction import (
     RowComparison,
     commit_dataset,
-    is_decided_by_name,
     load_committed_outcome,
     record_members,
 )
 from fewround.coordinator.connections.worker_settings import WorkerSettings
 from fewround.coordinator.driver import Driver
-from fewround.coordinator.errors import ApiError
 from fewround.coordinator.inventories.replica_cache import ReplicaCache
-from fewround.coordinator.shared.commits import scan_location
-from fewround.coordinator.shared.distributor import Distributor
 from fewround.coordinator.shared.resolver import SharedCommit
 from fewround.coordinator.shared.service import SharedDatasets
 from fewround.datasets.difference import Difference
-from fewround.datasets.list_resolver import has_all_hashes
-from fewround.datasets.outcome import create_unchanged_outcome
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.lru import LruCache
 from fewround.placement.zones import has_zones
@@ -90,31 +85,15 @@ async def run_commit(
         _commit_inventories, leader, name, request, submitter, on_candidate
     )
     deadline = time.monotonic() + (0 if request.dry_run else request.availability_timeout)
-    examined: tuple[object, object] | None = None
+    disks = DiskSource(leader.repository, leader.driver, name)
     while True:
         async with leader.commit_locks[name]:
             # The leadership may have ended during the wait for `commit_locks`.
             await leader.repository.confirm_leadership()
             if earlier := await _find_earlier_outcome(leader, name, request):
                 return earlier
-            # This also releases the shares of a deleted dataset, before a scan could count them.
-            if distributor := leader.shared.get_distributor(name):
-                outcome = await _commit_location(leader, distributor, request, commit_inventories)
-            else:
-                _check_local_options(request)
-                inventories = await _scan_workers(leader, name, request)
-                # Holding `inventories` keeps the ids of its objects unique.
-                sequence = leader.repository.datasets[name].sequence
-                state = sequence, list(map(id, inventories.values()))
-                if examined is None or state != examined[0]:
-                    examined, outcome = (state, inventories), await commit_inventories(inventories)
-                is_refused = outcome.status == "refused"
-                if is_refused and (absent := _list_absent(leader, name, inventories)):
-                    inventories = await _scan_workers(
-                        leader, name, request, absent.union(inventories)
-                    )
-                    if not absent.isdisjoint(inventories):
-                        outcome = await commit_inventories(inventories)
+            source = select_source(leader.repository, leader.shared, name, disks)
+            outcome = await source.commit_files(request, commit_inventories)
             codes = {obstacle.code for obstacle in outcome.obstacles}
             is_waiting = codes and codes <= _AWAITED_CODES
             if not is_waiting or time.monotonic() >= deadline:
@@ -174,63 +153,6 @@ async def _record_outcome(leader: Leader, request: CommitRequest, outcome: Commi
     elif not (request.dry_run or (outcome.status == "unchanged" and outcome.delivery)):
         await leader.repository.save_refusal(request.request_id, outcome)
         leader.refused_commits.put_value(key, outcome)
-
-
-def _check_local_options(request: CommitRequest) -> None:
-    if request.allow_rollback or any(isinstance(x, str) for x in request.table_versions.values()):
-        raise ApiError(
-            "invalid_request",
-            "--allow-rollback, tags and branches need a dataset in shared storage. For a table on "
-            "the workers' disks, pass a version's number, and --table to roll it back.",
-        )
-
-
-async def _commit_location(
-    leader: Leader,
-    distributor: Distributor,
-    request: CommitRequest,
-    commit_inventories: Callable[..., Awaitable[CommitOutcome]],
-) -> CommitOutcome:
-    """Commit a dataset in shared storage. The repetition of a name needs no access to it."""
-    repository, name, shared = leader.repository, distributor.name, distributor.get_dataset().shared
-    label = shared.label if shared else ""
-    if await asyncio.to_thread(is_decided_by_name, repository, name, request):
-        outcome = await commit_dataset(repository, name, request, {})
-    elif isinstance(
-        scan := await scan_location(leader.shared, distributor, repository, request), list
-    ):
-        dataset = repository.datasets[name]
-        outcome = create_unchanged_outcome(dataset, dataset.latest_snapshot)
-        return replace(outcome, status="refused", obstacles=scan)
-    else:
-        outcome = await commit_inventories(scan[1], scan[0])
-        if outcome.status == "dry_run" and (table := scan[0].listed.listing.table):
-            return replace(outcome, table_versions={label: table.version})
-    dataset = repository.datasets[name]
-    table = dataset.shared.table if dataset.shared else None
-    if table and outcome.status != "refused" and outcome.snapshot == dataset.latest_snapshot:
-        return replace(outcome, table_versions={label: table.version})
-    return outcome
-
-
-async def _scan_workers(
-    leader: Leader, name: str, request: CommitRequest, awaited: frozenset[str] = frozenset()
-) -> dict[str, Inventory]:
-    """Return fresh inventories. Unless `request` names its blocks, await briefly silent members."""
-    inventories = await leader.driver.scan_dataset(name, awaited)
-    dataset, absent = leader.repository.datasets[name], _list_absent(leader, name, inventories)
-    is_stated = request.deliveries or has_all_hashes(request)
-    if not (awaited or is_stated or absent.isdisjoint(dataset.members)):
-        inventories = await leader.driver.scan_dataset(name, absent.union(inventories))
-    return await leader.driver.scan_stated_versions(dataset, request, inventories)
-
-
-def _list_absent(leader: Leader, name: str, inventories: dict[str, Inventory]) -> frozenset[str]:
-    """Return the workers that `inventories` lacks, and that may still return."""
-    core = leader.driver.core
-    workers = core.registry.list_known_workers().union(leader.repository.datasets[name].members)
-    workers -= inventories.keys() | core.get_locations(name).retired_workers
-    return frozenset(filter(core.registry.is_recently_heard, workers))
 
 
 def _create_candidate(difference: Difference, change: SchemaChange) -> Snapshot:

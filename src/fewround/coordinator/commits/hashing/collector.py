@@ -35,15 +35,10 @@ from fewround.coordinator.connections.queries import WorkerQueries
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.datasets.difference import Difference
-from fewround.datasets.repeats import (
-    ComparedChange,
-    IdentityChoice,
-    choose_row_identity,
-    find_repeats,
-    report_repeats,
-)
+from fewround.datasets.repeats import ComparedChange, report_repeats
 from fewround.datasets.schema_rule import SchemaChange
 from fewround.hash_index.index import Comparison, compute_maximum_hash
+from fewround.hash_index.repeats import IdentityChoice, choose_row_identity, find_repeats
 from fewround.hash_index.runs import merge_entries
 from fewround.hash_index.small_files import (
     compute_small_row_limit,

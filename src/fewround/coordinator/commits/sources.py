@@ -1,0 +1,128 @@
+"""Where a commit finds a dataset's files: on the workers' disks, or in shared storage."""
+
+import asyncio
+from dataclasses import dataclass
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from fewround.coordinator.commits.transaction import commit_dataset, is_decided_by_name
+from fewround.coordinator.driver import Driver
+from fewround.coordinator.errors import ApiError
+from fewround.coordinator.shared.commits import scan_location
+from fewround.coordinator.shared.distributor import Distributor
+from fewround.coordinator.shared.resolver import SharedCommit
+from fewround.coordinator.shared.service import SharedDatasets
+from fewround.datasets.list_resolver import has_all_hashes
+from fewround.datasets.outcome import create_unchanged_outcome
+from fewround.protocol.api import CommitRequest
+from fewround.protocol.commit import CommitOutcome
+from fewround.protocol.datasets import Inventory
+from fewround.store.repository import Repository
+
+
+class CommitInventories(Protocol):
+    async def __call__(
+        self, inventories: dict[str, Inventory], shared: SharedCommit | None = None
+    ) -> CommitOutcome: ...
+
+
+class FileSource(Protocol):
+    async def commit_files(
+        self, request: CommitRequest, commit_inventories: CommitInventories
+    ) -> CommitOutcome:
+        """Make one attempt to commit `request` with the present files, under the commit lock."""
+
+
+class DiskSource:
+    """Serves one request, whose later attempts reuse the outcome of unchanged inventories."""
+
+    def __init__(self, repository: Repository, driver: Driver, name: str) -> None:
+        self._repository, self._driver, self._name = repository, driver, name
+        # The state of the last attempt, and its inventories, which keep their `id` values unique.
+        self._examined: tuple[object, object] | None = None
+        self._outcome: CommitOutcome | None = None
+
+    async def commit_files(
+        self, request: CommitRequest, commit_inventories: CommitInventories
+    ) -> CommitOutcome:
+        _check_disk_options(request)
+        inventories = await self._scan_workers(request)
+        state = self._repository.datasets[self._name].sequence, list(map(id, inventories.values()))
+        if not (self._outcome and self._examined and state == self._examined[0]):
+            self._examined = state, inventories
+            self._outcome = await commit_inventories(inventories)
+        if self._outcome.status == "refused" and (absent := self._list_absent(inventories)):
+            inventories = await self._scan_workers(request, absent.union(inventories))
+            if not absent.isdisjoint(inventories):
+                self._outcome = await commit_inventories(inventories)
+        return self._outcome
+
+    async def _scan_workers(
+        self, request: CommitRequest, awaited: frozenset[str] = frozenset()
+    ) -> dict[str, Inventory]:
+        """Return fresh inventories. Unless `request` names its blocks, await silent members."""
+        inventories = await self._driver.scan_dataset(self._name, awaited)
+        dataset, absent = self._repository.datasets[self._name], self._list_absent(inventories)
+        is_stated = request.deliveries or has_all_hashes(request)
+        if not (awaited or is_stated or absent.isdisjoint(dataset.members)):
+            inventories = await self._driver.scan_dataset(self._name, absent.union(inventories))
+        return await self._driver.scan_stated_versions(dataset, request, inventories)
+
+    def _list_absent(self, inventories: dict[str, Inventory]) -> frozenset[str]:
+        """Return the workers that `inventories` lacks, and that may still return."""
+        core, members = self._driver.core, self._repository.datasets[self._name].members
+        workers = core.registry.list_known_workers().union(members)
+        workers -= inventories.keys() | core.get_locations(self._name).retired_workers
+        return frozenset(filter(core.registry.is_recently_heard, workers))
+
+
+@dataclass(frozen=True, slots=True)
+class SharedSource:
+    """The repetition of a delivery's name needs no access to the shared location."""
+
+    repository: Repository
+    service: SharedDatasets
+    distributor: Distributor
+
+    async def commit_files(
+        self, request: CommitRequest, commit_inventories: CommitInventories
+    ) -> CommitOutcome:
+        repository, name = self.repository, self.distributor.name
+        shared = self.distributor.get_dataset().shared
+        label = shared.label if shared else ""
+        if await asyncio.to_thread(is_decided_by_name, repository, name, request):
+            outcome = await commit_dataset(repository, name, request, {})
+        else:
+            scan = await scan_location(self.service, self.distributor, repository, request)
+            if isinstance(scan, list):
+                dataset = repository.datasets[name]
+                outcome = create_unchanged_outcome(dataset, dataset.latest_snapshot)
+                return replace(outcome, status="refused", obstacles=scan)
+            commit, inventories = scan
+            outcome = await commit_inventories(inventories, commit)
+            if outcome.status == "dry_run" and (table := commit.listed.listing.table):
+                return replace(outcome, table_versions={label: table.version})
+        dataset = repository.datasets[name]
+        table = dataset.shared.table if dataset.shared else None
+        if table and outcome.status != "refused" and outcome.snapshot == dataset.latest_snapshot:
+            return replace(outcome, table_versions={label: table.version})
+        return outcome
+
+
+def select_source(
+    repository: Repository, service: SharedDatasets, name: str, disks: DiskSource
+) -> FileSource:
+    """Return the source for the next attempt, before which the dataset may have been replaced."""
+    # This also releases the shares of a deleted dataset, before a scan could count them.
+    distributor = service.get_distributor(name)
+    return SharedSource(repository, service, distributor) if distributor else disks
+
+
+def _check_disk_options(request: CommitRequest) -> None:
+    if request.allow_rollback or any(isinstance(x, str) for x in request.table_versions.values()):
+        raise ApiError(
+            "invalid_request",
+            "--allow-rollback, tags and branches need a dataset in shared storage. For a table on "
+            "the workers' disks, pass a version's number, and --table to roll it back.",
+        )
